@@ -3,10 +3,14 @@
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from relay.gateway.interface import Reason
+from relay.ring.messages import ProtocolError
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
+from relay.testbed.simulator.models import toy_checkpoint
+from relay.worker.switchboard import MAX_UNSENT_MIRROR_BYTES
 
 PROMPT = range(1, 50)
 
@@ -198,3 +202,33 @@ def test_a_stream_that_finds_no_room_after_a_failover_waits_its_turn_and_goes_fi
     assert_exact_and_freed(sim)
     assert [stream.failures for stream in streams] == [[], []]
     assert max(s.arrivals_s[-1] for s in streams) < min(s.arrivals_s[0] for s in newcomers)
+
+
+def test_pages_for_an_unreachable_standby_wait_in_the_cache_and_follow_later():
+    sim = Simulation(checkpoint=toy_checkpoint(), standby=True, poison=False)
+    seat = sim.plans[0].seats[1]
+    stage = sim.workers[seat.worker.name]
+    sim.network.cut([(seat.worker.name, seat.standby.name)])
+    streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(4)]  # 15 MB of pages.
+
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    assert MAX_UNSENT_MIRROR_BYTES < stage.links.backlog_bytes(seat.standby) < 2 * MAX_UNSENT_MIRROR_BYTES
+
+    sim.network.heal()
+    sim.run_for(1)
+    sim.crash(seat.worker.name)
+    sim.finish()
+    assert sim.stage(1) == seat.standby.name
+    assert sim.statuses[-1].tally.rebuilds == 0
+
+
+@pytest.mark.parametrize("flaw", ["a missing stage", "a cache too large"])
+def test_a_plan_that_no_planner_would_make_is_refused(flaw):
+    sim = Simulation()
+    plan = replace(sim.plans[0], version=1000)
+    changes = {"seats": plan.seats[:-1]} if flaw == "a missing stage" else {"capacity_pages": 2**30}
+
+    sim.workers[sim.stage(0)].links.send(plan.seats[1].worker, replace(plan, **changes))
+
+    with pytest.raises(ProtocolError, match="the plan's"):
+        sim.run_for(1)

@@ -5,13 +5,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.cluster.plan import Member, Plan
 from relay.guess.heads import Heads
 from relay.guess.interface import EarlyHead, LateHead
-from relay.model.checkpoint import Checkpoint, Config, cell_bytes
+from relay.model.checkpoint import Checkpoint
 from relay.model.interface import PAGE_CELLS, Layers, Rows
 from relay.model.layers import LayerRange
-from relay.ring.messages import Cost, ProtocolError
+from relay.ring.messages import Cost
 
 _TIMED_ROWS = 128
 _TIMINGS = 5
@@ -23,25 +22,12 @@ class Loaded(NamedTuple):
     late_head: LateHead | None = None
 
 
-def check_plan(config: Config, me: Member, plan: Plan) -> None:
-    """Raises ProtocolError for a plan that a peer passed on, but that no planner would have made."""
-    edges = [0, *(seat.stop_layer for seat in plan.seats)]
-    tiled = all(
-        edge == seat.first_layer < seat.stop_layer for edge, seat in zip(edges, plan.seats, strict=False)
-    )
-    if plan.seats and not (tiled and edges[-1] == config.layers):
-        raise ProtocolError("the plan's seats are not this model's layers")
-    for seat in plan.seats:
-        cache_bytes = plan.capacity_pages * PAGE_CELLS * cell_bytes(config, len(seat.layers))
-        if me.peer in (seat.worker, seat.standby) and not 0 < cache_bytes <= me.memory_bytes:
-            raise ProtocolError("the plan's cache does not fit this worker")
-
-
 def load(
     checkpoint: Checkpoint, heads: Heads | None, layers: range, capacity_pages: int, *, poison: bool = False
 ) -> Loaded:
     last = layers.stop == checkpoint.config.layers
     late = heads if last and layers.start > 0 else None  # A ring of one has no trips to save.
+    # The early head reads the output of the layers that it was fitted to, and is of no use after others.
     early = heads if heads and not last and layers == range(heads.early_layers) else None
     planes = early.planes if early else 0
     loaded = LayerRange(checkpoint, layers, capacity_pages * PAGE_CELLS, extra_planes=planes, poison=poison)
@@ -57,10 +43,8 @@ def time_one_layer(checkpoint: Checkpoint) -> Cost:
 
     def seconds(count: int) -> float:
         cells = np.arange(count, dtype=np.int32)
-        rows, states = (
-            Rows(np.full_like(cells, sequence), cells, np.ones_like(cells)),
-            np.ones((count, layers.width), np.float32),
-        )
+        rows = Rows(np.full_like(cells, sequence), cells, np.ones_like(cells))
+        states = np.ones((count, layers.width), np.float32)
         began_s = time.perf_counter()
         layers.run(rows, states)
         return time.perf_counter() - began_s

@@ -60,7 +60,7 @@ def pause(sim: Simulation) -> str:
 
 def stall(sim: Simulation) -> str:
     name, duration_s = sim.rng.choice(list(sim.workers)), sim.rng.uniform(0, 3)
-    sim.workers[name].stall(duration_s)
+    sim.workers[name].engine.stall(duration_s)
     return f"stall the computing of {name} for {duration_s:.2f} s"
 
 

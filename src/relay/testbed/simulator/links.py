@@ -1,6 +1,7 @@
-"""The links that a simulated node dials, keeping to the conduct of `relay.cluster.links`."""
+"""A simulated node's connections, with the conduct of `relay.cluster.links` and `relay.worker.callers`."""
 
 from collections.abc import Callable
+from functools import partial
 
 from relay.cluster import wire
 from relay.cluster.links import DEAD_LINK_S
@@ -41,6 +42,11 @@ class _Dialer:
         self._wanted = True
         self._dial(after_s=0)
 
+    @property
+    def backlog_bytes(self) -> int:
+        queued_bytes = sum(len(wire.encode(message)) for message in self._queue)
+        return queued_bytes + (self.pulse.end.other.awaited_bytes if self.pulse else 0)
+
     def send(self, message: wire.Message) -> None:
         if self.pulse and self.pulse.end.is_open:
             self.pulse.end.send(message)
@@ -77,6 +83,8 @@ class _Dialer:
 
 
 class Links:
+    """Those that it dials."""
+
     def __init__(
         self,
         network: Network,
@@ -105,7 +113,48 @@ class Links:
         if peer in self._dialers:
             self._dialers[peer].send(message)
 
+    def backlog_bytes(self, peer: Peer | None) -> int:
+        return self._dialers[peer].backlog_bytes if peer in self._dialers else 0
+
     def beat(self, now_s: float) -> None:
         for dialer in self._dialers.values():
             if dialer.pulse:
                 dialer.pulse.beat(now_s)
+
+
+class Callers:
+    """Those that a worker accepts."""
+
+    def __init__(
+        self, me: Peer, on_message: Callable[[Peer, int, wire.Message], None], on_lost: Callable[[int], None]
+    ) -> None:
+        self._me, self._on_message, self._on_lost = me, on_message, on_lost
+        self._by_number: dict[int, tuple[wire.Hello, Pulse]] = {}
+
+    def accept(self, end: End) -> None:
+        end.on_message = partial(self._greet, end)
+
+    def _greet(self, end: End, hello: wire.Message) -> None:
+        assert isinstance(hello, wire.Hello), hello
+        if hello.to != self._me:
+            return end.close()
+        self._by_number[end.number] = hello, Pulse(end, partial(self._on_message, hello.peer, end.number))
+        end.on_close = partial(self._closed, end.number)
+
+    def _closed(self, number: int) -> None:
+        del self._by_number[number]
+        self._on_lost(number)
+
+    def send(self, number: int, message: wire.Message) -> None:
+        if number in self._by_number:
+            _, pulse = self._by_number[number]
+            pulse.end.send(message)
+
+    def tell_gateways(self, message: wire.Message) -> None:
+        for hello, pulse in self._by_number.values():
+            if hello.role == "gateway":
+                pulse.end.send(message)
+
+    def beat(self, now_s: float) -> None:
+        for _, pulse in self._by_number.values():
+            pulse.beat(now_s)

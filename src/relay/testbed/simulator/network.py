@@ -28,6 +28,7 @@ class End:
     def __init__(self, network: "Network", process: Process, number: int) -> None:
         self.process, self.number = process, number
         self.is_open = True
+        self.awaited_bytes = 0  # Sent to this end, and not yet read.
         self.on_message: Callable[[wire.Message], None] = lambda _: None
         self.on_close: Callable[[], None] = lambda: None
         self._network = network
@@ -58,11 +59,13 @@ class End:
             self.process.after(0, self.on_close)
 
     def _expect(self, frame: bytes | None, arrival_s: float) -> None:
+        self.awaited_bytes += len(frame or b"")
         self._last_arrival_s = max(self._last_arrival_s, arrival_s)
         self.process.at(self._last_arrival_s, partial(self._arrive, frame))
 
     def _expect_late(self, frame: bytes, arrival_s: float, detour_s: float) -> None:
         """Later frames may pass it, but it passes none."""
+        self.awaited_bytes += len(frame)
         self.process.at(max(self._last_arrival_s, arrival_s) + detour_s, partial(self._arrive, frame))
 
     def _arrive(self, frame: bytes | None) -> None:
@@ -71,7 +74,9 @@ class End:
 
     def drain(self) -> None:
         while self._incoming and self._network.reaches(self.other.process, self.process):
-            if (frame := self._incoming.popleft()) is None:
+            frame = self._incoming.popleft()
+            self.awaited_bytes -= len(frame or b"")
+            if frame is None:
                 self.abandon()
             elif self.is_open:
                 self.on_message(wire.decode(frame))

@@ -26,7 +26,9 @@ from relay.worker.loading import Loaded, load
 from relay.worker.seat import Occupant
 
 FINGERPRINT = "simulated"
+MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.
 PATIENCE_S = 600.0
+DRAIN_POLL_S = 0.05
 SURVEY_DELAYS = 10  # Connecting to the farthest city, and three pings.
 
 
@@ -140,7 +142,7 @@ class Simulation:
                 self.crash(name)
 
         worker.process.do(partial(worker.session.publish, draining=True))
-        worker.process.every(0.05, exit_if_drained)
+        worker.process.every(DRAIN_POLL_S, exit_if_drained)
 
     def start_worker(self, name: str, site: str) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
@@ -150,7 +152,9 @@ class Simulation:
 
         me = self._member(name, site, "worker")
         occupant = Occupant(load_layers, self.speculation, me.layer_cost)
-        worker = self.workers[name] = Worker(self.etcd, me, occupant, self.suspect_after_s)
+        worker = self.workers[name] = Worker(
+            self.etcd, me, self.checkpoint.config, occupant, self.suspect_after_s
+        )
         delays_s = {other: self.network.delay_s(site, other) for other in self.profile.sites}
         round_trips_ms = {other: 2000 * delay_s for other, delay_s in delays_s.items()}
         surveyed = partial(worker.session.publish, round_trips_ms=round_trips_ms)
@@ -167,14 +171,14 @@ class Simulation:
             capacity_pages=self.capacity_pages,
         )
         dispatcher = Dispatcher(self.stall_s, self.suspect_after_s)
-        self.gateways[name] = Gateway(
-            self.etcd, self._member(name, site, "gateway"), dispatcher, Planner(settings)
-        )
+        me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
+        self.gateways[name] = Gateway(self.etcd, me, vocabulary, dispatcher, Planner(settings))
         self.every_gateway.append(self.gateways[name])
 
     def _member(self, name: str, site: str, role: Literal["worker", "gateway"]) -> Member:
         cost = Cost(self.profile.layer_step_ms / 1e3, self.profile.layer_row_us / 1e6)
-        return Member(Peer(name, self.rng.getrandbits(63), site, name), role, 0, FINGERPRINT, layer_cost=cost)
+        peer = Peer(name, self.rng.getrandbits(63), site, address=name)
+        return Member(peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=MEMORY_BYTES)
 
     def _pick_gateway(self) -> Gateway | None:
         running = [gateway for gateway in self.gateways.values() if gateway.process.running]

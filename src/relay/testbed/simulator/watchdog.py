@@ -10,9 +10,8 @@ from relay.testbed.simulator.world import SimulationError
 class Watchdog:
     def __init__(self, name: str) -> None:
         self._name = name
-        self._latest: dict[
-            tuple[int, int], tuple[int, int]
-        ] = {}  # Epoch and next cell, by generation and attempt.
+        # Epoch and next cell, by generation and attempt.
+        self._latest: dict[tuple[int, int], tuple[int, int]] = {}
 
     def check(self, batch: Batch) -> None:
         """Each window goes on exactly where the last one ended, or opens a later epoch."""

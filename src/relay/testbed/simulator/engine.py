@@ -1,0 +1,61 @@
+"""A worker's computing thread in virtual time, keeping to the conduct of `relay.worker.engine`."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from relay.cluster.wire import ToStage
+from relay.ring.machine import Effect
+from relay.testbed.simulator.world import Action, Process
+from relay.worker.post import Assignment
+from relay.worker.seat import Occupant
+
+
+class Engine:
+    def __init__(self, process: Process, occupant: Occupant, perform: Callable[[list[Effect]], None]) -> None:
+        self._process, self._clock = process, process.clock
+        self._occupant, self._perform = occupant, perform
+        self._inbox: deque[Action] = deque()
+        self._wake_s = math.inf
+        self._stalled_until_s = 0.0
+
+    def stall(self, duration_s: float) -> None:
+        """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
+        self._stalled_until_s = self._clock.now_s + duration_s
+
+    def assign(self, assignment: Assignment | None) -> None:
+        def take_seat() -> None:
+            self._occupant.prepare(assignment)
+            self._occupant.assign(assignment, self._clock.now_s)
+
+        self._put(take_seat)
+
+    def deliver(self, message: ToStage, source: int) -> None:
+        arrived_s = self._clock.now_s
+        self._put(lambda: self._perform(self._occupant.receive(message, source, arrived_s)))
+
+    def disconnect(self, source: int) -> None:
+        self._put(partial(self._occupant.disconnect, source))
+
+    def restart_mirror(self) -> None:
+        self._put(self._occupant.restart_mirror)
+
+    def _put(self, task: Action) -> None:
+        self._inbox.append(task)
+        self._wake_at(self._clock.now_s)
+
+    def _wake_at(self, when_s: float) -> None:
+        when_s = max(when_s, self._clock.now_s, self._stalled_until_s)
+        if when_s < self._wake_s:
+            self._wake_s = when_s
+            self._process.at(when_s, partial(self._work, when_s))
+
+    def _work(self, due_s: float) -> None:
+        if due_s != self._wake_s:
+            return  # An earlier waking took this one's place.
+        self._wake_s = math.inf
+        while self._inbox:
+            self._inbox.popleft()()
+        self._perform(self._occupant.advance(self._clock.now_s))
+        self._wake_at(self._occupant.wake_s)
