@@ -33,8 +33,10 @@ class UnskippingTail(Tail):
         if (step := super().step(now_s)) is None:
             return None
         wrong, layers = self._gauge.skipped_rows - before, self._cache.layers.count
-        taken, judgement, computed, began_s = self._running
-        self._running = taken, judgement, computed + wrong, began_s
+        taken, judgement, ran, began_s = self._running
+        computed = len(ran.computed)
+        paid = ran._replace(outputs=range(len(ran.outputs) + wrong), computed=range(computed + wrong))
+        self._running = taken, judgement, paid, began_s
         return Step(step.work.joined(Work(0, layers * wrong)) if computed else step.work.plus(layers, wrong))
 
 

@@ -1,8 +1,8 @@
 """Everything that one stage measures of itself, summed up as the `Load` that travels to the head."""
 
-from relay.ring.cache import Cache
+from relay.ring.cache import Cache, Ran
 from relay.ring.messages import Cost, Load
-from relay.ring.meter import CostMeter, LinkMeter, Rate
+from relay.ring.meter import CostMeter, LinkMeter, Rate, RecentRows
 
 _BUSY_SPAN_S = 1.0
 
@@ -11,19 +11,30 @@ class Gauge:
     def __init__(self, prior: Cost) -> None:
         self.link = LinkMeter()
         self.skipped_rows = 0
-        self._steps = CostMeter(prior)
+        self._steps, self._recent = CostMeter(prior), RecentRows()
         self._busy = Rate(_BUSY_SPAN_S)
         self._held_s = 0.0
 
-    def observe_step(self, rows: int, arrived_s: float, began_s: float, now_s: float) -> None:
+    @property
+    def cost(self) -> Cost:
+        """The fit is of the rows that were run, but the head paces all rows by it.
+
+        After a failover most are only recalled. The few that run are streams' newest tokens, a window
+        each, and on a slow processor the dearest rows that there are.
+        """
+        fit = self._steps.cost
+        return Cost(fit.step_s, min(fit.row_s, self._recent.row_s))
+
+    def observe_step(self, ran: Ran, arrived_s: float, began_s: float, now_s: float) -> None:
         self._held_s = max(now_s - arrived_s, 0)
-        if rows:
-            self._steps.observe(rows, now_s - began_s)
+        self._recent.observe(len(ran.outputs), now_s - began_s)
+        if len(ran.computed):
+            self._steps.observe(len(ran.computed), now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
 
     def load(self, cache: Cache, now_s: float) -> Load:
         return Load(
-            cost=self._steps.cost,
+            cost=self.cost,
             held_s=self._held_s,
             busy_share=min(self._busy.per_s(now_s), 1),
             link_row_s=self.link.row_s,

@@ -46,7 +46,7 @@ RESUME_MARGIN_CELLS = PAGE_CELLS
 
 class _Running(NamedTuple):
     began_s: float
-    computed: int
+    ran: Ran
     windows: list[Window]
     states: bytes
 
@@ -172,7 +172,7 @@ class Head:
         if review.layer_steps and not self._pace.head_is_slowest:
             step, outputs = Step(step.work.joined(review)), outputs[self._stop_doomed(taken, windows)]
         self._pace.on_step(len(outputs), now_s)
-        self._running = _Running(now_s, len(ran.computed), windows, outputs.tobytes())
+        self._running = _Running(now_s, ran, windows, outputs.tobytes())
         return step
 
     def _fill(self, now_s: float) -> list[Attempt]:
@@ -212,7 +212,7 @@ class Head:
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running
         step, self._running = self._running, None
-        self._gauge.observe_step(step.computed, step.began_s, step.began_s, now_s)
+        self._gauge.observe_step(step.ran, step.began_s, step.began_s, now_s)
         return [self._send(step.windows, step.states, step.began_s, now_s)]
 
     def _send(self, windows: list[Window], states: bytes, began_s: float, now_s: float) -> Forward:

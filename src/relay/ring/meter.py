@@ -47,13 +47,29 @@ class CostMeter:
         return Cost(max(seconds - rows * row_s, 0), row_s)
 
 
+class RecentRows:
+    """The time that a row has lately taken, with its share of the fixed cost: a ceiling on any fit."""
+
+    def __init__(self) -> None:
+        self._rows = self._seconds = 0.0
+
+    @property
+    def row_s(self) -> float:
+        return self._seconds / self._rows if self._rows else math.inf
+
+    def observe(self, rows: int, seconds: float) -> None:
+        if rows:
+            self._rows += _RECENT_BLEND * (rows - self._rows)
+            self._seconds += _RECENT_BLEND * (seconds - self._seconds)
+
+
 class LinkMeter:
     """Watches batches arrive. The two ends' clocks need not agree: their offset hides in the least delay."""
 
     def __init__(self) -> None:
         self.queue_s = 0.0
         self._service = CostMeter(Cost(0, 0))
-        self._recent_rows = self._recent_s = 0.0
+        self._recent = RecentRows()
         self._least_s = math.inf
         self._arrived_s = -math.inf
 
@@ -64,8 +80,7 @@ class LinkMeter:
         TCP holds up the first large batches while its window opens. The head then sends only small
         ones, so the fit alone would never learn that large ones have become quick.
         """
-        recent_s = self._recent_s / self._recent_rows if self._recent_rows else 0
-        return min(self._service.cost.row_s, _MOST_OVER_RECENT * recent_s)
+        return min(self._service.cost.row_s, _MOST_OVER_RECENT * self._recent.row_s)
 
     def observe(self, rows: int, sent_s: float, now_s: float) -> None:
         transit_s = now_s - sent_s
@@ -74,9 +89,7 @@ class LinkMeter:
         # The link began on this batch when it had finished the last one, or when it got this one.
         service_s = max(min(self.queue_s, now_s - self._arrived_s), 0)
         self._service.observe(rows, service_s)
-        if rows:
-            self._recent_rows += _RECENT_BLEND * (rows - self._recent_rows)
-            self._recent_s += _RECENT_BLEND * (service_s - self._recent_s)
+        self._recent.observe(rows, service_s)
         self._arrived_s = now_s
 
 

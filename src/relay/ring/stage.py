@@ -2,7 +2,7 @@
 
 import math
 
-from relay.ring.cache import Cache, StepRows
+from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.gauge import Gauge
 from relay.ring.intake import Intake, Taken
 from relay.ring.machine import Effect, Forward, Step, Work
@@ -16,7 +16,7 @@ class Stage:
         self._generation, self._cache = generation, cache
         self._gauge = Gauge(cost)
         self._intake = Intake(generation, cache, self._gauge)
-        self._running: tuple[Taken, bytes, int, float] | None = None
+        self._running: tuple[Taken, Ran, float] | None = None
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
         self._intake.put(message, now_s)
@@ -34,13 +34,13 @@ class Stage:
             rows.add(track, window)
             sources += range(first, first + len(window.tokens))
         ran = self._cache.run(rows, taken.states(layers.width)[sources])
-        self._running = taken, ran.outputs.tobytes(), len(ran.computed), now_s
+        self._running = taken, ran, now_s
         return Step(Work().plus(layers.count, len(ran.computed)))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running
-        (taken, states, computed, began_s), self._running = self._running, None
-        self._gauge.observe_step(computed, taken.arrived_s, began_s, now_s)
+        (taken, ran, began_s), self._running = self._running, None
+        self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
         last = taken.batches[-1]
         batch = Batch(
             self._generation,
@@ -48,7 +48,7 @@ class Stage:
             sent_s=now_s,
             step_rows=last.step_rows,
             windows=tuple(window for _, window, _ in taken.admitted),
-            states=states,
+            states=ran.outputs.tobytes(),
             ended=tuple(attempt for batch in taken.batches for attempt in batch.ended),
             roster=next((batch.roster for batch in reversed(taken.batches) if batch.roster), None),
             gaps=tuple(taken.gaps),

@@ -3,7 +3,7 @@
 import math
 
 from relay.guess.interface import LateHead
-from relay.ring.cache import Cache, StepRows
+from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.gauge import Gauge
 from relay.ring.intake import Intake, Taken
 from relay.ring.judge import Judge, Judgement
@@ -19,7 +19,7 @@ class Tail:
         self._gauge = Gauge(cost)
         self._intake = Intake(generation, cache, self._gauge)
         self._judge = Judge(cache.layers, late_head)
-        self._running: tuple[Taken, Judgement, int, float] | None = None
+        self._running: tuple[Taken, Judgement, Ran, float] | None = None
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
         self._intake.put(message, now_s)
@@ -43,13 +43,13 @@ class Tail:
                 sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, taken.states(layers.width)[sources])
         judgement = self._judge.judge(ran.outputs)
-        self._running = taken, judgement, len(ran.computed), now_s
+        self._running = taken, judgement, ran, now_s
         return Step(judgement.work.plus(layers.count, len(ran.computed)))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running
-        (taken, judgement, computed, began_s), self._running = self._running, None
-        self._gauge.observe_step(computed, taken.arrived_s, began_s, now_s)
+        (taken, judgement, ran, began_s), self._running = self._running, None
+        self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
         loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
         verdicts, verified, feedback, _ = judgement
         return [
