@@ -10,7 +10,6 @@ from relay.cluster.planner import Planner
 from relay.cluster.silence import BEAT_S
 from relay.gateway.dispatch import Dispatcher, Effect, Record, Send
 from relay.gateway.interface import Reason
-from relay.ring.checks import check_commits
 from relay.ring.messages import Admission, Commits, Job, RingStatus
 from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Links
@@ -18,10 +17,8 @@ from relay.testbed.simulator.world import Process
 
 
 class Gateway:
-    def __init__(
-        self, etcd: Etcd, me: Member, vocabulary: int, dispatcher: Dispatcher, planner: Planner
-    ) -> None:
-        self._clock, self._vocabulary = etcd.network.clock, vocabulary
+    def __init__(self, etcd: Etcd, me: Member, dispatcher: Dispatcher, planner: Planner) -> None:
+        self._clock = etcd.network.clock
         self.process = Process(self._clock, me.peer.name, me.peer.site)
         self.dispatcher = dispatcher
         self.session = Session(etcd, self.process, me, self._on_view)
@@ -74,8 +71,6 @@ class Gateway:
 
     def _on_message(self, head: Peer, message: wire.Message) -> None:
         self.dispatcher.hear(head, self._clock.now_s)
-        if isinstance(message, Commits):
-            check_commits(message, self._vocabulary)
         if isinstance(message, RingStatus):
             self.statuses[message.generation] = message
         if isinstance(message, Admission | Commits | RingStatus):

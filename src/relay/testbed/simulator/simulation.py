@@ -171,8 +171,8 @@ class Simulation:
             capacity_pages=self.capacity_pages,
         )
         dispatcher = Dispatcher(self.stall_s, self.suspect_after_s)
-        me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
-        self.gateways[name] = Gateway(self.etcd, me, vocabulary, dispatcher, Planner(settings))
+        me = self._member(name, site, "gateway")
+        self.gateways[name] = Gateway(self.etcd, me, dispatcher, Planner(settings))
         self.every_gateway.append(self.gateways[name])
 
     def _member(self, name: str, site: str, role: Literal["worker", "gateway"]) -> Member:
