@@ -76,3 +76,11 @@ def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path):
 
     with pytest.raises(UserError, match="holds no API key"):
         ApiKeys.load(tmp_path / "keys")
+
+
+def test_an_indented_comment_is_not_a_key(tmp_path):
+    (tmp_path / "keys").write_text("secret alice\n  # bob has left\n")
+
+    keys = ApiKeys.load(tmp_path / "keys")
+
+    assert (keys.tenant("Bearer secret"), keys.tenant("Bearer #")) == ("alice", None)

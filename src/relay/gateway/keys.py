@@ -13,6 +13,8 @@ from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.insight.page import live_page
 
+UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
+
 
 @dataclass(frozen=True, slots=True)
 class ApiKeys:
@@ -55,10 +57,10 @@ def read_keys(path: Path) -> dict[str, str]:
         lines = path.read_text().splitlines()
     except (OSError, UnicodeDecodeError) as error:
         raise UserError(f"Cannot read the API keys in {path} ({error}). Check --api-keys.") from None
-    entries = [line.split(maxsplit=1) for line in lines if line.strip() and not line.startswith("#")]
+    entries = [line.split(maxsplit=1) for line in map(str.strip, lines) if line and not line.startswith("#")]
     if not entries:
         raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
-    return {key: name[0].strip() if name else _digest(key)[:16] for key, *name in entries}
+    return {key: name[0] if name else _digest(key)[:UNNAMED_TENANT_CHARS] for key, *name in entries}
 
 
 def _digest(key: str) -> str:
