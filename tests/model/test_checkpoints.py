@@ -161,6 +161,16 @@ def test_a_sentencepiece_gguf_tokenizer_merges_by_score_and_falls_back_to_bytes(
     assert tokenizer.decode(encoding.ids) == "abc ab\n"
 
 
+def test_a_tokenizer_saved_with_truncation_and_padding_leaves_a_prompt_as_it_is(tmp_path):
+    saved = open_checkpoint(write_random_checkpoint(tmp_path)).tokenizer()
+    whole = saved.encode("abcdef").ids
+    saved.enable_truncation(4)
+    saved.enable_padding(length=8)
+    saved.save(str(tmp_path / "tokenizer.json"))
+
+    assert open_checkpoint(tmp_path).tokenizer().encode("abcdef").ids == whole
+
+
 def change_config(folder, **fields):
     file = folder / "config.json"
     file.write_text(json.dumps(json.loads(file.read_text()) | fields))

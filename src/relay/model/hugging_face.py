@@ -19,7 +19,7 @@ MAX_HEADER_BYTES = 100 * 2**20
 
 
 def read_folder(folder: Path) -> Source:
-    fields, words = _json(folder / "config.json"), _json(folder / "tokenizer_config.json")
+    fields, tokenizer_fields = _json(folder / "config.json"), _json(folder / "tokenizer_config.json")
     if not fields:
         raise unsupported(f"{folder}, which has no config.json,")
     config = from_hugging_face(fields, _end_of_text(fields, _json(folder / "generation_config.json")))
@@ -32,14 +32,22 @@ def read_folder(folder: Path) -> Source:
         config,
         files,
         lambda name: _tensor(folder / shards.get(name, files[0].name), name),
-        lambda: Tokenizer.from_file(str(folder / "tokenizer.json")),
-        _chat_template(folder, words),
-        {name: _token_text(words[name]) for name in SPECIAL_TOKENS if words.get(name)},
+        lambda: _tokenizer(folder / "tokenizer.json"),
+        _chat_template(folder, tokenizer_fields),
+        {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
     )
 
 
 def _json(file: Path) -> dict[str, Any]:
     return dict(json.loads(file.read_bytes())) if file.is_file() else {}
+
+
+def _tokenizer(file: Path) -> Tokenizer:
+    tokenizer = Tokenizer.from_file(str(file))
+    # A fine-tuned model's file may keep these from its training. They would change a prompt in silence.
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    return tokenizer
 
 
 def _tensor(file: Path, name: str) -> Floats:
@@ -62,10 +70,10 @@ def _end_of_text(*configs: dict[str, Any]) -> tuple[int, ...]:
     return tuple(sorted({token for ids in given for token in (ids if isinstance(ids, list) else [ids])}))
 
 
-def _chat_template(folder: Path, words: dict[str, Any]) -> str | None:
+def _chat_template(folder: Path, tokenizer_fields: dict[str, Any]) -> str | None:
     if (file := folder / "chat_template.jinja").is_file():
         return file.read_text(encoding="utf-8")
-    template = words.get("chat_template")
+    template = tokenizer_fields.get("chat_template")
     if isinstance(template, list):
         return next((entry["template"] for entry in template if entry["name"] == "default"), None)
     return template
