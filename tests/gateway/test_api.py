@@ -9,7 +9,7 @@ import sys
 import openai
 import pytest
 
-from relay.gateway.api.intake import LEAST_BODY_LIMIT_BYTES
+from relay.gateway.api.uploads import MIN_BODY_LIMIT_BYTES
 from tests.gateway.readings import (
     HALF_CHARACTERS,
     PROMPT,
@@ -214,7 +214,7 @@ def test_text_becomes_tokens_and_back(http):
         (b'{"prompt": "\\ud800"}', 400, "invalid_json"),
         (b"[" * 100_000, 400, "invalid_json"),
         (b'{"prompt": "a", "model": "another"}', 404, "model_not_found"),
-        (b" " * (LEAST_BODY_LIMIT_BYTES + 1), 413, "body_too_large"),
+        (b" " * (MIN_BODY_LIMIT_BYTES + 1), 413, "body_too_large"),
     ],
     ids=["nan", "too long", "surrogate", "nested", "model", "huge"],
 )

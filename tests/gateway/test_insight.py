@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from relay.cluster.plan import Member, Peer, Plan, Seat, Suspicion, View
-from relay.gateway.insight.rings import RingTotals
+from relay.gateway.insight.ring_metrics import RingTotals
 from relay.gateway.insight.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally
 

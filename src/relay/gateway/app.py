@@ -13,8 +13,8 @@ from starlette.exceptions import HTTPException
 from relay.gateway.api.routes import BODIES, Api
 from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import ApiError
-from relay.gateway.insight.requests import RequestMetrics
-from relay.gateway.insight.rings import RingMetrics
+from relay.gateway.insight.request_metrics import RequestMetrics
+from relay.gateway.insight.ring_metrics import RingMetrics
 from relay.gateway.insight.routes import insight_router
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import ApiKeys, KeyGate
@@ -49,10 +49,10 @@ async def _refuse(_: Request, error: ApiError) -> Response:
 
 
 async def _refuse_route(request: Request, error: HTTPException) -> Response:
+    """An unknown path or method gets the same error object as any other refusal."""
     code = HTTPStatus(error.status_code).name.lower()
-    response = ApiError(
-        error.status_code, code, f"{error.detail}: {request.method} {request.scope['path']}"
-    ).response()
+    message = f"{error.detail}: {request.method} {request.scope['path']}"
+    response = ApiError(error.status_code, code, message).response()
     response.headers.update(error.headers or {})
     return response
 

@@ -16,7 +16,7 @@ from relay.gateway.api.orders import Choice, Order
 from relay.gateway.api.outlets import EventOutlet, Outlet, WholeOutlet
 from relay.gateway.api.replies import Piece, Reply
 from relay.gateway.errors import ApiError, error_for
-from relay.gateway.insight.requests import RequestMetrics, Stopwatch
+from relay.gateway.insight.request_metrics import RequestMetrics, Stopwatch
 from relay.gateway.interface import Cluster, Stream, StreamError
 
 KEEP_ALIVE_S = 5.0
@@ -46,23 +46,23 @@ class Exchange(Response):
                 serving.cancel()
         finally:
             self._close_streams()
-            self._record()
+            self._account()
 
     async def _serve(self, scope: Scope, receive: Receive, send: Send) -> None:
         choices = self._order.choices
-        if refusal := await self._attempt(self._admit(choice) for choice in choices):
+        if refusal := await self._for_each_choice(self._admit(choice) for choice in choices):
             await refusal.response()(scope, receive, send)
             return
         outlet = (EventOutlet if self._order.body.stream else WholeOutlet)(self._order, self._reply, send)
         await outlet.open()
-        if error := await self._attempt(self._relay(choice, outlet) for choice in choices):
+        if error := await self._for_each_choice(self._relay(choice, outlet) for choice in choices):
             await outlet.fail(error)
             return
         self._outcome = "complete"
         await outlet.finish()
 
-    async def _attempt(self, steps: Iterable[Coroutine[None, None, None]]) -> ApiError | None:
-        """Run a step for each choice. If one fails they all do."""
+    async def _for_each_choice(self, steps: Iterable[Coroutine[None, None, None]]) -> ApiError | None:
+        """Run their steps side by side. If one fails they all do."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 for step in steps:
@@ -85,9 +85,8 @@ class Exchange(Response):
 
     async def _admit(self, choice: Choice) -> None:
         if choice.transcript.finish_reason is None:
-            self._streams[choice.index] = await self._cluster.start(
-                choice.job, tuple(choice.transcript.tokens)
-            )
+            committed = tuple(choice.transcript.tokens)  # Those that it resumes from.
+            self._streams[choice.index] = await self._cluster.start(choice.job, committed)
 
     async def _relay(self, choice: Choice, outlet: Outlet) -> None:
         transcript = choice.transcript
@@ -102,15 +101,14 @@ class Exchange(Response):
             stopwatch.lap(len(tokens), transcript.finish_reason, time.monotonic())
             if transcript.finish_reason is not None:
                 self._streams.pop(choice.index).close()  # The ring should not wait for a slow reader.
-            await outlet.put(
-                choice, Piece([*tokens], text, [*progress.logprobs[: len(tokens)]], [*progress.trace])
-            )
+            logprobs = progress.logprobs[: len(tokens)]
+            await outlet.put(choice, Piece([*tokens], text, [*logprobs], [*progress.trace]))
 
     def _close_streams(self) -> None:
         while self._streams:
             self._streams.popitem()[1].close()
 
-    def _record(self) -> None:
+    def _account(self) -> None:
         self._metrics.count_outcome(self._outcome)
         choices = self._order.choices
         log.info(

@@ -21,6 +21,8 @@ DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back anothe
 
 @dataclass(frozen=True, slots=True)
 class Choice:
+    """One of a request's outputs: what a ring is asked for, and what has come of it so far."""
+
     index: int
     seed: int  # A request for one choice with this seed gives the same output.
     job: Job
@@ -29,6 +31,8 @@ class Choice:
 
 @dataclass(frozen=True, slots=True)
 class Order:
+    """A request that the model can serve."""
+
     body: GenerationBody
     seed: int
     choices: Sequence[Choice]

@@ -53,7 +53,7 @@ class EventOutlet:
         await self._event(b"[DONE]", last=True)
 
     async def fail(self, error: ApiError) -> None:
-        await self._event(_encode(error.body(self._reply.checkpoint())), last=True)
+        await self._event(_encode(error.body(self._reply.committed())), last=True)
 
     async def _event(self, data: bytes, *, last: bool = False) -> None:
         # A choice that is waiting for a slow reader is cancelled when another fails. Its event is
@@ -81,7 +81,7 @@ class WholeOutlet:
         await self._respond(200, {}, _encode(self._reply.whole(self._pieces)))
 
     async def fail(self, error: ApiError) -> None:
-        await self._respond(error.status, error.headers, _encode(error.body(self._reply.checkpoint())))
+        await self._respond(error.status, error.headers, _encode(error.body(self._reply.committed())))
 
     async def _respond(self, status: int, headers: dict[str, str], body: bytes) -> None:
         content = {"content-type": "application/json", "content-length": str(len(body))}

@@ -59,19 +59,19 @@ class Reply(ABC):
         choices = [self._choice(*pair) for pair in zip(self._order.choices, pieces, strict=True)]
         return {**self._heading, "choices": choices, "usage": self._usage()}
 
-    def checkpoint(self) -> Json:
+    def committed(self) -> Json:
         """What an error carries, so that its stream can be resumed."""
         prefixes = [
             {"text": choice.transcript.text, "token_ids": choice.transcript.tokens}
             for choice in self._order.choices
         ]
-        checkpoint: Json = {"committed": prefixes[0], "seed": self._order.seed}
+        fields: Json = {"committed": prefixes[0], "seed": self._order.seed}
         if len(prefixes) > 1:
-            checkpoint["choices"] = [
+            fields["choices"] = [
                 {"index": choice.index, "seed": choice.seed, "committed": prefixes[choice.index]}
                 for choice in self._order.choices
             ]
-        return checkpoint
+        return fields
 
     def _choice(self, choice: Choice, piece: Piece) -> Json:
         body = self._order.body

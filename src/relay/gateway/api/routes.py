@@ -1,4 +1,4 @@
-"""The API's routes."""
+"""The routes for clients. Each takes in a body; those that generate then hand over to an `Exchange`."""
 
 import time
 
@@ -7,12 +7,12 @@ from fastapi.responses import JSONResponse
 
 from relay.gateway.api.bodies import Body, ChatBody, CompletionBody, DetokenizeBody, TokenizeBody
 from relay.gateway.api.exchange import Exchange
-from relay.gateway.api.intake import Intake
 from relay.gateway.api.orders import order_chat, order_completion
 from relay.gateway.api.replies import ChatReply, CompletionReply
 from relay.gateway.api.served import ServedModel
+from relay.gateway.api.uploads import Uploads
 from relay.gateway.errors import bad_field
-from relay.gateway.insight.requests import RequestMetrics
+from relay.gateway.insight.request_metrics import RequestMetrics
 from relay.gateway.interface import Cluster
 
 BODIES: tuple[type[Body], ...] = (CompletionBody, ChatBody, TokenizeBody, DetokenizeBody)
@@ -24,7 +24,7 @@ class Api:
         self._cluster = cluster
         self._metrics = metrics
         self._started = int(time.time())
-        self._intake = Intake(model.context)
+        self._uploads = Uploads(model.context)
 
     def router(self) -> APIRouter:
         router = APIRouter()
@@ -41,23 +41,23 @@ class Api:
 
     async def complete(self, request: Request) -> Response:
         tenant = request.scope.get("tenant")
-        order = await self._intake.take(
+        order = await self._uploads.take(
             request, lambda content: order_completion(CompletionBody.parse(content), self._model, tenant)
         )
         return Exchange(order, CompletionReply(order, self._model), self._cluster, self._metrics)
 
     async def chat(self, request: Request) -> Response:
         tenant = request.scope.get("tenant")
-        order = await self._intake.take(
+        order = await self._uploads.take(
             request, lambda content: order_chat(ChatBody.parse(content), self._model, tenant)
         )
         return Exchange(order, ChatReply(order, self._model), self._cluster, self._metrics)
 
     async def tokenize(self, request: Request) -> Response:
-        return await self._intake.take(request, self._tokenize)
+        return await self._uploads.take(request, self._tokenize)
 
     async def detokenize(self, request: Request) -> Response:
-        return await self._intake.take(request, self._detokenize)
+        return await self._uploads.take(request, self._detokenize)
 
     def _tokenize(self, content: bytes) -> Response:
         body = TokenizeBody.parse(content)

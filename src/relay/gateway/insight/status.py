@@ -33,9 +33,8 @@ class Ring(Struct, frozen=True):
     ring: int
     generation: int
     state: Literal["serving", "draining", "down"]
-    report: (
-        dict[str, Any] | None
-    )  # Its head's `RingStatus` with every field named, once that head has spoken.
+    # Its head's `RingStatus` with every field named, once that head has spoken.
+    report: dict[str, Any] | None
 
 
 class Status(Struct, frozen=True):

@@ -2,6 +2,9 @@
 
 const PLOT = { left: 44, right: 1290, top: 10, bottom: 228 };
 const KINDS = ["fenced", "rejected", "accepted", "sent"]; // In the order that they are painted.
+// The trace calls a row `fenced` if it was in flight when its epoch ended. The figures' "windows fenced"
+// are only those that a stage dropped, so the legend uses the word that the metrics do.
+const NOUNS = { sent: "windows sent", accepted: "accepted", rejected: "rejected", fenced: "abandoned" };
 const HEADROOM_ROWS = 10;
 const TICKS = 8;
 
@@ -30,7 +33,7 @@ class Timeline {
       this.#marks.push(this.#windows.at(-1));
       return;
     }
-    // The first of the fenced rows is the rejected one, which has a mark of its own.
+    // The first of the abandoned rows is the rejected one, which has a mark of its own.
     for (let row = kind === "fenced" ? position + 1 : position; row < position + rows; row++) {
       const carrier = this.#windows.find((sent) => row < sent.position + sent.rows) ?? this.#windows.at(-1);
       this.#marks.push({ kind, position: row, rows: 1, fromMs: carrier?.fromMs ?? toMs, toMs });
@@ -40,9 +43,8 @@ class Timeline {
 
 function drawTimeline(marks, spanMs) {
   const byKind = Object.fromEntries(KINDS.map((kind) => [kind, marks.filter((mark) => mark.kind === kind)]));
-  const noun = (kind) => (kind === "sent" ? "windows sent" : kind);
   byId("legend").replaceChildren(
-    ...KINDS.toReversed().map((kind) => html("span", { class: kind }, `${byKind[kind].length} ${noun(kind)}`)),
+    ...KINDS.toReversed().map((kind) => html("span", { class: kind }, `${byKind[kind].length} ${NOUNS[kind]}`)),
   );
   const judged = [...byKind.accepted, ...byKind.rejected].map((mark) => mark.position);
   if (!judged.length) {

@@ -19,10 +19,7 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     "vllm:spec_decode_num_drafts": ("Windows that held a guess.", lambda ring: ring.tally.windows),
     "vllm:spec_decode_num_draft_tokens": ("Guesses sent.", lambda ring: ring.tally.guesses),
     "vllm:spec_decode_num_accepted_tokens": ("Guesses accepted.", lambda ring: ring.tally.accepted),
-    "vllm:prefix_cache_queries": (
-        "Prompt rows asked for.",
-        lambda ring: ring.tally.prompt_rows,
-    ),
+    "vllm:prefix_cache_queries": ("Prompt rows asked for.", lambda ring: ring.tally.prompt_rows),
     "vllm:prefix_cache_hits": ("Prompt rows found in the prefix cache.", lambda ring: ring.tally.cached_rows),
     "relay:committed_tokens": ("Tokens verified, for all gateways.", lambda ring: ring.tally.committed),
     "relay:stopped_guesses": ("Guesses that the head kept from leaving.", lambda ring: ring.tally.stopped),

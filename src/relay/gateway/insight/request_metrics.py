@@ -2,27 +2,8 @@
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
-_SECONDS = (
-    0.001,
-    0.0025,
-    0.005,
-    0.01,
-    0.025,
-    0.05,
-    0.1,
-    0.15,
-    0.2,
-    0.3,
-    0.5,
-    1,
-    2.5,
-    5,
-    10,
-    20,
-    60,
-    180,
-    600,
-)
+_FRACTIONS_OF_A_SECOND = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5)
+_SECONDS = (*_FRACTIONS_OF_A_SECOND, 1, 2.5, 5, 10, 20, 60, 180, 600)
 _TOKENS = tuple(step * 10**power for power in range(6) for step in (1, 2, 5))
 
 
@@ -32,9 +13,8 @@ class RequestMetrics:
             return Counter(name, meaning, ["model_name", *labels], registry=registry)
 
         def histogram(name: str, meaning: str, buckets: tuple[float, ...]) -> Histogram:
-            return Histogram(name, meaning, ["model_name"], registry=registry, buckets=buckets).labels(
-                model_name
-            )
+            family = Histogram(name, meaning, ["model_name"], registry=registry, buckets=buckets)
+            return family.labels(model_name)
 
         self._model_name = model_name
         self._outcomes = counter("relay:requests", "HTTP requests, by how they ended.", "outcome")

@@ -11,7 +11,7 @@ from relay.gateway.errors import ApiError
 
 # Tokenising takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
 BODY_BYTES_PER_POSITION = 32
-LEAST_BODY_LIMIT_BYTES = 2**20
+MIN_BODY_LIMIT_BYTES = 2**20
 MAX_HELD_BYTES = 64 * 2**20  # Of all the bodies that are arriving or waiting for a thread.
 MAX_UPLOAD_S = 30.0
 INLINE_BODY_BYTES = 2048  # About a millisecond of tokenising.
@@ -20,10 +20,10 @@ THREADS = 2
 _Prepared = TypeVar("_Prepared")
 
 
-class Intake:
+class Uploads:
     def __init__(self, context: int) -> None:
-        self._limit_bytes = max(LEAST_BODY_LIMIT_BYTES, context * BODY_BYTES_PER_POSITION)
-        self._threads = ThreadPoolExecutor(THREADS, "intake")
+        self._limit_bytes = max(MIN_BODY_LIMIT_BYTES, context * BODY_BYTES_PER_POSITION)
+        self._threads = ThreadPoolExecutor(THREADS, "uploads")
         self._held_bytes = 0
 
     async def take(self, request: Request, prepare: Callable[[bytes], _Prepared]) -> _Prepared:
