@@ -21,12 +21,12 @@ def read_gguf(path: Path) -> Source:
     reader = gguf.GGUFReader(path)
     fields = {name: field.contents() for name, field in reader.fields.items()}
     tensors = {tensor.name: tensor for tensor in reader.tensors}
-    architecture, words = fields["general.architecture"], _under("tokenizer.ggml.", fields)
+    architecture, tokenizer_fields = fields["general.architecture"], _under("tokenizer.ggml.", fields)
     if architecture not in ARCHITECTURES:
         raise unsupported(f"the architecture {architecture!r}")
     if fields.get("split.count", 1) > 1:
         raise unsupported("a GGUF file in several parts (llama-gguf-split --merge joins them)")
-    config = _config(_under(f"{architecture}.", fields), words, tensors)
+    config = _config(_under(f"{architecture}.", fields), tokenizer_fields, tensors)
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH[architecture.upper()], config.layers)
     stored = {name: names.get_name(name, (".weight", ".bias")) or name for name in config.shapes}
     # A tensor that we would not use means arithmetic that we do not have.
@@ -41,19 +41,30 @@ def read_gguf(path: Path) -> Source:
         return _split_pairs(values, config.head_width) if interleaved else values
 
     template = fields.get("tokenizer.chat_template")
-    return Source(config, (path,), tensor, lambda: build_tokenizer(words), template, special_tokens(words))
+    return Source(
+        config,
+        (path,),
+        tensor,
+        lambda: build_tokenizer(tokenizer_fields),
+        template,
+        special_tokens(tokenizer_fields),
+    )
 
 
 def _under(prefix: str, fields: dict[str, Any]) -> dict[str, Any]:
     return {name.removeprefix(prefix): value for name, value in fields.items() if name.startswith(prefix)}
 
 
-def _config(shape: dict[str, Any], words: dict[str, Any], tensors: Tensors) -> Config:
+def _config(shape: dict[str, Any], tokenizer_fields: dict[str, Any], tensors: Tensors) -> Config:
     if shape.get("rope.scaling.type", "none") != "none":
         raise unsupported(f"the rotary scaling {shape['rope.scaling.type']!r}")
     heads, divisors = shape["attention.head_count"], tensors.get("rope_freqs.weight")
-    ends = {words[name] for name in ("eos_token_id", "eot_token_id", "eom_token_id") if name in words}
-    ends |= {token for token, text in enumerate(words["tokens"]) if text in END_OF_TURN}
+    ends = {
+        tokenizer_fields[name]
+        for name in ("eos_token_id", "eot_token_id", "eom_token_id")
+        if name in tokenizer_fields
+    }
+    ends |= {token for token, text in enumerate(tokenizer_fields["tokens"]) if text in END_OF_TURN}
     return Config(
         layers=shape["block_count"],
         width=shape["embedding_length"],
@@ -61,7 +72,7 @@ def _config(shape: dict[str, Any], words: dict[str, Any], tensors: Tensors) -> C
         heads=heads,
         key_heads=shape.get("attention.head_count_kv", heads),
         head_width=shape.get("attention.key_length", shape["embedding_length"] // heads),
-        vocabulary=len(words["tokens"]),
+        vocabulary=len(tokenizer_fields["tokens"]),
         context=shape["context_length"],
         end_of_text=tuple(sorted(ends)),
         norm_epsilon=shape["attention.layer_norm_rms_epsilon"],

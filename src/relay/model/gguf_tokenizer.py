@@ -1,4 +1,4 @@
-"""Rebuilds a tokenizer from a GGUF file's `tokenizer.ggml.*` fields, here called its words."""
+"""Rebuilds a tokenizer from a GGUF file's `tokenizer.ggml.*` fields, named without that prefix."""
 
 from typing import Any
 
@@ -7,7 +7,7 @@ from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalize
 
 from relay.model.config import CheckpointError
 
-Words = dict[str, Any]
+Fields = dict[str, Any]
 
 SPECIAL_TOKENS = {"bos_token": "bos", "eos_token": "eos", "pad_token": "padding", "unk_token": "unknown"}
 SPACE = "\u2581"  # SentencePiece's.
@@ -20,35 +20,39 @@ SPLITS = {"llama-bpe": SPLIT % r"\p{N}{1,3}", "qwen2": SPLIT % r"\p{N}"}
 GPT2_SPLITS = ("gpt-2", "smollm")
 
 
-def special_tokens(words: Words) -> dict[str, str]:
-    ids = {name: words.get(f"{field}_token_id") for name, field in SPECIAL_TOKENS.items()}
-    return {name: words["tokens"][token] for name, token in ids.items() if token is not None}
+def special_tokens(fields: Fields) -> dict[str, str]:
+    ids = {name: fields.get(f"{field}_token_id") for name, field in SPECIAL_TOKENS.items()}
+    return {name: fields["tokens"][token] for name, token in ids.items() if token is not None}
 
 
-def build_tokenizer(words: Words) -> Tokenizer:
-    vocabulary = {text: token for token, text in enumerate(words["tokens"])}
-    is_sentencepiece = words["model"] == "llama"
-    tokenizer = _sentencepiece(words, vocabulary) if is_sentencepiece else _byte_level(words, vocabulary)
+def build_tokenizer(fields: Fields) -> Tokenizer:
+    vocabulary = {text: token for token, text in enumerate(fields["tokens"])}
+    is_sentencepiece = fields["model"] == "llama"
+    tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
         AddedToken(text, special=kind != TokenType.USER_DEFINED, normalized=False)
-        for text, kind in zip(words["tokens"], words["token_type"], strict=True)
+        for text, kind in zip(fields["tokens"], fields["token_type"], strict=True)
         if kind in (TokenType.CONTROL, TokenType.UNKNOWN, TokenType.USER_DEFINED)
     ]
     tokenizer.add_tokens(added)
-    if words.get("add_bos_token", is_sentencepiece or words.get("pre") == "llama-bpe"):
-        first = {"id": "bos", "ids": [words["bos_token_id"]], "tokens": [special_tokens(words)["bos_token"]]}
+    if fields.get("add_bos_token", is_sentencepiece or fields.get("pre") == "llama-bpe"):
+        first = {
+            "id": "bos",
+            "ids": [fields["bos_token_id"]],
+            "tokens": [special_tokens(fields)["bos_token"]],
+        }
         tokenizer.post_processor = processors.TemplateProcessing(single="bos $A", special_tokens=[first])
     return tokenizer
 
 
-def _byte_level(words: Words, vocabulary: dict[str, int]) -> Tokenizer:
-    split = words.get("pre", "gpt-2")
-    if words["model"] != "gpt2" or split not in (*SPLITS, *GPT2_SPLITS):
+def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
+    split = fields.get("pre", "gpt-2")
+    if fields["model"] != "gpt2" or split not in (*SPLITS, *GPT2_SPLITS):
         known = ", ".join(["SentencePiece", *SPLITS, *GPT2_SPLITS])
         raise CheckpointError(
-            f"the GGUF tokenizer {words['model']}/{split} is not supported: Relay reads {known}"
+            f"the GGUF tokenizer {fields['model']}/{split} is not supported: Relay reads {known}"
         )
-    merges = [tuple(merge.split(" ")) for merge in words["merges"]]
+    merges = [tuple(merge.split(" ")) for merge in fields["merges"]]
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, ignore_merges=split == "llama-bpe"))
     steps: list[pre_tokenizers.PreTokenizer] = []
     if split in SPLITS:
@@ -63,13 +67,13 @@ def _byte_level(words: Words, vocabulary: dict[str, int]) -> Tokenizer:
     return tokenizer
 
 
-def _sentencepiece(words: Words, vocabulary: dict[str, int]) -> Tokenizer:
+def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     """It lists no merges: any two pieces that make a third may merge, the best-scored result first."""
-    best_first = sorted(vocabulary, key=lambda text: -words["scores"][vocabulary[text]])
+    best_first = sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]])
     halves = ((text[:cut], text[cut:]) for text in best_first for cut in range(1, len(text)))
     merges = [(left, right) for left, right in halves if left in vocabulary and right in vocabulary]
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
-    prefixed = words.get("add_space_prefix", True)
+    prefixed = fields.get("add_space_prefix", True)
     tokenizer.normalizer = normalizers.Sequence(
         [normalizers.Prepend(SPACE)] * prefixed + [normalizers.Replace(" ", SPACE)]
     )
