@@ -4,16 +4,16 @@ PYTHON ?= $(shell python3.11 -c '' 2>/dev/null && echo python3.11 || echo python
 VENV := .venv
 BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet
-KERNELS := $(shell grep -rl --include='*.py' numba src/relay)
+KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
 
-.PHONY: setup run test lint format plots clean
+.PHONY: help setup run test lint format plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
 run: setup  ## Start the four cities, show a completion and keep serving. ARGS go to `relay up`.
 	exec $(BIN)/relay up --demo $(ARGS)
 
-test: setup $(VENV)/.tools  ## ARGS go to pytest.
+test: setup $(VENV)/.tools  ## Run the tests. ARGS go to pytest.
 	$(BIN)/pytest --numprocesses=auto --dist=loadgroup $(ARGS)
 
 lint: $(VENV)/.tools  ## Format, style, types and the direction of imports.
@@ -22,15 +22,18 @@ lint: $(VENV)/.tools  ## Format, style, types and the direction of imports.
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-format: $(VENV)/.tools
+format: $(VENV)/.tools  ## Mend what the linters can by themselves.
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
 
 plots: setup  ## Measure and redraw docs/plots. ARGS go to `python -m experiments.failures`.
 	$(BIN)/python -m experiments.failures $(ARGS)
 
-clean:
+clean:  ## Remove what was installed, and the local clusters' state.
 	rm -rf $(VENV) .relay
+
+help:  ## List these.
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-8s%s\n", $$1, $$2 }' Makefile
 
 $(VENV)/.created:
 	@$(PYTHON) -c 'import sys; sys.exit("Relay needs Python 3.11: try make PYTHON=python3.11" if sys.version_info < (3, 11) else 0)'

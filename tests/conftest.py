@@ -7,15 +7,15 @@ import pytest
 
 from relay.link.certificates import issue
 from relay.link.tls import Credentials
-from relay.testbed.layout import NODE_ENVIRONMENT, cores
+from relay.model.cores import cores
+from relay.testbed.layout import NODE_ENVIRONMENT
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
 
 CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
 
-os.environ.update(
-    NODE_ENVIRONMENT
-)  # Before NumPy loads, or each test process starts a thread for every core.
+# Before NumPy loads, or each test process starts a thread for every core.
+os.environ.update(NODE_ENVIRONMENT)
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -17,7 +17,7 @@ from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.model.checkpoint import open_checkpoint
 from relay.model.interface import Sampling
-from relay.model.reference import Job, decode_all
+from relay.model.reference import Task, decode_all
 from relay.testbed.traffic.workload import Request
 
 MAX_ANSWER_TOKENS = 320
@@ -53,7 +53,7 @@ def main(model: Path, folder: Path, every: int = 8, processes: int | None = None
         chats = [[Message(role="user", content=ask(problem))] for problem in problems]
         prompts = [template.render(chat, add_generation_prompt=True) for chat in chats]
         jobs = [
-            Job(tokenizer.encode(prompt).ids, Sampling(seed, temperature, 1.0), MAX_ANSWER_TOKENS)
+            Task(tokenizer.encode(prompt).ids, Sampling(seed, temperature, 1.0), MAX_ANSWER_TOKENS)
             for seed, prompt in enumerate(prompts)
         ]
         outputs = enumerate(decode_all(model, jobs, processes))

@@ -43,9 +43,17 @@ class Chunk:
 
 class Client:
     def __init__(
-        self, urls: str | Sequence[str], api_key: str | None = None, *, patience_s: float = PATIENCE_S
+        self,
+        urls: str | Sequence[str],
+        api_key: str | None = None,
+        *,
+        patience_s: float = PATIENCE_S,
+        trust_env: bool = True,
     ) -> None:
-        """A broken stream is given up once no gateway has taken it further for `patience_s`."""
+        """A broken stream is given up once no gateway has taken it further for `patience_s`.
+
+        With `trust_env`, proxies that the environment names are used, as in httpx.
+        """
         self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
         if not self._urls:
             raise ValueError("a client needs at least one gateway's URL")
@@ -55,6 +63,7 @@ class Client:
             headers={"Authorization": f"Bearer {api_key}"} if api_key else {},
             timeout=httpx.Timeout(SILENCE_S, connect=CONNECT_S),
             limits=httpx.Limits(max_connections=None),
+            trust_env=trust_env,
         )
 
     def __enter__(self) -> Self:
@@ -80,7 +89,7 @@ class Client:
         body = {**fields, "stream": True, "return_token_ids": True}
         received: list[int] = []
         give_up_s: float | None = None
-        for attempt in itertools.count(1):
+        for tries in itertools.count(1):
             gateway = self._preferred
             try:
                 for chunk in self._read(self._urls[gateway] + path, body):
@@ -93,11 +102,10 @@ class Client:
             except (_Broken, httpx.TransportError) as failure:
                 give_up_s = give_up_s or time.monotonic() + self._patience_s
                 self._preferred = (gateway + 1) % len(self._urls)
-                if attempt % len(self._urls) == 0:
+                if tries % len(self._urls) == 0:
                     if time.monotonic() >= give_up_s:
-                        raise RelayError(
-                            f"No gateway would serve; {self._urls[gateway]}: {failure}"
-                        ) from None
+                        last = f"{self._urls[gateway]}: {failure}"
+                        raise RelayError(f"No gateway would serve; {last}") from None
                     time.sleep(RETRY_PAUSE_S)
 
     def _read(self, url: str, body: Mapping[str, object]) -> Iterator[Chunk]:

@@ -46,6 +46,12 @@ def test_the_command_decodes_a_workload_in_order_with_any_seed(tiny, tmp_path):
     assert lines == [{"id": name, "token_ids": tokens} for name, tokens in zip(seeds, expected, strict=True)]
 
 
+def test_the_command_heeds_a_logit_bias(tiny, tmp_path):
+    request = {"id": "r", "prompt": "a", "max_tokens": 3, "seed": 1, "logit_bias": {"7": 100}}
+
+    assert run_reference(tmp_path, tiny, [request]) == [{"id": "r", "token_ids": [7, 7, 7]}]
+
+
 @pytest.mark.parametrize(
     "flaw", [{"prompt": ""}, {"prompt": [64]}, {"max_tokens": 9999}, {"seed": "x"}], ids=str
 )

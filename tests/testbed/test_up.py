@@ -11,11 +11,12 @@ from pathlib import Path
 import httpx
 import psutil
 import pytest
+from rich.console import Console
 
 from relay.model.checkpoint import open_checkpoint
 from relay.model.interface import Sampling
 from relay.model.reference import decode, whole_model
-from relay.testbed import probes
+from relay.testbed import demo, probes
 from relay.testbed.control import Control
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
@@ -205,6 +206,24 @@ def test_two_clusters_cannot_share_a_state_folder(cluster: LocalCluster) -> None
 
 def test_a_fault_on_an_unknown_node_lists_the_known_ones(cluster: LocalCluster) -> None:
     assert "sydney-1" in complaint("fault", "kill", "hobart-1", "--url", cluster.url)
+
+
+def test_a_fault_goes_to_the_cluster_that_the_environment_names(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RELAY_URL", f"{cluster.url},http://{LOOPBACK}:1")
+    assert cluster.url in relay("fault", "nodes").stdout
+
+
+def test_the_demonstration_shows_the_same_tokens_twice(cluster: LocalCluster) -> None:
+    console = Console(record=True)
+    demo.show(console, cluster.url, api_keys=None)
+    assert "The same tokens" in console.export_text()
+
+
+@pytest.mark.parametrize("addresses", ["--listen=[::]:7000", "--listen=here:70000", "--advertise=no-port"])
+def test_a_worker_that_nobody_could_dial_gets_one_line_of_advice(addresses: str) -> None:
+    assert "--advertise" in complaint("worker", "--name=w", "--site=s", "--etcd=e", "--tls-dir=t", addresses)
 
 
 def test_a_fault_meant_for_another_machine_does_not_strike_this_one(cluster: LocalCluster) -> None:

@@ -7,34 +7,38 @@ from typing import Annotated
 
 from typer import Exit, Option
 
-from relay.cli import load_options as shared
+from relay.cli import load_options, options
 from relay.errors import UserError
+
+PIPE_COLUMNS = 160  # A pipe has no edge to wrap at.
 
 
 def bench(
-    workload: Annotated[list[str] | None, Option(help=f"{shared.WORKLOAD_HELP} May be repeated.")] = None,
-    streams: shared.Streams = None,
+    workload: Annotated[
+        list[str] | None, Option(help=f"{load_options.WORKLOAD_HELP} May be repeated.")
+    ] = None,
+    streams: load_options.Streams = None,
     concurrency: Annotated[
         int | None, Option(min=1, help="Keep this many in flight, instead of sending each at its time.")
     ] = None,
-    max_tokens: shared.MaxTokens = None,
+    max_tokens: load_options.MaxTokens = None,
     seed: Annotated[int, Option(help="Of a workload that is made here.")] = 0,
-    url: shared.Urls = None,
-    api_key: shared.ApiKey = None,
-    api_keys: shared.ApiKeys = None,
+    url: load_options.Urls = None,
+    api_key: load_options.ApiKey = None,
+    api_keys: load_options.ApiKeys = None,
     profile: Annotated[list[str] | None, Option(help="A name or a file. May be repeated.")] = None,
     speculation: Annotated[
         list[str] | None, Option(help="An arm to run. May be repeated.", show_default="off, adaptive")
     ] = None,
-    rings: shared.Rings = 1,
-    gateways: Annotated[int, Option(min=1)] = 1,
-    standby: shared.Standby = False,
-    model: shared.Model = None,
-    heads: shared.Heads = None,
+    rings: options.Rings = 1,
+    gateways: Annotated[int, Option(min=1, help="Of each cluster.")] = 1,
+    standby: options.Standby = False,
+    model: options.Model = None,
+    heads: options.Heads = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
-    reference: shared.Reference = None,
-    out: shared.Out = None,
+    reference: load_options.Reference = None,
+    out: load_options.Out = None,
 ) -> None:
     """Replay a workload on fresh clusters, or at a URL. Exits 1 unless every output is complete and exact."""
     from rich.console import Console
@@ -70,6 +74,6 @@ def bench(
         for run in progress.track(finished, len(trials), description="runs"):
             runs.append(run)
             save(runs, out)
-    report(runs, out, Console(width=None if sys.stdout.isatty() else 160))
+    report(runs, out, Console(width=None if sys.stdout.isatty() else PIPE_COLUMNS))
     if any(run.exact < run.requests for run in runs):
         raise Exit(1)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 from typer import Exit, Option, echo
 
-from relay.cli import load_options as shared
+from relay.cli import load_options, options
 from relay.errors import UserError
 
 DRILL_HELP = (
@@ -14,36 +14,36 @@ DRILL_HELP = (
     "blip, reset, drain, second-fault, kill-twice, etcd-leader, etcd-quorum, no-spare, planner "
     "or drain-gateway."
 )
-HANG_UP_SHARE = 0.05
-GATEWAYS = 2
+HANG_UP_SHARE = 0.05  # Of the clients, who leave on purpose.
+GATEWAYS = 2  # So that clients have another to resume on.
 STAGES = 4
 
 
 def chaos(
-    workload: Annotated[str, Option(help=shared.WORKLOAD_HELP)] = "steady",
-    streams: shared.Streams = None,
-    max_tokens: shared.MaxTokens = None,
+    workload: Annotated[str, Option(help=load_options.WORKLOAD_HELP)] = "steady",
+    streams: load_options.Streams = None,
+    max_tokens: load_options.MaxTokens = None,
     minutes: Annotated[float, Option(min=0, help="For how long to keep that many in flight.")] = 3,
     gap_s: Annotated[float, Option(min=0.1, help="The usual time between random faults.")] = 20,
     seed: Annotated[int, Option(help="Of the faults, and of a workload that is made here.")] = 0,
     drill: Annotated[list[str] | None, Option(help=DRILL_HELP)] = None,
-    url: shared.Urls = None,
-    api_key: shared.ApiKey = None,
-    api_keys: shared.ApiKeys = None,
+    url: load_options.Urls = None,
+    api_key: load_options.ApiKey = None,
+    api_keys: load_options.ApiKeys = None,
     check: Annotated[
         Path | None, Option(exists=True, dir_okay=False, help="Run nothing: judge this record.")
     ] = None,
     killed: Annotated[
         list[str] | None, Option(help="With --url or --check: a gateway's URL whose connections may break.")
     ] = None,
-    profile: str = "harbourline",
-    speculation: str = "adaptive",
-    rings: shared.Rings = 1,
-    standby: shared.Standby = False,
-    model: shared.Model = None,
-    heads: shared.Heads = None,
-    reference: shared.Reference = None,
-    out: shared.Out = None,
+    profile: options.Profile = "harbourline",
+    speculation: options.Speculation = "adaptive",
+    rings: options.Rings = 1,
+    standby: options.Standby = False,
+    model: options.Model = None,
+    heads: options.Heads = None,
+    reference: load_options.Reference = None,
+    out: load_options.Out = None,
 ) -> None:
     """Break a fresh cluster under load; with --url, only load one. Exits 1 if any promise was broken."""
     from dataclasses import replace
@@ -69,7 +69,7 @@ def chaos(
     oracle = prepared_oracle(model, requests, reference)
     dead = {base_url(gateway) for gateway in killed or []}
     judge = Judge(lambda exchange: exchange.url in dead)
-    options = Options(
+    cluster = Options(
         profile, speculation, model, heads, rings=rings, standby=standby, stages=STAGES, gateways=GATEWAYS
     )
     sustained = Load(
@@ -84,8 +84,8 @@ def chaos(
         results = [run.watch(gateways, judge)]
     elif drills:
         once = replace(run, load=Load(requests))
-        results = [replace(once, out=run.out / spec).drill(options, drills[spec]) for spec in drills]
+        results = [replace(once, out=run.out / spec).drill(cluster, drills[spec]) for spec in drills]
     else:
-        results = [run.script(options, random_script(seed, 60 * minutes, gap_s, STAGES, standby))]
+        results = [run.script(cluster, random_script(seed, 60 * minutes, gap_s, STAGES, standby))]
     if any(findings.breaches for findings in results):
         raise Exit(1)

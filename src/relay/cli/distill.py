@@ -1,6 +1,8 @@
 """`relay distill`: fit guess heads to a model."""
 
 import importlib.util
+import math
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -8,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from relay.cli import options
 from relay.errors import UserError
 
 if TYPE_CHECKING:
@@ -16,7 +19,7 @@ if TYPE_CHECKING:
 
 
 def distill(
-    model: Annotated[Path | None, typer.Option(help="A Hugging Face folder or GGUF file.")] = None,
+    model: options.Model = None,
     out: Annotated[Path | None, typer.Option(help="By default beside the model, where workers look.")] = None,
     minutes: Annotated[float, typer.Option(min=0.01, help="About how long to take.")] = 60,
     stages: Annotated[int, typer.Option(min=2, help="How many stages the model will be split into.")] = 4,
@@ -24,26 +27,26 @@ def distill(
         list[Path] | None,
         typer.Option(exists=True, help="Text to take prompts from. By default, Python code."),
     ] = None,
-    processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
+    processes: options.Processes = None,
 ) -> None:
     """Fit guess heads to a model, on text that it writes itself. Needs gigabytes of temporary files."""
     if importlib.util.find_spec("torch") is None:
-        raise UserError("distilling needs PyTorch: pip install 'relay[distill]'")
-    import psutil
+        raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
 
     from relay.guess.distill.corpus import read_corpus
     from relay.guess.distill.recipe import Job, choose_shape
     from relay.guess.heads import default_path
     from relay.model.checkpoint import open_checkpoint
+    from relay.model.cores import cores
 
     checkpoint = open_checkpoint(model)
     config, out = checkpoint.config, out or default_path(checkpoint)
     if stages > config.layers:
         raise UserError(f"{config.layers} layers cannot fill {stages} stages")
     _check_writable(out)
-    shape = choose_shape(config, early_layers=-(-config.layers // stages))
+    shape = choose_shape(config, early_layers=math.ceil(config.layers / stages))
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder:
-        job = Job(checkpoint.path, shape, Path(folder), 60 * minutes, processes or psutil.cpu_count() or 1)
+        job = Job(checkpoint.path, shape, Path(folder), 60 * minutes, processes or cores())
         fit = _run(job, read_corpus(corpus or []), _chat_turn(checkpoint))
     fit.heads.save(checkpoint, out)
     typer.echo(
@@ -65,6 +68,7 @@ def _check_writable(out: Path) -> None:
 
 
 def _chat_turn(checkpoint: "Checkpoint") -> str | None:
+    """A user's request as the model's chat template lays it out, if it has one."""
     from relay.gateway.api.bodies import Message
     from relay.gateway.api.chat_template import ChatTemplate
     from relay.guess.distill.corpus import REQUEST

@@ -5,13 +5,11 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from relay.cli.client_options import DEFAULT_URL, Url
 from relay.testbed.control import Control
 
 fault = typer.Typer(no_args_is_help=True, help="Kill, pause, cut and heal the nodes of a local cluster.")
 
-DEFAULT_URL = "http://127.0.0.1:8000"
-
-Url = Annotated[str, Option(help="Any gateway of the cluster.")]
 Names = Annotated[list[str], Argument(help="As `relay fault nodes` lists them.")]
 
 

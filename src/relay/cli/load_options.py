@@ -18,10 +18,6 @@ ApiKey = Annotated[str | None, Option(envvar="RELAY_API_KEY", help="For --url.")
 ApiKeys = Annotated[
     Path | None, Option(help="For --url: a gateway's file of keys. Each tenant's requests carry its own.")
 ]
-Rings = Annotated[int, Option(min=1)]
-Standby = Annotated[bool, Option("--standby", help="Give every stage a standby.")]
-Model = Annotated[Path | None, Option(exists=True, show_default="the toy")]
-Heads = Annotated[Path | None, Option(exists=True, help="Guess heads from `relay distill`.")]
 Reference = Annotated[
     Path | None,
     Option(exists=True, dir_okay=False, help="From `relay reference`. What it lacks is computed and cached."),

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from relay.cli import options
 from relay.errors import UserError
 
 
@@ -14,7 +15,7 @@ def simulate(
         int | None, typer.Option(help="Replay one run of random faults, and tell its story.")
     ] = None,
     seeds: Annotated[str, typer.Option(help="Try every seed from A up to B.", metavar="A:B")] = "0:100",
-    processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
+    processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
     ] = None,
@@ -62,7 +63,7 @@ def _replay_workload(workload: Path, streams: int | None, profile: str, speculat
 
     try:
         mode, requests = Speculation.parse(speculation), read_workload(workload)
-    except (OSError, ValueError) as error:
+    except ValueError as error:
         raise UserError(str(error)) from None
     records, status = replay(resized(requests, streams or len(requests)), load_profile(profile), mode)
     for name, value in figures(records).items():

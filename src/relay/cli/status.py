@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
-from relay.cli.remote import DEFAULT_URL, ApiKey, Url
+from relay.cli.client_options import DEFAULT_URL, ApiKey, Url
 from relay.errors import UserError
 
 if TYPE_CHECKING:
@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from relay.gateway.insight.status import Node, Ring, Status
 
 TIMEOUT_S = 10.0
+PIPE_COLUMNS = 200  # A pipe has no edge to wrap at.
 
 _COLOURS = {"healthy": "green", "serving": "green", "draining": "yellow", "suspected": "yellow"}
 
@@ -28,14 +29,14 @@ def status(
 
     from relay.gateway.insight.status import Status
 
-    document = _fetch(url.split(",")[0].rstrip("/"), api_key)
+    document = _fetch(url, api_key)
     if as_json:
         print(msgspec.json.format(document).decode())
         return
     cluster = msgspec.json.decode(document, type=Status)
     console = Console(highlight=False)
     if not console.is_terminal:
-        console.width = 200  # A pipe has no edge to wrap at.
+        console.width = PIPE_COLUMNS
     readiness = "[green]ready[/]" if cluster.ready else "[red]not ready[/]"
     console.print(f"[bold]{cluster.model}[/] is {readiness}. Streams recovered here: {cluster.recoveries}.")
     console.print(_ring_table(cluster), _node_table(cluster))

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option, secho
 
-from relay.cli.remote import DEFAULT_URL, ApiKey, Urls
+from relay.cli.client_options import DEFAULT_URL, ApiKey, Urls
 from relay.errors import UserError
 
 if TYPE_CHECKING:
@@ -87,8 +87,6 @@ def _show(stream: Iterable["Chunk"]) -> str:
     except RelayError as error:
         raise UserError(str(error)) from None
     tokens, elapsed_s = sum(len(chunk.token_ids) for chunk in chunks), time.monotonic() - started_s
-    figures = (
-        f"{tokens} tokens in {elapsed_s:.1f} s, {tokens / elapsed_s:.1f} a second; seed {chunks[-1].seed}"
-    )
-    secho(f"\n[{figures}]", err=True, dim=True)
+    speed = f"{tokens} tokens in {elapsed_s:.1f} s, {tokens / elapsed_s:.1f} a second"
+    secho(f"\n[{speed}; seed {chunks[-1].seed}]", err=True, dim=True)
     return "".join(chunk.text for chunk in chunks)

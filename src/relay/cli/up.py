@@ -8,36 +8,39 @@ from typing import Annotated
 from rich.console import Console
 from typer import Option
 
+from relay.cli import options
+
 
 def up(
-    profile: Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")] = "harbourline",
-    speculation: Annotated[str, Option(help="adaptive, off or fixed:N.")] = "adaptive",
-    model: Annotated[
-        Path | None, Option(help="A Hugging Face folder or GGUF file. Default: the toy.")
-    ] = None,
-    heads: Annotated[Path | None, Option(help="Guess heads from `relay distill`.")] = None,
+    profile: options.Profile = "harbourline",
+    speculation: options.Speculation = "adaptive",
+    model: options.Model = None,
+    heads: options.Heads = None,
     host: Annotated[str, Option(help="Where the gateways listen.")] = "127.0.0.1",
     port: Annotated[int, Option(min=0, max=65535, help="Of the first gateway; 0 takes a free one.")] = 8000,
-    state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd. Default: .relay/PORT.")] = None,
-    rings: Annotated[int, Option(min=1, help="Copies of the model, each across the cities.")] = 1,
+    state_dir: Annotated[
+        Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")
+    ] = None,
+    rings: options.Rings = 1,
     spares: Annotated[int, Option(min=0, help="Idle workers in each city.")] = 1,
-    standby: Annotated[
-        bool, Option("--standby", help="Give each stage a follower, for fast failover.")
-    ] = False,
-    stages: Annotated[int | None, Option(help="Of each ring. Default: one in each city.")] = None,
+    standby: options.Standby = False,
+    stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None,
     gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1,
     stall_s: Annotated[
         float | None, Option(help="How long a stream waits for a ring before it fails.")
     ] = None,
-    suspect_after_s: Annotated[float | None, Option(help="The silence that marks a stage as lost.")] = None,
-    api_keys: Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")] = None,
-    allow_unauthenticated: Annotated[
-        bool, Option("--allow-unauthenticated", help="Listen beyond loopback without keys.")
-    ] = False,
-    threads: Annotated[int | None, Option(min=1, help="For each worker. Default: by the cores.")] = None,
+    suspect_after_s: Annotated[
+        float | None, Option(help="The silence after which a stage is suspected.")
+    ] = None,
+    api_keys: options.ApiKeys = None,
+    allow_unauthenticated: options.AllowUnauthenticated = False,
+    threads: Annotated[
+        int | None, Option(min=1, help="For each worker.", show_default="by the cores")
+    ] = None,
     demo: Annotated[bool, Option("--demo", help="Show a completion with speculation off and on.")] = False,
 ) -> None:
     """Run a whole cluster on this machine, with emulated links between its cities."""
+    # Every parameter but `demo` is the field of `Options` with the same name.
     chosen = {name: value for name, value in locals().items() if name != "demo"}
     began_s = time.monotonic()
     for number in (signal.SIGINT, signal.SIGTERM):

@@ -31,7 +31,7 @@ log = structlog.get_logger()
 
 
 @dataclass(frozen=True)
-class RingsSettings:
+class GatewaySettings:
     name: str
     site: str
     address: str  # Where clients reach this gateway.
@@ -76,7 +76,7 @@ class Reader:
 class Rings:
     """Implements `Cluster`."""
 
-    def __init__(self, settings: RingsSettings, fingerprint: str, vocabulary: int) -> None:
+    def __init__(self, settings: GatewaySettings, fingerprint: str, vocabulary: int) -> None:
         self._vocabulary = vocabulary
         credentials = Credentials.load(settings.tls_dir)
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
@@ -92,7 +92,7 @@ class Rings:
 
     @classmethod
     @asynccontextmanager
-    async def joined(cls, settings: RingsSettings, checkpoint: Checkpoint) -> AsyncIterator["Rings"]:
+    async def joined(cls, settings: GatewaySettings, checkpoint: Checkpoint) -> AsyncIterator["Rings"]:
         fingerprint = checkpoint.fingerprint()
         planner = Planner(_planner_settings(settings, checkpoint, fingerprint))
         rings = cls(settings, fingerprint, checkpoint.config.vocabulary)
@@ -196,7 +196,7 @@ class Rings:
                 reader.news.set()
 
 
-def _planner_settings(settings: RingsSettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:
+def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:
     config = checkpoint.config
     if settings.stages > config.layers:
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
@@ -207,6 +207,6 @@ def _planner_settings(settings: RingsSettings, checkpoint: Checkpoint, fingerpri
         rings=settings.rings,
         standby=settings.standby,
         sites=settings.sites,
-        layer_bytes=4 * config.layer_weights,
+        layer_bytes=4 * config.layer_weights,  # Weights are held in 32 bits.
         cell_bytes=cell_bytes(config, layer_count=1),
     )

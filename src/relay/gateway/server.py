@@ -16,7 +16,7 @@ from relay.errors import UserError
 from relay.gateway.api.served import ServedModel
 from relay.gateway.app import build_app
 from relay.gateway.keys import ApiKeys
-from relay.gateway.rings import Rings, RingsSettings
+from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
 
 BACKLOG_CONNECTIONS = 4096
@@ -49,7 +49,7 @@ def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.sock
 
 async def serve(
     listener: socket.socket,
-    settings: RingsSettings,
+    settings: GatewaySettings,
     checkpoint: Checkpoint,
     keys: ApiKeys | None,
     drain_s: float,

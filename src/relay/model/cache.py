@@ -98,10 +98,9 @@ class PagedCache:
         page_bytes = planes.strides[0] + outputs.strides[0]
         if len(contents) != len(keys) * page_bytes:
             raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {page_bytes}")
+        pages = np.frombuffer(contents, np.float32).reshape(-1, page_bytes // 4)
         held = []
-        for key, floats in zip(
-            keys, np.frombuffer(contents, np.float32).reshape(-1, page_bytes // 4), strict=True
-        ):
+        for key, floats in zip(keys, pages, strict=True):
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:

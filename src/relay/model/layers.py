@@ -7,7 +7,6 @@ import numpy as np
 
 from relay.model.cache import PagedCache
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import cell_bytes
 from relay.model.interface import Draw, Floats, Ints, Logprobs, Rows
 from relay.model.kernels.crew import set_threads, threads
 from relay.model.kernels.dense import pack
@@ -16,7 +15,7 @@ from relay.model.kernels.jit import aligned
 from relay.model.rotary import rotary_table
 from relay.model.sampler import Sampler
 
-__all__ = ["LayerRange", "cell_bytes", "set_threads", "warm"]
+__all__ = ["LayerRange", "set_threads", "warm"]
 
 
 class LayerRange:
@@ -119,9 +118,8 @@ def _load_weights(checkpoint: Checkpoint, layers: range) -> Weights:
         """Join the named tensors of each layer. Only one layer's are in memory twice."""
         stacked = None
         for index, layer in enumerate(layers):
-            joined = arrange(
-                np.concatenate([checkpoint.tensor(f"model.layers.{layer}.{name}") for name in names])
-            )
+            tensors = [checkpoint.tensor(f"model.layers.{layer}.{name}") for name in names]
+            joined = arrange(np.concatenate(tensors))
             stacked = aligned(len(layers), *joined.shape) if stacked is None else stacked
             stacked[index] = joined
         assert stacked is not None

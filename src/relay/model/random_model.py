@@ -35,13 +35,13 @@ def write_random_checkpoint(
         "eos_token_id": 0,
     }
     shapes = from_hugging_face(fields, (0,)).shapes
-    words = {
+    tokenizer_fields = {
         "eos_token": END_OF_TEXT,
         "chat_template": "{% for m in messages %}{{ m.content }}\n{% endfor %}",
     }
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "config.json").write_text(json.dumps(fields))
-    (folder / "tokenizer_config.json").write_text(json.dumps(words))
+    (folder / "tokenizer_config.json").write_text(json.dumps(tokenizer_fields))
     _tokenizer(vocabulary).save(str(folder / "tokenizer.json"))
     save_file({name: _tensor(seed, name, shapes[name]) for name in shapes}, folder / "model.safetensors")
     return folder

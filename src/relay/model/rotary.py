@@ -41,9 +41,8 @@ def _frequencies(config: Config) -> Floats:
 
 def _stretch(frequencies: Floats, scaling: Llama3Scaling) -> Floats:
     turns = scaling.original_max_position_embeddings / (math.tau / frequencies)
-    kept = ((turns - scaling.low_freq_factor) / (scaling.high_freq_factor - scaling.low_freq_factor)).clip(
-        0, 1
-    )
+    band = scaling.high_freq_factor - scaling.low_freq_factor
+    kept = ((turns - scaling.low_freq_factor) / band).clip(0, 1)
     return np.asarray((1 - kept) * frequencies / scaling.factor + kept * frequencies, np.float32)
 
 

@@ -15,7 +15,9 @@ from relay.model.kernels.crew import threads
 from relay.model.kernels.dense import PANEL, matmul, pack, rms_norm
 from relay.model.kernels.jit import aligned
 
-BATCH_LOGITS = 4 * 2**20  # Bounds the memory that sampling takes, whatever the step.
+# These bound the memory that sampling takes, whatever the step.
+BATCH_LOGITS = 4 * 2**20
+BATCH_ROWS = 512
 
 
 class Sampler:
@@ -27,7 +29,7 @@ class Sampler:
         self.matrix = pack(checkpoint.output_matrix())
         self._epsilon = checkpoint.config.norm_epsilon
         columns = padded(self.vocabulary)
-        self._logits = aligned(max(1, min(BATCH_LOGITS // columns, 512)), columns)
+        self._logits = aligned(max(1, min(BATCH_LOGITS // columns, BATCH_ROWS)), columns)
 
     def logits(self, states: Floats) -> Floats:
         out = np.empty((len(states), self.vocabulary), np.float32)
@@ -107,10 +109,8 @@ def adjust(logits: Floats, draws: Sequence[Draw]) -> None:
 def _penalise(logits: Floats, draw: Draw) -> None:
     how, output = draw.sampling, np.array(draw.output, np.intp)
     if how.repetition_penalty != 1:
-        seen, penalty = (
-            np.concatenate([np.array(draw.prompt, np.intp), output]),
-            np.float32(how.repetition_penalty),
-        )
+        seen = np.concatenate([np.array(draw.prompt, np.intp), output])
+        penalty = np.float32(how.repetition_penalty)
         logits[seen] = np.where(logits[seen] > 0, logits[seen] / penalty, logits[seen] * penalty)
     written, counts = np.unique(output, return_counts=True)
     logits[written] -= (how.frequency_penalty * counts + how.presence_penalty).astype(np.float32)

@@ -1,18 +1,15 @@
 """`relay up --demo`: the same completion with speculation off and on, streamed to the terminal."""
 
-import json
 import time
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
-import httpx
 from rich.console import Console
 
+from relay.client import Client, RelayError
 from relay.errors import UserError
 from relay.testbed import probes
 
-DEMO_TIMEOUT_S = 60.0
+PATIENCE_S = 10.0
 PROMPT = """\
     def __lt__(self, other):
         if not isinstance(other, Version):
@@ -25,40 +22,30 @@ PROMPT = """\
         return self._key <= other._key
 
     def __"""
-REQUEST = {"prompt": PROMPT, "max_tokens": 48, "temperature": 0.7, "seed": 1, "ignore_eos": True}
+REQUEST = {"max_tokens": 48, "temperature": 0.7, "seed": 1, "ignore_eos": True}
 
 
 def show(console: Console, url: str, api_keys: Path | None) -> None:
-    with probes.client(url, api_keys) as http:
-        off_tokens, off_rate = _complete(console, http, "Speculation off", {"speculation": "off"})
-        on_tokens, on_rate = _complete(console, http, "Speculation on", {})
+    with Client(url, probes.first_key(api_keys), patience_s=PATIENCE_S, trust_env=False) as client:
+        off_tokens, off_rate = _complete(console, client, "off")
+        on_tokens, on_rate = _complete(console, client, "on")
     verdict = "The same tokens" if on_tokens == off_tokens else "[red]DIFFERENT tokens[/red]"
     console.print(f"\n[bold]{verdict}, {on_rate / off_rate:.1f} times as fast.[/bold]")
     console.print("This code repeats itself, as edits do, so it is easy to guess. Fresh text gains less.\n")
 
 
-def _complete(
-    console: Console, http: httpx.Client, title: str, extra: dict[str, str]
-) -> tuple[list[int], float]:
-    console.print(f"\n[bold]{title}[/bold]")
+def _complete(console: Console, client: Client, speculation: str) -> tuple[list[int], float]:
+    """The tokens, and how many came a second."""
+    console.print(f"\n[bold]Speculation {speculation}[/bold]")
     console.out(PROMPT, style="dim", end="")
     tokens: list[int] = []
     began_s = time.monotonic()
-    for choice in _choices(http, {**REQUEST, **extra, "stream": True, "return_token_ids": True}):
-        tokens += choice.get("token_ids") or []
-        console.out(choice["text"], end="")
+    try:
+        for chunk in client.complete(PROMPT, **REQUEST, speculation=speculation):
+            tokens += chunk.token_ids
+            console.out(chunk.text, end="")
+    except RelayError as error:
+        raise UserError(f"the demonstration failed: {error}") from None
     rate = len(tokens) / (time.monotonic() - began_s)
     console.print(f"\n[cyan]{len(tokens)} tokens at {rate:.1f} a second[/cyan]")
     return tokens, rate
-
-
-def _choices(http: httpx.Client, body: dict[str, Any]) -> Iterator[dict[str, Any]]:
-    with http.stream("POST", "/v1/completions", json=body, timeout=DEMO_TIMEOUT_S) as reply:
-        if reply.is_error:
-            raise UserError(f"the demonstration was refused: {reply.read().decode()}")
-        for line in reply.iter_lines():
-            if line.startswith("data: {"):
-                event = json.loads(line.removeprefix("data: "))
-                if "error" in event:
-                    raise UserError(f"the demonstration failed: {event['error']['message']}")
-                yield from event["choices"]

@@ -78,7 +78,7 @@ class Etcd:
     def endpoints(self) -> list[str]:
         return [member.endpoint for member in self.members]
 
-    def found(self) -> None:
+    def bootstrap(self) -> None:
         """Start every member on an empty disk, as a new cluster."""
         for member in self.members:
             member.kill()
@@ -93,7 +93,7 @@ class Etcd:
                 self.start(member)
             elif member.process.poll() is not None:
                 if sum(not other.has_lost_disk for other in self.members) <= MEMBERS // 2:
-                    self.found()  # No quorum is left to admit anyone. The nodes will register again.
+                    self.bootstrap()  # No quorum is left to admit anyone. The nodes will register again.
                 elif member.has_lost_disk:
                     self.rejoin(member)
                 else:
@@ -191,6 +191,6 @@ def running_etcd(state_dir: Path, credentials: Credentials) -> Iterator[Etcd]:
     """An etcd on its own, serving. Members that are killed stay down until they are started again."""
     with closing(Ports()) as ports, closing(ProcessGroup()) as group:
         etcd = Etcd(state_dir, credentials, group, ports)
-        etcd.found()
+        etcd.bootstrap()
         etcd.wait_until_serving()
         yield etcd

@@ -3,7 +3,6 @@
 These are the commands an operator would run on real machines, with `--proxy` pointing at the emulator.
 """
 
-import os
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ from itertools import cycle, islice
 from pathlib import Path
 from typing import Literal
 
+from relay.model.cores import cores
 from relay.testbed.emulator.network import Host
 from relay.testbed.options import Options, flags
 from relay.testbed.processes import LOOPBACK, RELAY, Ports
@@ -104,7 +104,3 @@ class Layout:
             api_keys=self.options.api_keys,
             allow_unauthenticated=self.options.allow_unauthenticated,
         )
-
-
-def cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -7,17 +7,20 @@ from typing import Any
 
 import httpx
 
+from relay.gateway.keys import read_keys
 from relay.testbed.control import NodeState
 from relay.testbed.options import Options
 
 PROBE_TIMEOUT_S = 5.0
 
 
+def first_key(api_keys: Path | None) -> str | None:
+    return next(iter(read_keys(api_keys))) if api_keys else None
+
+
 def client(url: str, api_keys: Path | None) -> httpx.Client:
     """Carries the first of the cluster's keys, if it has any."""
-    lines = api_keys.read_text().splitlines() if api_keys else []
-    keys = [line.split()[0] for line in lines if line.strip() and not line.startswith("#")]
-    headers = {"Authorization": f"Bearer {keys[0]}"} if keys else {}
+    headers = {"Authorization": f"Bearer {key}"} if (key := first_key(api_keys)) else {}
     # Plain HTTP on this machine: loading the system's authorities would only cost time.
     return httpx.Client(base_url=url, headers=headers, timeout=PROBE_TIMEOUT_S, trust_env=False, verify=False)
 

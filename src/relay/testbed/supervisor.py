@@ -30,7 +30,7 @@ START_TIMEOUT_S = 300.0  # After the kernels are compiled.
 
 _WARM = "from relay.worker.warm import warm; warm()"
 
-Tell = Callable[[str], None]
+Tell = Callable[[str], None]  # Shows a line of news to whoever is watching.
 
 
 class Supervisor:
@@ -52,9 +52,8 @@ class Supervisor:
         self._start("etcd", "emulator")
         tell("Preparing the kernels; the first time, this compiles them")
         self._warm()
-        tell(
-            f"Starting {len(self.layout.workers)} workers in {', '.join(self.layout.sites)}, and the gateway"
-        )
+        sites = ", ".join(self.layout.sites)
+        tell(f"Starting {len(self.layout.workers)} workers in {sites}, and the gateway")
         self._start("worker", "gateway")
         if not wait_until(self._is_healthy, START_TIMEOUT_S):
             raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.state_dir / 'logs'}")

@@ -9,7 +9,7 @@ from relay.testbed.simulator.simulation import Simulation
 from relay.testbed.simulator.world import Action
 
 # From a blip that must replace nothing, to an absence that outlasts a lease.
-SHORTEST_S, LONGEST_S = 0.05, 12.0
+MIN_S, MAX_S = 0.05, 12.0
 
 
 def _victim(sim: Simulation) -> str:
@@ -21,7 +21,7 @@ def _victim(sim: Simulation) -> str:
 
 
 def _later(sim: Simulation, undo: Action) -> str:
-    duration_s = SHORTEST_S * (LONGEST_S / SHORTEST_S) ** sim.rng.random() ** 0.7
+    duration_s = MIN_S * (MAX_S / MIN_S) ** sim.rng.random() ** 0.7
     sim.clock.after(duration_s, undo)
     return f"for {duration_s:.2f} s"
 

@@ -9,30 +9,28 @@ from relay.model.interface import Sampling
 from relay.ring.messages import Job
 from relay.testbed.simulator.models import unsplit
 
-MOST_PREFIX_TOKENS, MOST_OWN_TOKENS, MOST_OUTPUT_TOKENS = 120, 40, 100
+MAX_PREFIX_TOKENS, MAX_OWN_TOKENS, MAX_OUTPUT_TOKENS = 120, 40, 100
 TENANTS = ("one", "another")
 
 
 class Jobs:
     def __init__(self, rng: Random, checkpoint: Checkpoint) -> None:
         self._rng, self._checkpoint = rng, checkpoint
-        self._texts = [self._tokens(MOST_PREFIX_TOKENS)]
+        self._texts = [self._tokens(MAX_PREFIX_TOKENS)]
 
     def draw(self) -> tuple[Job, list[int]]:
         """A job and its true output. Its prompt may begin like an earlier one's prompt and output."""
         rng = self._rng
-        prefix = rng.choice(self._texts)[: rng.choice([0, 32, rng.randint(0, MOST_PREFIX_TOKENS)])]
-        prompt = prefix + self._tokens(rng.choice([not prefix, rng.randint(1, MOST_OWN_TOKENS)]))
-        max_tokens = rng.choice([rng.randint(1, 3), *rng.choices(range(1, MOST_OUTPUT_TOKENS), k=5)])
+        prefix = rng.choice(self._texts)[: rng.choice([0, 32, rng.randint(0, MAX_PREFIX_TOKENS)])]
+        prompt = prefix + self._tokens(rng.choice([not prefix, rng.randint(1, MAX_OWN_TOKENS)]))
+        max_tokens = rng.choice([rng.randint(1, 3), *rng.choices(range(1, MAX_OUTPUT_TOKENS), k=5)])
         job = Job(rng.choice(TENANTS), prompt, max_tokens, self._sampling())
         output = unsplit(self._checkpoint, job)
         self._texts.append((*prompt, *output))
-        prediction = (
-            tuple(token if rng.random() < 0.9 else 1 for token in output) if rng.random() < 0.3 else ()
-        )
-        return replace(
-            job, prediction=prediction, speculate=rng.random() < 0.9, trace=rng.random() < 0.2
-        ), output
+        predicted = rng.random() < 0.3
+        prediction = tuple(token if rng.random() < 0.9 else 1 for token in output) if predicted else ()
+        job = replace(job, prediction=prediction, speculate=rng.random() < 0.9, trace=rng.random() < 0.2)
+        return job, output
 
     def _tokens(self, count: int) -> tuple[int, ...]:
         return tuple(self._rng.choices(range(self._checkpoint.config.vocabulary), k=count))

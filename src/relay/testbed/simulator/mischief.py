@@ -7,9 +7,9 @@ from typing import NamedTuple
 from relay.cluster import wire
 from relay.ring.messages import Batch, Verdicts
 
-SHORTEST_DETOUR_S, LONGEST_DETOUR_S = 0.001, 5.0
-LONGEST_HOLD_S = 0.3
-REMEMBERED_FRAMES, MOST_ECHOES = 64, 16
+MIN_DETOUR_S, MAX_DETOUR_S = 0.001, 5.0
+MAX_HOLD_S = 0.3
+REMEMBERED_FRAMES, MAX_ECHOES = 64, 16
 
 
 class Fate(NamedTuple):
@@ -34,16 +34,14 @@ class Mischief:
         if isinstance(message, Batch) and (ambush := self._ambush(sender, message, frame)):
             return Fate(in_turn=True, strays=((ambush, 0),))
         if rng.random() >= self.chance:
-            return Fate(
-                in_turn=True, held_s=rng.uniform(0, LONGEST_HOLD_S) * (rng.random() < self.chance / 2)
-            )
+            return Fate(in_turn=True, held_s=rng.uniform(0, MAX_HOLD_S) * (rng.random() < self.chance / 2))
         # Echoes outlive connections and generations, so they test every fence.
-        echoes = rng.sample(said, min(len(said), rng.randint(1, MOST_ECHOES)))
+        echoes = rng.sample(said, min(len(said), rng.randint(1, MAX_ECHOES)))
         in_turn, strays = rng.choice(
             [(False, []), (False, [frame]), (True, [frame]), (True, echoes), (True, echoes)]
         )
-        spread = LONGEST_DETOUR_S / SHORTEST_DETOUR_S
-        return Fate(in_turn, tuple((stray, SHORTEST_DETOUR_S * spread ** rng.random()) for stray in strays))
+        spread = MAX_DETOUR_S / MIN_DETOUR_S
+        return Fate(in_turn, tuple((stray, MIN_DETOUR_S * spread ** rng.random()) for stray in strays))
 
     def _ambush(self, sender: str, batch: Batch, frame: bytes) -> bytes | None:
         """An old frame with a window that would fit right behind one of these, but for its epoch."""

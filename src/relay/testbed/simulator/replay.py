@@ -1,4 +1,4 @@
-"""Replays a workload on a real model in virtual time, to tune scheduling by.
+"""Replays a workload on the toy in virtual time, to tune scheduling by.
 
 Steps take their modelled cost and Python's own time is left out, so a run gives the same figures
 however busy the machine is. They bound what real processes can do, and are never published as theirs.
@@ -6,7 +6,6 @@ however busy the machine is. They bound what real processes can do, and are neve
 
 from collections import Counter
 from collections.abc import Sequence
-from pathlib import Path
 
 from relay.model.checkpoint import open_checkpoint
 from relay.model.interface import Sampling
@@ -19,22 +18,16 @@ from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
 
 CAPACITY_PAGES = 75_000
-LONGEST_REPLAY_S = 3600.0
+MAX_REPLAY_S = 3600.0
 STATUS_WAIT_S = 0.5
 
 
 def replay(
-    requests: Sequence[Request],
-    profile: Profile,
-    speculation: Speculation,
-    *,
-    model: Path | None = None,
-    stages: int = 4,
+    requests: Sequence[Request], profile: Profile, speculation: Speculation
 ) -> tuple[list[Record], RingStatus]:
     """What the clients got, as a benchmark would record it, and the head's last word."""
-    checkpoint = open_checkpoint(model)
+    checkpoint = open_checkpoint()
     simulation = Simulation(
-        stages=stages,
         spares=0,
         profile=profile,
         speculation=speculation,
@@ -45,9 +38,9 @@ def replay(
     tokenizer = checkpoint.tokenizer()
     for request in requests:
         prompt = tuple(tokenizer.encode(request.prompt, add_special_tokens=False).ids)
-        sampling = Sampling(request.seed, request.temperature, request.top_p)
+        sampling = Sampling(request.seed % 2**64, request.temperature, request.top_p)
         simulation.submit_job(Job(request.tenant, prompt, request.max_tokens, sampling), after_s=request.at)
-    simulation.finish(LONGEST_REPLAY_S)
+    simulation.finish(MAX_REPLAY_S)
     simulation.run_for(STATUS_WAIT_S)
     return list(map(_record, requests, simulation.streams)), simulation.statuses[-1]
 

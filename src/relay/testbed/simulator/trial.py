@@ -23,7 +23,7 @@ from relay.worker.loading import Loaded
 
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real guess heads, whose memory shares the cache.
 FAULTY_S = 10.0
-MOST_FAULTS, MOST_STREAMS = 10, 24
+MAX_FAULTS, MAX_STREAMS = 10, 24
 PROVOKING_S = 120.0
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
@@ -159,10 +159,10 @@ class Trial:
         """A run draws from only some kinds of fault, so that each kind also gets to come thick and fast."""
         sim, rng = self.sim, self._rng
         burst_s = rng.choice([FAULTY_S / 10, FAULTY_S])
-        for _ in range(rng.randint(1, MOST_STREAMS)):
+        for _ in range(rng.randint(1, MAX_STREAMS)):
             self._submit(after_s=rng.uniform(0, burst_s))
         kinds = rng.sample(FAULTS, rng.randint(1, len(FAULTS)))
-        for fault in rng.choices(kinds, k=rng.randint(1, MOST_FAULTS)):
+        for fault in rng.choices(kinds, k=rng.randint(1, MAX_FAULTS)):
             sim.clock.after(rng.uniform(0, FAULTY_S), partial(self._inject, fault))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 

@@ -89,9 +89,10 @@ class Client:
         async for line in response.content:
             if not line.startswith(b"data:"):
                 continue
-            if line[5:].strip() == b"[DONE]":
+            data = line.removeprefix(b"data:")
+            if data.strip() == b"[DONE]":
                 return "complete" if finished else "truncated"
-            event = _decode_event(line[5:])
+            event = _decode_event(data)
             if event.error is not None:
                 exchange.failure = event.error
                 return "error"

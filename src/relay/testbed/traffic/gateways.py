@@ -59,6 +59,5 @@ class Gateways:
         return max(views, key=lambda view: (sum(r.generation for r in view.rings), view.ready), default=None)
 
     def _get(self, url: str, timeout_s: float) -> Any:
-        return (
-            httpx.get(url, headers=self.headers, timeout=timeout_s, trust_env=False).raise_for_status().json()
-        )
+        reply = httpx.get(url, headers=self.headers, timeout=timeout_s, trust_env=False)
+        return reply.raise_for_status().json()

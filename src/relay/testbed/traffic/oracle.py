@@ -18,7 +18,7 @@ from rich.progress import track
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.model.interface import Sampling
-from relay.model.reference import Job, decode_all
+from relay.model.reference import Task, decode_all
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
 
@@ -68,15 +68,15 @@ class Oracle:
         return len(self._answers.get(_key(request), ())) >= request.max_tokens
 
     def _compute(self, requests: Sequence[Request], cache: sqlite3.Connection) -> None:
-        jobs = [self._job(request) for request in requests]
-        answers = zip(requests, decode_all(self._model, jobs), strict=True)
-        for request, tokens in track(answers, "reference", len(jobs), console=Console(stderr=True)):
+        tasks = [self._task(request) for request in requests]
+        answers = zip(requests, decode_all(self._model, tasks), strict=True)
+        for request, tokens in track(answers, "reference", len(tasks), console=Console(stderr=True)):
             self._answers[_key(request)] = tokens
             cache.execute("REPLACE INTO answers VALUES (?, ?)", (_key(request), msgspec.json.encode(tokens)))
 
-    def _job(self, request: Request) -> Job:
+    def _task(self, request: Request) -> Task:
         sampling = Sampling(request.seed % 2**64, request.temperature, request.top_p)
-        return Job(self._tokenizer.encode(request.prompt).ids, sampling, request.max_tokens)
+        return Task(self._tokenizer.encode(request.prompt).ids, sampling, request.max_tokens)
 
 
 def prepared_oracle(model: Path | None, requests: Sequence[Request], reference: Path | None = None) -> Oracle:

@@ -2,13 +2,17 @@
 
 import gzip
 import hashlib
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from relay.errors import UserError
+
+_Line = TypeVar("_Line")
 
 
 class Request(Struct, frozen=True):
@@ -34,13 +38,17 @@ class Request(Struct, frozen=True):
         return parts[2] if len(parts) == 3 else "none"
 
 
-def read_workload(path: Path) -> list[Request]:
+def read_lines(path: Path, kind: type[_Line]) -> list[_Line]:
+    """Of a .jsonl or .jsonl.gz file."""
     try:
         lines = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-        requests: list[Request] = msgspec.json.Decoder(Request).decode_lines(lines)
-    except (msgspec.DecodeError, gzip.BadGzipFile) as error:
-        raise UserError(f"{path} is not a workload: {error}") from None
-    if not requests:
+        return list(msgspec.json.Decoder(kind).decode_lines(lines))
+    except (msgspec.DecodeError, OSError, EOFError, zlib.error) as error:
+        raise UserError(f"cannot read the workload {path}: {error}") from None
+
+
+def read_workload(path: Path) -> list[Request]:
+    if not (requests := read_lines(path, Request)):
         raise UserError(f"{path} holds no request")
     return requests
 
