@@ -1,8 +1,8 @@
 """Distil a head for a middle stage, by the recipe of `relay distill`.
 
-    python -m experiments.correction.fit OUT.safetensors LAYERS MLP[,MLP] [MINUTES [PROCESSES]]
+    python -m experiments.correction.fit OUT.safetensors LAYERS MLP,MLP [MINUTES [PROCESSES]]
 
-It is an early head that reads more layers' output and never hears from the tail. One MLP means no attention.
+It is an early head that reads more layers' output and never hears from the tail.
 """
 
 import sys

@@ -15,8 +15,8 @@ from relay.guess.distill.samples import Sample, Writer
 from relay.guess.heads import Heads, default_path, load_heads
 from relay.guess.interface import CHOICES, Choices, Hints
 from relay.guess.ngram import hints_along
-from relay.guess.shape import WEIGHT_LIMIT
-from relay.model.checkpoint import CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.guess.shape import WEIGHT_LIMIT, Shape
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.interface import Draw, Ints, Rows, Sampling
 from relay.model.layers import LayerRange
 
@@ -39,9 +39,13 @@ def write(sampling: Sampling, prompts: list[str]) -> list[Sample]:
 class Bench:
     """Both heads, and one sample's rows run through the first stage."""
 
-    def __init__(self, sample: Sample, sampling: Sampling) -> None:
-        self.layers = LayerRange(TOY, range(HEADS.early_layers), 1024, extra_planes=HEADS.planes, poison=True)
-        self.early, self.late = HEADS.early(self.layers), HEADS.late(self.layers)
+    def __init__(
+        self, sample: Sample, sampling: Sampling, model: Checkpoint = TOY, heads: Heads = HEADS
+    ) -> None:
+        self.layers = LayerRange(
+            model, range(heads.early_layers), 1024, extra_planes=heads.planes, poison=True
+        )
+        self.heads, self.early, self.late = heads, heads.early(self.layers), heads.late(self.layers)
         self.sequence, _ = self.layers.open(1024, [])
         self.tokens, self.final, self.sampling = sample.tokens, sample.final.astype(np.float32), sampling
         self.hints = hints_along(sample.tokens)
@@ -85,10 +89,11 @@ def bench() -> Bench:
 
 
 @torch.no_grad()
-def trained_choices(heads: Heads, lesson: Lesson, bench: Bench) -> tuple[Choices, Choices]:
-    network = Network(TOY.config, heads.shape)
+def trained_choices(lesson: Lesson, bench: Bench) -> tuple[Choices, Choices]:
+    heads, model = bench.heads, bench.layers.checkpoint
+    network = Network(model.config, heads.shape)
     network.load_state_dict({name: torch.tensor(tensor) for name, tensor in heads.tensors.items()})
-    early, boosts, late = network(lesson, normed(torch.tensor(TOY.embedding())), torch.arange(ROWS))
+    early, boosts, late = network(lesson, normed(torch.tensor(model.embedding())), torch.arange(ROWS))
 
     def choose(chooser: Chooser, features: torch.Tensor, boosts: torch.Tensor) -> Choices:
         x, draws = (features * chooser.gain).numpy(), bench.draws(bench.all[-ROWS:])
@@ -100,23 +105,40 @@ def trained_choices(heads: Heads, lesson: Lesson, bench: Bench) -> tuple[Choices
 
 
 def assert_alike(served: Choices, trained: Choices) -> None:
-    """Feedback is rounded to bytes on its way, which now and then swaps two close guesses."""
+    """Serving drops negligible weights and rounds differently, which may swap two close guesses."""
     assert (served.tokens[:, 0] == trained.tokens[:, 0]).mean() > 0.99
-    assert np.abs(served.chances - trained.chances).max(axis=1).mean() < 0.002
+    assert np.abs(served.chances - trained.chances).max(axis=1).mean() < 0.001
 
 
-def test_the_served_heads_guess_what_the_trained_ones_do(bench: Bench) -> None:
+def assert_served_as_trained(bench: Bench) -> None:
     sample = Sample(bench.tokens, normed(torch.tensor(bench.states)).numpy(), bench.final, np.float32(1))
     lesson = plain_lesson(sample, torch.arange(ROWS) % 8)
     lesson.noted[5:20] = False
     bench.early.skip(bench.rows(bench.all[5:20]))
-    early, late = trained_choices(HEADS, lesson, bench)
+    early, late = trained_choices(lesson, bench)
 
     assert_alike(bench.guess_in_runs(8), early)
     positions = bench.all[-ROWS:]
     assert_alike(
         bench.late.guess(bench.final[positions - 1], bench.tokens[positions], bench.draws(positions)), late
     )
+
+
+def test_the_served_heads_guess_what_the_trained_ones_do(bench: Bench) -> None:
+    assert_served_as_trained(bench)
+
+
+@pytest.mark.parametrize("width", [32, 192])
+def test_so_do_heads_of_other_shapes(tmp_path: Path, width: int) -> None:
+    model, sampling = open_checkpoint(write_random_checkpoint(tmp_path, width=width)), Sampling(seed=1)
+    shape = Shape(early_layers=1, early_mlps=(16, 48), joined_heads=1, table_width=3, late_mlp=16)
+    rng, blank = np.random.default_rng(0), Network(model.config, shape).state_dict()
+    tensors = {
+        name: rng.standard_normal(x.shape, np.float32) / x.shape[-1] ** 0.5 for name, x in blank.items()
+    }
+    (sample,) = Writer(model, shape.early_layers).write([list(range(40))], [sampling])
+
+    assert_served_as_trained(Bench(sample, sampling, model, Heads(shape, tensors)))
 
 
 def test_a_guess_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:

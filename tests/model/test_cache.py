@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from relay.model.interface import PAGE_CELLS
-from relay.model.kernels.cells import read_plane, write_plane
+from relay.model.kernels.cells import write_plane
 from relay.model.layers import LayerRange, kernel_rows
 from relay.model.pages import PagePool
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
@@ -128,10 +128,10 @@ def test_an_extra_plane_moves_and_travels_with_its_cells(tiny):
     standby.import_pages(*primary.export_pages([b"a"]))
 
     sequence, _ = standby.open(32, [b"a"])
-    found = np.empty_like(notes)
-    rows = kernel_rows(rows_of(*((sequence, cell, 1) for cell in range(16))))
-    read_plane(standby.cache.cells, rows, standby.count, found)
-    assert same_bits(found, notes)
+    cells = standby.cache.cells
+    values, keys = cells.planes[cells.tables[sequence, 0], standby.count].swapaxes(0, 1)
+    found = [keys.reshape(-1, PAGE_CELLS).T, *(head.reshape(PAGE_CELLS, -1) for head in values)]
+    assert same_bits(np.hstack(found), notes)
 
 
 def test_poison_shows_a_read_of_a_dropped_cell(tiny):

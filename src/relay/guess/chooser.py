@@ -5,39 +5,43 @@ small network shares the chance out between those tokens and "none of these".
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from relay.guess.interface import CHOICES, Choices
-from relay.guess.parts import Linear, Tensors
-from relay.guess.shortlist import MARGIN, SHORTLIST, UNIT, shortlist
+from relay.guess.parts import Linear, Tensors, project
+from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT, shortlist
 from relay.model.interface import Draw, Floats, Ints
 from relay.model.kernels.crew import threads
 from relay.model.kernels.dense import matmul
+from relay.model.kernels.jit import inner, kernel
 from relay.model.sampler import BATCH_LOGITS, Sampler, padded
 
-NONE, SHARPNESS = SHORTLIST, SHORTLIST + 1  # The network's outputs, after one for each token.
+# The network gives log-odds for each token, then for none of them, then how much their margins count.
+NONE, SHARPNESS = SHORTLIST, SHORTLIST + 1
 MOST_LOG_SHARPNESS = 4.0
+
+
+class Weights(NamedTuple):
+    doubts: Linear  # From the features, a few numbers that say how far to trust them.
+    hidden: Linear
+    hidden_bias: Floats
+    odds: Linear
+    odds_bias: Floats
 
 
 class Chooser:
     def __init__(self, tensors: Tensors, sampler: Sampler) -> None:
         self._sampler, self._gain = sampler, tensors["gain"]
-        self._doubts = Linear(tensors, "doubts")
-        self._hidden, self._odds = Linear(tensors, "hidden"), Linear(tensors, "odds")
+        doubts, hidden, odds = (Linear.load(tensors, name) for name in ("doubts", "hidden", "odds"))
+        self._weights = Weights(doubts, hidden, tensors["hidden.bias"], odds, tensors["odds.bias"])
 
     def choose(self, features: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw]) -> Choices:
         """Each row's `hinted` token gains its boost. Where that is zero, the token means nothing."""
         assert len(features) == len(draws), (len(features), len(draws))
         tokens, evidence = consider(self._sampler, features * self._gain, hinted, boosts, draws)
-        odds = self._odds(np.maximum(self._hidden(np.concatenate([evidence, self._doubts(features)], 1)), 0))
-        sharpness = UNIT * np.exp(np.minimum(odds[:, SHARPNESS:], MOST_LOG_SHARPNESS))
-        odds[:, :SHORTLIST] += evidence[:, MARGIN : MARGIN + SHORTLIST] * sharpness
-        odds = np.exp(odds[:, :SHARPNESS] - odds[:, :SHARPNESS].max(axis=1, keepdims=True))
-        # A peer's broken states must not put a NaN in the scheduler's order.
-        chances = np.fmax(odds[:, :SHORTLIST] / odds.sum(axis=1, keepdims=True), 0)
-        best = np.arange(len(draws))[:, None], np.argsort(-chances, axis=1, kind="stable")[:, :CHOICES]
-        return Choices(tokens[best], chances[best])
+        return Choices(*_choose(self._weights, features, tokens, evidence, threads()))
 
 
 def consider(
@@ -52,3 +56,51 @@ def consider(
         parts.append(shortlist(logits, sampler.vocabulary, hinted[batch], boosts[batch], draws[batch]))
     tokens, evidence = zip(*parts, strict=True)
     return np.concatenate(tokens), np.concatenate(evidence)
+
+
+@kernel
+def _choose(
+    weights: Weights, features: Floats, tokens: Ints, evidence: Floats, threads: int
+) -> tuple[Ints, Floats]:
+    odds = _odds(weights, features, evidence, threads)
+    chosen, chances = np.empty((len(odds), CHOICES), np.int32), np.empty((len(odds), CHOICES), np.float32)
+    for row in range(len(odds)):
+        _share_out(odds[row], evidence[row])
+        for choice in range(CHOICES):
+            best = 0
+            for place in range(SHORTLIST):
+                best = place if odds[row, place] > odds[row, best] else best
+            chosen[row, choice], chances[row, choice] = tokens[row, best], odds[row, best]
+            odds[row, best] = -np.inf
+    return chosen, chances
+
+
+@kernel
+def _odds(weights: Weights, features: Floats, evidence: Floats, threads: int) -> Floats:
+    doubts = project(weights.doubts, features, threads)
+    inputs = np.empty((len(doubts), EVIDENCE + doubts.shape[1]), np.float32)
+    for row, at in np.ndindex(inputs.shape):
+        inputs[row, at] = evidence[row, at] if at < EVIDENCE else doubts[row, at - EVIDENCE]
+    hidden = project(weights.hidden, inputs, threads)
+    for row, at in np.ndindex(hidden.shape):
+        hidden[row, at] = np.maximum(hidden[row, at] + weights.hidden_bias[at], 0)
+    odds = project(weights.odds, hidden, threads)
+    for row, at in np.ndindex(odds.shape):
+        odds[row, at] += weights.odds_bias[at]
+    return odds
+
+
+@inner
+def _share_out(odds: Floats, evidence: Floats) -> None:
+    """Turn one row of the network's outputs into a chance for each token, counting its margin too."""
+    sharpness, top = UNIT * np.exp(min(odds[SHARPNESS], MOST_LOG_SHARPNESS)), odds[NONE]
+    for place in range(SHORTLIST):
+        odds[place] += evidence[MARGIN + place] * sharpness
+        top = max(top, odds[place])
+    total = 0.0
+    for place in range(NONE + 1):
+        odds[place] = np.exp(odds[place] - top)
+        total += odds[place]
+    for place in range(SHORTLIST):
+        # A peer's broken states must not put a NaN in the scheduler's order.
+        odds[place] = odds[place] / total if total > 0 else 0

@@ -1,111 +1,157 @@
 """The early head, which guesses the next token from the first stage's output.
 
-Every row leaves keys and values in the head's memory. The last key head is made from the row's
-*parent*, so that one look can find what followed a like context. The tail's feedback is added to
-them once the row is verified; the last value says whether it has been, so it is never added twice.
+A row's state, its token and the n-gram index's *hint* go through MLPs, with attention over the head's
+`memory` between each and the next. What comes out are *features*, which stand in for the model's own
+final state, and a *boost* for the hinted token's logit. The `Chooser` makes guesses of them.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
+from relay.guess import memory
+from relay.guess.attention import Attention, add_attention
 from relay.guess.chooser import Chooser
 from relay.guess.interface import Choices, Hints
-from relay.guess.memory import attend_joined, parent_outputs
-from relay.guess.parts import Linear, Mlp, Tensors, count_weights, normed, sigmoid, under
-from relay.guess.shape import FEEDBACK_STEPS, MATCH_CLASS, Shape, feedback_bytes
+from relay.guess.memory import Memory
+from relay.guess.parts import (
+    Linear,
+    Mlp,
+    Tensors,
+    add_mlp,
+    count_weights,
+    kernel_floats,
+    normed,
+    project,
+    under,
+)
+from relay.guess.shape import MATCH_CLASS, Shape
 from relay.model.interface import Draw, Floats, Ints, Rows
-from relay.model.kernels.cells import read_plane, rotate, write_plane
+from relay.model.kernels.cells import Cells
 from relay.model.kernels.crew import threads
+from relay.model.kernels.jit import kernel
 from relay.model.layers import LayerRange, kernel_rows
 
 
-class _Attention:
-    def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
-        config, joined = layers.checkpoint.config, shape.joined_heads
-        self._query, self._gate, self._out = (Linear(tensors, name) for name in ("query", "gate", "out"))
-        self._layers, self._heads = layers, config.heads
-        self._layout = (
-            config.key_heads // joined,
-            config.heads // config.key_heads,
-            joined,
-            config.head_width,
+class Tables(NamedTuple):
+    """Weights that are looked up, not run: the first by a row's token, the rest by its hint's match class."""
+
+    token: Floats
+    match: Floats
+    hint_gain: Floats
+    boost: Floats
+
+
+class Weights(NamedTuple):
+    tables: Tables
+    widen: Linear  # From the token table's width to the model's.
+    state_gain: Floats
+    token_gain: Floats
+    mlps: tuple[Mlp, ...]
+    attentions: tuple[Attention, ...]
+    boost: Floats
+
+    @staticmethod
+    def load(tensors: Tensors, shape: Shape) -> "Weights":
+        blocks = len(shape.early_mlps)
+        return Weights(
+            Tables(**under(tensors, "tables")),
+            Linear.load(tensors, "widen"),
+            tensors["state_gain"],
+            tensors["token_gain"],
+            tuple(Mlp.load(under(tensors, f"mlps.{block}")) for block in range(blocks)),
+            tuple(Attention.load(under(tensors, f"attentions.{block}")) for block in range(blocks - 1)),
+            tensors["boost"],
         )
 
-    def __call__(self, rows: Rows, x: Floats) -> Floats:
-        layers, x = self._layers, normed(x)
-        queries = self._query(x)
-        rotate(layers.cache.cells, rows, layers.weights.rotary, queries, self._heads)
-        mixed = np.empty((len(x), *self._layout), np.float32)
-        attend_joined(layers.cache.cells, rows, layers.count, queries.reshape(mixed.shape), mixed, threads())
-        mixed *= 2 * sigmoid(self._gate(x)).reshape(*mixed.shape[:3], 1, 1)
-        return self._out(mixed.reshape(queries.shape))
+
+class Inputs(NamedTuple):
+    """A row of each for every guess."""
+
+    states: Floats
+    token_entries: Floats  # From the head's token table.
+    token_embeddings: Floats  # From the model's.
+    hint_embeddings: Floats
+    match: Ints
 
 
 class Early:
     """See `EarlyHead` for what each method promises."""
 
     def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
-        config, memory, blocks = layers.checkpoint.config, under(tensors, "memory"), len(shape.early_mlps)
-        self._layers, self._config, self._tensors = layers, config, tensors
-        self._own, self._parent = Linear(memory, "own"), Linear(memory, "parent")
-        self._feedback_gain = memory["feedback_gain"] / FEEDBACK_STEPS
-        self._widen = Linear(tensors, "widen")
-        self._mlps = [Mlp(under(tensors, f"mlps.{index}")) for index in range(blocks)]
-        self._attentions = [
-            _Attention(under(tensors, f"attentions.{n}"), shape, layers) for n in range(blocks - 1)
-        ]
+        self._layers, self._weights = layers, Weights.load(tensors, shape)
+        self._memory = Memory.load(under(tensors, "memory"), shape, layers)
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
-        looked_up = count_weights(under(tensors, "tables"))
-        self.note_share = count_weights(memory) / config.layer_weights
-        self.guess_share = (count_weights(tensors) - looked_up) / config.layer_weights - self.note_share
+        layer_weights = layers.checkpoint.config.layer_weights
+        noting, looked_up = count_weights(under(tensors, "memory")), count_weights(under(tensors, "tables"))
+        self.note_share = noting / layer_weights
+        self.guess_share = (count_weights(tensors) - noting - looked_up) / layer_weights
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
-        rows, parents = kernel_rows(rows), np.empty(states.shape, np.float32)
-        parent_outputs(self._layers.cache.cells, rows, parents)
-        own, split = self._own(normed(states)), self._config.key_width - self._config.head_width
-        no_feedback = np.zeros((len(own), 1), np.float32)
-        memory = np.concatenate(
-            [own[:, :split], self._parent(normed(parents)), own[:, split:], no_feedback], 1
+        assert states.shape == (len(rows.cells), self._layers.width), states.shape
+        memory.note(
+            self._memory, self._layers.cache.cells, kernel_rows(rows), kernel_floats(states), threads()
         )
-        self._turn_keys(rows, memory)
-        self._write(rows, memory)
 
     def skip(self, rows: Rows) -> None:
-        self._write(kernel_rows(rows), self._blank(len(rows.cells)))
+        memory.skip(self._memory.plane, self._layers.cache.cells, kernel_rows(rows))
 
     def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
-        row_bytes = feedback_bytes(self._config)
+        row_bytes = len(self._memory.feedback_gain)
         if len(feedback) != len(cells) * row_bytes:
             raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(cells)} rows")
         rows = kernel_rows(Rows(sequences, cells, np.ones_like(cells)))
-        memory, change = self._blank(len(cells)), self._blank(len(cells))
-        change[:, -row_bytes:] = np.frombuffer(feedback, np.int8).reshape(-1, row_bytes) * self._feedback_gain
-        change[:, -1] = 1
-        self._turn_keys(rows, change)
-        read_plane(self._layers.cache.cells, rows, self._layers.count, memory)
-        self._write(rows, memory + change * (memory[:, -1:] == 0))
+        levels = np.frombuffer(feedback, np.int8).reshape(-1, row_bytes)
+        memory.absorb(self._memory, self._layers.cache.cells, rows, levels)
 
     def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        rows, tensors = kernel_rows(rows), self._tensors
+        layers, weights = self._layers, self._weights
+        assert states.shape == (len(rows.cells), layers.width), states.shape
         match = MATCH_CLASS.take(hints.lengths, mode="clip")
         hinted = hints.tokens * (match > 0)
-        x = normed(states) * tensors["state_gain"] + self._widen(tensors["tables.token"][tokens])
-        x += normed(self._layers.embed(tokens)) * tensors["token_gain"] + tensors["tables.match"][match]
-        x += normed(self._layers.embed(hinted)) * tensors["tables.hint_gain"][match]
-        x += self._mlps[0](x)
-        for attention, mlp in zip(self._attentions, self._mlps[1:], strict=True):
-            x += attention(rows, x)
-            x += mlp(x)
-        features = normed(x)
-        boosts = ((features * tensors["boost"]).sum(1) + tensors["tables.boost"][match]) * (match > 0)
+        entries = weights.tables.token.take(tokens, axis=0)
+        inputs = Inputs(kernel_floats(states), entries, layers.embed(tokens), layers.embed(hinted), match)
+        features, boosts = _run(
+            weights, self._memory, layers.cache.cells, kernel_rows(rows), inputs, threads()
+        )
         return self._chooser.choose(features, hinted, boosts, draws)
 
-    def _blank(self, count: int) -> Floats:
-        return np.zeros((count, 2 * self._config.key_width), np.float32)
 
-    def _turn_keys(self, rows: Rows, memory: Floats) -> None:
-        rotate(self._layers.cache.cells, rows, self._layers.weights.rotary, memory, self._config.key_heads)
+@kernel
+def _run(
+    weights: Weights, remembered: Memory, cache: Cells, rows: Rows, inputs: Inputs, threads: int
+) -> tuple[Floats, Floats]:
+    """Each row's features and boost."""
+    x = _blend(weights, inputs, threads)
+    add_mlp(weights.mlps[0], x, threads)
+    for block, attention in enumerate(weights.attentions):
+        add_attention(attention, remembered, cache, rows, x, threads)
+        add_mlp(weights.mlps[block + 1], x, threads)
+    features = normed(x)
+    return features, _boosts(weights, features, inputs.match)
 
-    def _write(self, rows: Rows, memory: Floats) -> None:
-        write_plane(self._layers.cache.cells, rows, self._layers.count, memory)
+
+@kernel
+def _blend(weights: Weights, inputs: Inputs, threads: int) -> Floats:
+    x, tables = project(weights.widen, inputs.token_entries, threads), weights.tables
+    states, tokens = normed(inputs.states), normed(inputs.token_embeddings)
+    hints = normed(inputs.hint_embeddings)
+    for row, match in enumerate(inputs.match):
+        for at in range(x.shape[1]):
+            x[row, at] += states[row, at] * weights.state_gain[at] + tokens[row, at] * weights.token_gain[at]
+            x[row, at] += hints[row, at] * tables.hint_gain[match, at] + tables.match[match, at]
+    return x
+
+
+@kernel
+def _boosts(weights: Weights, features: Floats, matches: Ints) -> Floats:
+    """Zero where there is no hint."""
+    boosts = np.zeros(len(features), np.float32)
+    for row, match in enumerate(matches):
+        if match > 0:
+            boost = weights.tables.boost[match]
+            for at in range(features.shape[1]):
+                boost += features[row, at] * weights.boost[at]
+            boosts[row] = boost
+    return boosts

@@ -53,6 +53,7 @@ class Heads:
         zero = np.zeros(1, np.int32)
         rows = Rows(zero + sequence, zero, zero + 1)
         states = layers.run(rows, layers.embed(zero))
+        head.skip(rows)
         head.note(rows, zero, states)
         head.absorb(zero[:0], zero[:0], b"")
         head.guess(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
@@ -62,9 +63,8 @@ class Heads:
     def late(self, layers: LayerRange) -> LateHead:
         """Its kernels are loaded by the time it returns."""
         head = Late(under(self.tensors, "late"), layers)
-        head.guess(
-            np.zeros((1, layers.width), np.float32), np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)]
-        )
+        states = np.zeros((1, layers.width), np.float32)
+        head.guess(states, np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)])
         return head
 
     def save(self, checkpoint: Checkpoint, path: Path) -> None:

@@ -6,9 +6,20 @@ import numpy as np
 
 from relay.guess.chooser import Chooser
 from relay.guess.interface import Choices
-from relay.guess.parts import Linear, Mlp, Tensors, count_weights, normed, under
+from relay.guess.parts import (
+    Linear,
+    Mlp,
+    Tensors,
+    add_mlp,
+    count_weights,
+    kernel_floats,
+    normed,
+    project,
+    under,
+)
 from relay.guess.shape import FEEDBACK_STEPS
 from relay.model.interface import Draw, Floats, Ints
+from relay.model.kernels.crew import threads
 from relay.model.layers import LayerRange
 
 
@@ -18,17 +29,21 @@ class Late:
     def __init__(self, tensors: Tensors, layers: LayerRange) -> None:
         layer_weights = layers.checkpoint.config.layer_weights
         self._tensors, self._embedding = tensors, layers.embedding
-        self._feedback = Linear(tensors, "feedback")
-        self._mlp = Mlp(under(tensors, "mlp"))
+        self._feedback = Linear.load(tensors, "feedback")
+        self._mlp = Mlp.load(under(tensors, "mlp"))
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
         self.feedback_share = count_weights(under(tensors, "feedback")) / layer_weights
         self.guess_share = count_weights(tensors) / layer_weights - self.feedback_share
 
     def feedback(self, states: Floats) -> bytes:
-        levels = np.fmax(np.tanh(self._feedback(normed(states))), -1)
+        levels = np.tanh(project(self._feedback, normed(kernel_floats(states)), threads()))
+        levels = np.fmax(levels, -1)  # A NaN has no byte.
         return bytes(np.rint(levels * FEEDBACK_STEPS).astype(np.int8))
 
     def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
         tensors = self._tensors
-        x = normed(states) * tensors["state_gain"] + normed(self._embedding[drawn]) * tensors["token_gain"]
-        return self._chooser.choose(normed(x + self._mlp(x)), drawn, np.zeros(len(x), np.float32), draws)
+        x = normed(kernel_floats(states)) * tensors["state_gain"]
+        x += normed(self._embedding[drawn]) * tensors["token_gain"]
+        add_mlp(self._mlp, x, threads())
+        no_boosts = np.zeros(len(x), np.float32)
+        return self._chooser.choose(normed(x), drawn, no_boosts, draws)

@@ -1,149 +1,159 @@
-"""The early head's memory: one extra plane of the stage's cache, and attention over it.
+"""The early head's memory: keys and values for every row, in one extra plane of the stage's cache.
 
-It has the layout of the model's planes, so it is rewound, shared and exported with them. But
-neighbouring key heads may be *joined* into one wider head with one softmax, which guesses better.
-Nothing here need be exact, so sums run in cell order, not in the order of the path.
+The last key head is made from the row's *parent*, so that one look can find what followed a like
+context. The tail's feedback is added once the row is verified; the last value says whether it has
+been, so it is never added twice.
+
+The plane has the layout of the model's own, so it is rewound, shared and exported with them. But
+neighbouring key heads may be *joined* into one wider head, which guesses better. And since reading
+the memory is most of a guess's time, each float of the plane is a *word* that holds two bfloat16s:
+a column from the first half of a joined head, and one from the second.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from numpy.typing import NDArray
 
+from relay.guess.parts import Linear, Tensors, normed, project
+from relay.guess.shape import FEEDBACK_STEPS, Shape
 from relay.model.interface import PAGE_CELLS, Floats, Rows
-from relay.model.kernels.attention import THREADED_PRODUCTS
-from relay.model.kernels.cells import KEYS, VALUES, Cells, locate
-from relay.model.kernels.crew import Tickets, take_ticket, together
+from relay.model.kernels.cells import KEYS, VALUES, Cells, locate, rotate
 from relay.model.kernels.jit import inline, inner, kernel
-from relay.model.kernels.maths import exp, largest
-from relay.model.kernels.simd import (
-    LANES,
-    PAIR,
-    fma,
-    if_above,
-    load,
-    peek,
-    prefetch,
-    splat,
-    store,
-    sum_lanes,
-)
+from relay.model.kernels.simd import Vector, from_bits, to_bits
+from relay.model.layers import LayerRange
 
-PREFETCH_CELLS = 3 * PAGE_CELLS
+HALF_BITS = 16
+UPPER_HALF, ROUNDING = 0xFFFF0000, 0x8000
+
+
+class Plane(NamedTuple):
+    """Where the memory lies. A joined head takes the place of the first of its key heads."""
+
+    number: int  # Among the cache's planes.
+    heads: int  # Joined ones.
+    joined: int  # Key heads in each.
+    words: int  # In one cell's key, or value, for one joined head.
+
+
+class Memory(NamedTuple):
+    plane: Plane
+    rotary: Floats
+    own: Linear
+    parent: Linear
+    feedback_gain: Floats
+
+    @staticmethod
+    def load(tensors: Tensors, shape: Shape, layers: LayerRange) -> "Memory":
+        config, joined = layers.checkpoint.config, shape.joined_heads
+        return Memory(
+            Plane(layers.count, config.key_heads // joined, joined, joined * config.head_width // 2),
+            layers.weights.rotary,
+            Linear.load(tensors, "own"),
+            Linear.load(tensors, "parent"),
+            tensors["feedback_gain"] / np.float32(FEEDBACK_STEPS),
+        )
 
 
 @kernel
-def parent_outputs(cache: Cells, rows: Rows, out: Floats) -> None:
-    """What the stage returned for each row's parent; zeros for a sequence's first row."""
-    for row in range(len(out)):
-        parent = rows.cells[row] - rows.backs[row]
-        page, slot = locate(cache.tables, rows.sequences[row], max(parent, 0))
-        for at in range(out.shape[1]):
-            out[row, at] = cache.outputs[page, slot, at] if parent >= 0 else 0.0
+def note(memory: Memory, cache: Cells, rows: Rows, states: Floats, threads: int) -> None:
+    own = project(memory.own, normed(states), threads)
+    parents = project(memory.parent, normed(_parent_outputs(cache, rows)), threads)
+    entries, head_width = _blank(memory.plane, rows), parents.shape[1]
+    own_keys = entries.shape[1] // 2 - head_width
+    for row in range(len(entries)):
+        for at in range(own.shape[1]):
+            entries[row, at if at < own_keys else at + head_width] = own[row, at]
+        for at in range(head_width):
+            entries[row, own_keys + at] = parents[row, at]
+    rotate(cache, rows, memory.rotary, entries, cache.planes.shape[2])
+    for row in range(len(entries)):
+        _write(memory.plane, cache, rows.sequences[row], rows.cells[row], entries[row])
 
 
-@inner
-def _mark_path(cache: Cells, sequence: int, cell: int, seen: Floats) -> None:
-    """One for the cell and its ancestors, and zero for the rest, which may hold anything."""
-    seen[:] = 0
-    while cell >= 0 and cache.lags[locate(cache.tables, sequence, cell)]:
-        seen[cell] = 1
-        cell -= cache.backs[locate(cache.tables, sequence, cell)]
-    seen[: cell + 1] = 1
+@kernel
+def skip(plane: Plane, cache: Cells, rows: Rows) -> None:
+    entries = _blank(plane, rows)
+    for row in range(len(entries)):
+        _write(plane, cache, rows.sequences[row], rows.cells[row], entries[row])
+
+
+@kernel
+def absorb(memory: Memory, cache: Cells, rows: Rows, feedback: NDArray[np.int8]) -> None:
+    changes = _blank(memory.plane, rows)
+    unreached = changes.shape[1] - feedback.shape[1]
+    for row in range(len(changes)):
+        for at in range(feedback.shape[1]):
+            changes[row, unreached + at] = feedback[row, at] * memory.feedback_gain[at]
+        changes[row, -1] = 1
+    rotate(cache, rows, memory.rotary, changes, cache.planes.shape[2])
+    entry = np.empty(changes.shape[1], np.float32)
+    for row in range(len(changes)):
+        _read(memory.plane, cache, rows.sequences[row], rows.cells[row], entry)
+        if entry[-1] == 0:
+            for at in range(len(entry)):
+                entry[at] += changes[row, at]
+            _write(memory.plane, cache, rows.sequences[row], rows.cells[row], entry)
 
 
 @inline
-def _start(cache: Cells, sequence: int, cell: int, head: int, part: int) -> int:
-    """Where a page's keys or values start. `head` counts those of earlier planes too."""
-    _, planes, heads, _, part_floats = cache.planes.shape
-    start: int = (
-        (cache.tables[sequence, cell // PAGE_CELLS] * planes * heads + head) * 2 + part
-    ) * part_floats
-    return start
-
-
-@inner
-def _add_scores(
-    cache: Cells, sequence: int, head: int, queries: tuple[Floats, Floats], scores: Floats
-) -> None:
-    planes, cells = cache.planes, scores.shape[1]
-    for cell in range(0, cells, LANES):
-        keys = _start(cache, sequence, cell, head, KEYS)
-        ahead = _start(cache, sequence, min(cell + PREFETCH_CELLS, cells - 1), head, KEYS)
-        a, b = load(scores, cell, LANES), load(scores, cells + cell, LANES)
-        for at in range(len(queries[0])):
-            prefetch(planes, ahead + at * LANES)
-            key = load(planes, keys + at * LANES, LANES)
-            a, b = fma(key, peek(queries[0], at), a), fma(key, peek(queries[1], at), b)
-        store(scores, cell, a)
-        store(scores, cells + cell, b)
-
-
-@inner
-def _softmax(scores: Floats, seen: Floats, scale: float) -> None:
-    for at in range(0, len(scores), LANES):
-        store(scores, at, if_above(load(seen, at, LANES), 0.0, load(scores, at, LANES) * scale, -np.inf))
-    top, total = largest(scores, 0, len(scores)), splat(0.0, LANES)
-    for at in range(0, len(scores), LANES):
-        weights = exp(load(scores, at, LANES) - top)
-        store(scores, at, weights)
-        total = total + weights
-    for at in range(0, len(scores), LANES):
-        store(scores, at, load(scores, at, LANES) * (1 / sum_lanes(total)))
-
-
-@inner
-def _mix(cache: Cells, sequence: int, head: int, weights: Floats, seen: Floats, sums: Floats) -> None:
-    planes, width, cells = cache.planes, cache.planes.shape[4] // PAGE_CELLS, len(seen)
-    for column in range(0, width, PAIR):
-        a = b = splat(0.0, PAIR)
-        for first in range(0, cells, PAGE_CELLS):
-            values = _start(cache, sequence, first, head, VALUES) + column
-            ahead = _start(cache, sequence, min(first + PREFETCH_CELLS, cells - 1), head, VALUES) + column
-            for slot in range(PAGE_CELLS):
-                prefetch(planes, ahead + slot * width)
-                prefetch(planes, ahead + slot * width + LANES)
-                if peek(seen, first + slot):
-                    value, cell = load(planes, values + slot * width, PAIR), first + slot
-                    a, b = fma(value, peek(weights, cell), a), fma(value, peek(weights, cells + cell), b)
-        store(sums, column, a)
-        store(sums, sums.shape[1] + column, b)
+def unpack(words: Vector) -> tuple[Vector, Vector]:
+    """Columns from the first half of a head, and from the second."""
+    bits = to_bits(words)
+    return from_bits(bits & UPPER_HALF), from_bits(bits << HALF_BITS)
 
 
 @kernel
-def _attend_head(cache: Cells, sequence: int, head: int, queries: Floats, seen: Floats, out: Floats) -> None:
-    """The queries of the joined head that starts at key head `head`. They share each read in twos."""
-    group, joined, width = queries.shape
-    scores, sums = np.empty((2, len(seen)), np.float32), np.empty((2, width + PAIR), np.float32)
-    for a in range(0, group, 2):
-        b = min(a + 1, group - 1)
-        scores[:] = 0
-        for part in range(joined):
-            _add_scores(cache, sequence, head + part, (queries[a, part], queries[b, part]), scores)
-        for query in range(2):
-            _softmax(scores[query], seen, 1 / np.sqrt(joined * width))
-        for part in range(joined):
-            _mix(cache, sequence, head + part, scores, seen, sums)
-            for at in range(width):
-                out[a, part, at], out[b, part, at] = sums[0, at], sums[1, at]
-
-
-@together
-def _attend_tasks(
-    cache: Cells, rows: Rows, plane: int, queries: Floats, out: Floats, tickets: Tickets
-) -> None:
-    _, heads, _, joined, _ = queries.shape
-    row = take_ticket(tickets)
-    while row < len(queries):
-        sequence, cell = rows.sequences[row], rows.cells[row]
-        seen = np.empty((cell // LANES + 1) * LANES, np.float32)
-        _mark_path(cache, sequence, cell, seen)
-        for head in range(heads):
-            _attend_head(
-                cache, sequence, (plane * heads + head) * joined, queries[row, head], seen, out[row, head]
-            )
-        row = take_ticket(tickets)
+def _blank(plane: Plane, rows: Rows) -> Floats:
+    """An *entry* for each row: all its keys, then all its values."""
+    return np.zeros((len(rows.cells), 2 * plane.heads * 2 * plane.words), np.float32)
 
 
 @kernel
-def attend_joined(cache: Cells, rows: Rows, plane: int, queries: Floats, out: Floats, threads: int) -> None:
-    """`queries` and `out` are `[row, joined head, query of that head, key head within it, column]`."""
-    worthwhile = len(out) > 1 and rows.cells.sum() * out[0].size >= THREADED_PRODUCTS
-    _attend_tasks(threads if worthwhile else 1, (cache, rows, plane, queries, out, np.zeros(1, np.int64)))
+def _parent_outputs(cache: Cells, rows: Rows) -> Floats:
+    """What the stage returned for each row's parent; zeros for a sequence's first row."""
+    out = np.zeros((len(rows.cells), cache.outputs.shape[2]), np.float32)
+    for row in range(len(out)):
+        parent = rows.cells[row] - rows.backs[row]
+        if parent >= 0:
+            page, slot = locate(cache.tables, rows.sequences[row], parent)
+            for at in range(out.shape[1]):
+                out[row, at] = cache.outputs[page, slot, at]
+    return out
+
+
+@inline
+def _to_word(first: float, second: float) -> np.float32:
+    upper = (np.float32(first).view(np.uint32) + ROUNDING) & UPPER_HALF
+    lower = (np.float32(second).view(np.uint32) + ROUNDING) >> HALF_BITS
+    return np.uint32(upper | lower).view(np.float32)
+
+
+@inline
+def _from_word(word: float) -> tuple[np.float32, np.float32]:
+    bits = np.float32(word).view(np.uint32)
+    return np.uint32(bits & UPPER_HALF).view(np.float32), np.uint32(bits << HALF_BITS).view(np.float32)
+
+
+@inner
+def _write(plane: Plane, cache: Cells, sequence: int, cell: int, entry: Floats) -> None:
+    page, slot = locate(cache.tables, sequence, cell)
+    for head in range(plane.heads):
+        parts = cache.planes[page, plane.number, head * plane.joined]
+        first_value = slot * (parts.shape[1] // PAGE_CELLS)
+        for at in range(plane.words):
+            key, value = 2 * head * plane.words + at, 2 * (plane.heads + head) * plane.words + at
+            parts[KEYS, at * PAGE_CELLS + slot] = _to_word(entry[key], entry[key + plane.words])
+            parts[VALUES, first_value + at] = _to_word(entry[value], entry[value + plane.words])
+
+
+@inner
+def _read(plane: Plane, cache: Cells, sequence: int, cell: int, entry: Floats) -> None:
+    page, slot = locate(cache.tables, sequence, cell)
+    for head in range(plane.heads):
+        parts = cache.planes[page, plane.number, head * plane.joined]
+        first_value = slot * (parts.shape[1] // PAGE_CELLS)
+        for at in range(plane.words):
+            key, value = 2 * head * plane.words + at, 2 * (plane.heads + head) * plane.words + at
+            entry[key], entry[key + plane.words] = _from_word(parts[KEYS, at * PAGE_CELLS + slot])
+            entry[value], entry[value + plane.words] = _from_word(parts[VALUES, first_value + at])

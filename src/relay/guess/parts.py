@@ -1,13 +1,14 @@
 """The pieces that both heads are built from, on the model's kernels. `distill.network` holds their twins."""
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
 from relay.guess.shape import EPSILON
 from relay.model.interface import Floats
-from relay.model.kernels.crew import threads
-from relay.model.kernels.dense import matmul, pack, rms_norm, swiglu
+from relay.model.kernels.dense import add, matmul, pack, rms_norm, swiglu
+from relay.model.kernels.jit import kernel
 
 Tensors = Mapping[str, Floats]
 
@@ -22,36 +23,46 @@ def count_weights(tensors: Tensors) -> int:
     return sum(tensor.size for tensor in tensors.values())
 
 
+class Linear(NamedTuple):
+    packed: Floats
+    outputs: int
+
+    @staticmethod
+    def load(tensors: Tensors, name: str) -> "Linear":
+        weight = tensors[f"{name}.weight"]
+        return Linear(pack(weight), len(weight))
+
+
+class Mlp(NamedTuple):
+    gate_up: Linear
+    down: Linear
+
+    @staticmethod
+    def load(tensors: Tensors) -> "Mlp":
+        return Mlp(Linear.load(tensors, "gate_up"), Linear.load(tensors, "down"))
+
+
+def kernel_floats(x: Floats) -> Floats:
+    """A copy in the one form that kernels are compiled for."""
+    return np.array(x, np.float32, order="C")
+
+
+@kernel
 def normed(x: Floats) -> Floats:
-    out = np.array(x, np.float32, order="C")
-    rms_norm(out, np.ones(x.shape[1], np.float32), EPSILON, out)
+    out = np.empty(x.shape, np.float32)
+    rms_norm(x, np.ones(x.shape[1], np.float32), EPSILON, out)
     return out
 
 
-def sigmoid(x: Floats) -> Floats:
-    return np.asarray((np.tanh(x / 2) + 1) / 2)
+@kernel
+def project(linear: Linear, x: Floats, threads: int) -> Floats:
+    out = np.empty((len(x), linear.outputs), np.float32)
+    matmul(x, linear.packed, out, threads)
+    return out
 
 
-class Linear:
-    def __init__(self, tensors: Tensors, name: str) -> None:
-        weight = tensors[f"{name}.weight"]
-        self._packed, self._outputs = pack(weight), len(weight)
-        self._bias = tensors.get(f"{name}.bias")
-
-    def __call__(self, x: Floats) -> Floats:
-        out = np.empty((len(x), self._outputs), np.float32)
-        matmul(x, self._packed, out, threads())
-        if self._bias is not None:
-            out += self._bias
-        return out
-
-
-class Mlp:
-    def __init__(self, tensors: Tensors) -> None:
-        self._gate_up, self._down = Linear(tensors, "gate_up"), Linear(tensors, "down")
-
-    def __call__(self, x: Floats) -> Floats:
-        gate_up = self._gate_up(normed(x))
-        gated = np.empty((len(x), gate_up.shape[1] // 2), np.float32)
-        swiglu(gate_up, gated)
-        return self._down(gated)
+@kernel
+def add_mlp(mlp: Mlp, x: Floats, threads: int) -> None:
+    gated = np.empty((len(x), mlp.gate_up.outputs // 2), np.float32)
+    swiglu(project(mlp.gate_up, normed(x), threads), gated)
+    add(x, project(mlp.down, gated, threads))

@@ -12,13 +12,14 @@ FEEDBACK_STEPS = 127  # Feedback is from -1 to 1, and travels as signed bytes.
 EPSILON = 1e-5
 
 # Matches of like length share their weights. Class zero is no match.
-MATCH_CLASS = np.searchsorted([1, 2, 3, 4, 5, 6, 8, 12, 16, 24, 32], np.arange(LONGEST_MATCH + 1), "right")
+_CLASS_STARTS = [1, 2, 3, 4, 5, 6, 8, 12, 16, 24, 32]
+MATCH_CLASS = np.searchsorted(_CLASS_STARTS, np.arange(LONGEST_MATCH + 1), "right").astype(np.int32)
 MATCH_CLASSES = int(MATCH_CLASS[-1]) + 1
 
 
 class Shape(Struct, frozen=True):
     early_layers: int  # The early head reads the output of this many layers.
-    early_mlps: tuple[int, ...]  # Their widths. Attention runs between each and the next.
+    early_mlps: tuple[int, ...]  # Their widths, two or more. Attention runs between each and the next.
     joined_heads: int  # How many of the model's key heads make one of the early head's.
     table_width: int
     late_mlp: int

@@ -8,7 +8,7 @@ from torch.nn import functional
 
 from relay.guess.chooser import MOST_LOG_SHARPNESS, NONE, SHARPNESS
 from relay.guess.distill.lessons import MOST_LAG, Lesson
-from relay.guess.shape import EPSILON, MATCH_CLASSES, Shape, feedback_bytes
+from relay.guess.shape import EPSILON, FEEDBACK_STEPS, MATCH_CLASSES, Shape, feedback_bytes
 from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT
 from relay.model.config import Config
 from relay.model.rotary import rotary_table
@@ -30,6 +30,15 @@ def _linear(inputs: int, outputs: int, scale: float = 0.7) -> nn.Linear:
 
 def _filled(value: float, *shape: int) -> nn.Parameter:
     return nn.Parameter(torch.full(shape, value))
+
+
+def _as_sent(feedback: Tensor) -> Tensor:
+    """Rounded to bytes. The gradient passes as if it were not."""
+    return feedback + ((feedback * FEEDBACK_STEPS).round() / FEEDBACK_STEPS - feedback).detach()
+
+
+def _as_stored(memory: Tensor) -> Tensor:
+    return memory.bfloat16().to(memory.dtype)
 
 
 class Mlp(nn.Module):
@@ -91,24 +100,22 @@ class Memory(nn.Module):
         noted = torch.cat([own[:, :split], parent, own[:, split:], blank], 1) * lesson.noted[:, None]
         change = torch.cat([(feedback * self.feedback_gain.to(own.dtype))[:, :-1], blank + 1], 1)
         change = functional.pad(change, (noted.shape[1] - change.shape[1], 0)) * lesson.fed[:, None]
-        recent = max(lesson.start - MOST_LAG, 0)
-        fed, unfed = self._split(noted + change, 0), self._split(noted[recent:], recent)
+        unfed = _as_stored(self._split(noted))
+        fed = _as_stored(unfed + self._split(change))
         views = []
         for start in range(lesson.start, len(early), CHUNK_ROWS):
             first, stop = max(start - MOST_LAG, 0), min(start + CHUNK_ROWS, len(early))
             rows, seen = torch.arange(start, stop)[:, None], torch.arange(first, stop)
             waiting = seen >= rows - lesson.lags[rows - lesson.start]
             mask = torch.cat([waiting, ~waiting | (seen > rows)], 1).to(own.dtype) * MASKED
-            pairs = zip(fed, unfed, strict=True)
-            keys, values = (
-                torch.cat([a[:, :stop], b[:, first - recent : stop - recent]], 1) for a, b in pairs
-            )
+            keys, values = torch.cat([fed[:, :, :stop], unfed[:, :, first:stop]], 2)
             views.append(View(keys, values, mask))
         return views
 
-    def _split(self, memory: Tensor, start: int) -> list[Tensor]:
+    def _split(self, memory: Tensor) -> Tensor:
+        """As `[keys or values, joined head, row, column]`, with the keys turned."""
         keys, values = memory.chunk(2, 1)
-        return [x.reshape(len(x), self._heads, -1).transpose(0, 1) for x in (self.turn(keys, start), values)]
+        return torch.stack([self.turn(keys, 0), values]).view(2, len(memory), self._heads, -1).transpose(1, 2)
 
 
 class Attention(nn.Module):
@@ -200,5 +207,5 @@ class Network(nn.Module):
         The late head makes the same guesses, at `late_rows` only. `embedding` is the model's, normed.
         """
         final, rows = lesson.final.float(), lesson.start + late_rows
-        features, boosts = self.early(lesson, self.late.feedback(final).tanh(), embedding)
+        features, boosts = self.early(lesson, _as_sent(self.late.feedback(final).tanh()), embedding)
         return features, boosts, self.late(final[rows - 1], embedding[lesson.tokens[rows]])

@@ -70,19 +70,6 @@ def write_plane(cache: Cells, rows: Rows, plane: int, x: Floats) -> None:
 
 
 @kernel
-def read_plane(cache: Cells, rows: Rows, plane: int, out: Floats) -> None:
-    """Each row of `out` becomes the cell's keys, then its values."""
-    heads, head_width = cache.planes.shape[2], cache.planes.shape[4] // PAGE_CELLS
-    for row in range(len(out)):
-        page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
-        for head in range(heads):
-            keys, values = head * head_width, (heads + head) * head_width
-            for at in range(head_width):
-                out[row, keys + at] = cache.planes[page, plane, head, KEYS, at * PAGE_CELLS + slot]
-                out[row, values + at] = cache.planes[page, plane, head, VALUES, slot * head_width + at]
-
-
-@kernel
 def write_outputs(cache: Cells, rows: Rows, x: Floats) -> None:
     for row in range(len(x)):
         page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -16,14 +17,18 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 CACHE_LINE_BYTES = 64
 
-_SOURCES = hashlib.sha256(b"".join(map(Path.read_bytes, sorted(Path(__file__).parent.glob("*.py"))))).digest()
+
+@cache
+def _digest(folder: Path) -> bytes:
+    return hashlib.sha256(b"".join(map(Path.read_bytes, sorted(folder.glob("*.py"))))).digest()
 
 
 class _KernelCache(FunctionCache):
     """Numba notices a change to a function's own file only, but kernels inline code from their neighbours."""
 
     def _index_key(self, sig: Any, codegen: Any) -> Any:
-        return (*super()._index_key(sig, codegen), _SOURCES)
+        folders = Path(__file__).parent, Path(self._py_func.__code__.co_filename).parent
+        return (*super()._index_key(sig, codegen), *map(_digest, folders))
 
 
 def _compile(function: Function, **options: bool) -> Function:

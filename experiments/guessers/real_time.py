@@ -1,0 +1,62 @@
+"""How long do the early head's calls really take, on a step like a full ring's?
+
+    python experiments/guessers/real_time.py [--threads N] [--context CELLS] [--heads FILE]
+
+The streams' memory is far larger than the processor's caches, and each call asks about other streams.
+"""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import typer
+
+from relay.guess.distill.corpus import Prompts, read_corpus
+from relay.guess.heads import load_heads
+from relay.guess.interface import Hints
+from relay.guess.ngram import hints_along
+from relay.model.checkpoint import open_checkpoint
+from relay.model.interface import PAGE_CELLS, Draw, Rows, Sampling
+from relay.model.layers import LayerRange, set_threads
+
+STREAMS, STEP_STREAMS, WINDOW_ROWS, STEPS = 300, 90, 2, 60
+
+
+def straight(sequences: np.ndarray, cells: np.ndarray) -> Rows:
+    return Rows(np.broadcast_to(sequences, cells.shape), cells, np.ones_like(cells))
+
+
+def took_us(call: Callable[..., object], *arguments: object) -> float:
+    started_s = time.perf_counter()
+    call(*arguments)
+    return (time.perf_counter() - started_s) * 1e6
+
+
+def main(threads: int = 1, context: int = 1500, heads: Path | None = None) -> None:
+    set_threads(threads)
+    checkpoint, rng = open_checkpoint(), np.random.default_rng(0)
+    fitted, prompts = load_heads(checkpoint, heads), Prompts(read_corpus([]), checkpoint.tokenizer(), None)
+    layers = LayerRange(checkpoint, range(2), STREAMS * (context + 2 * PAGE_CELLS), extra_planes=1)
+    early, late, ends = fitted.early(layers), fitted.late(layers), []
+    for _ in range(STREAMS):
+        tokens = np.resize(np.array(prompts.draw(rng, context), np.int32), context)
+        rows = straight(np.array(layers.open(context, [])[0]), np.arange(context))
+        states = layers.run(rows, layers.embed(tokens))
+        early.note(rows, tokens, states)
+        ends.append([part[-WINDOW_ROWS:] for part in (*rows[:2], tokens, states, *hints_along(tokens))])
+    times = []
+    for step in range(STEPS):
+        streams = [ends[(step * STEP_STREAMS + index) % STREAMS] for index in range(STEP_STREAMS)]
+        sequences, cells, tokens, states, *hints = map(np.concatenate, zip(*streams, strict=True))
+        rows, feedback = straight(sequences, cells), late.feedback(states)
+        draws = [Draw(Sampling(int(at), 1.0, (1.0, 0.95)[at % 2]), context) for at in sequences]
+        note_us = took_us(early.note, rows, tokens, states)
+        guess_us = took_us(early.guess, rows, tokens, states, Hints(*hints), draws)
+        times.append((note_us, guess_us, took_us(early.absorb, sequences, cells, feedback)))
+    note_us, guess_us, absorb_us = np.median(times, axis=0) / (STEP_STREAMS * WINDOW_ROWS)
+    print(f"us a row: guess {guess_us:.1f}, note {note_us:.2f}, absorb {absorb_us:.2f}")
+
+
+if __name__ == "__main__":
+    typer.run(main)
