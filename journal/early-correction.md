@@ -4,7 +4,7 @@
 has run four layers, and is 40 ms away there and back. Perth has run six, but its way back is 60 ms, so its
 word comes only some 40 ms before the tail's. Could either tell the head in time to start the right branch?
 
-**What we built** (`experiments/correction/`). The middle stage hands its batch on, runs a small head over the
+**What we built** (`experiments/correction/`, which runs only at commit 7713070). The middle stage hands its batch on, runs a small head over the
 same rows, pays its modelled share (0.44 of a layer), and sends four choices for each row straight to the head.
 The head pools them with the early head's, by a product of powers fitted on 20 requests. The budget then opens the
 branches that are now worth the price, and stops feeding those that are not. No epoch changes, and nothing is

@@ -4,8 +4,11 @@
 
 The faults that break a protocol are coincidences, and real clusters meet few in an hour. The state machines take time
 as an argument, so `relay simulate` runs them, with real layers, on a fake clock, network and etcd. A seed takes about
-1.5 s of one core on a busy machine. The shells are the simulator's own, so sockets, threads and the etcd client are
-beyond its reach: `relay chaos` covers those.
+1.5 s of one core on a busy machine. Sockets, threads and the etcd client are beyond its reach: `relay chaos` covers those.
+
+At first its workers also had their own copy of what lies between those and a stage, which left out the check of a
+peer's plan and the pacing of the mirror. Both kinds of worker now run `worker/switchboard.py`; the 30 seeds that we compared
+ran exactly as before. The simulated gateway and links stay the simulator's own, since they hold little but I/O.
 
 ## A clean run meant little at first
 
