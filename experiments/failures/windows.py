@@ -6,9 +6,9 @@ It is treated kindly. Its guesses beyond the tail's cost nothing, and its repair
 from dataclasses import dataclass
 
 from experiments.traced.record import Trace
-from relay.ring.attempt import Attempt, Node
-from relay.ring.fixed import Fixed
-from relay.ring.guesser import Wants
+from relay.ring.attempt import Attempt
+from relay.ring.guessing.fixed import Fixed
+from relay.ring.guessing.guesser import Wants
 from relay.ring.head import Head
 
 WINDOW = 8
@@ -22,7 +22,7 @@ class OneWindow(Fixed):
 
     def fill(self, room, waiting_rows, taken, now_s) -> None:
         for attempt in taken:
-            if attempt.root:
+            if attempt.root is not None:
                 self._extend(attempt, attempt.root, self._short.pop(attempt, []), WINDOW)
 
 
@@ -36,11 +36,9 @@ class OneSyntheticWindow(OneWindow):
     def wants(self, attempt: Attempt) -> Wants:
         return Wants()
 
-    def _extend(self, attempt: Attempt, leaf: Node, late_guesses, room: int) -> None:
+    def _propose(self, attempt: Attempt, path, late_guesses) -> list[int]:
         trace = self._traces[attempt.job.sampling.seed]
-        for token in trace.early.tokens[leaf.position + 1 - len(trace.prompt) :, 0][:room].tolist():
-            if attempt.can_guess_after(leaf):
-                leaf = attempt.add_guess(leaf, token)
+        return trace.early.tokens[len(attempt.text) - len(trace.prompt) :, 0][:WINDOW].tolist()
 
 
 @dataclass
@@ -56,9 +54,14 @@ class RepairingHead(Head):
         super().__init__(*arguments)
         self._repairs = repairs
         self._held: dict[Attempt, tuple[int, int]] = {}  # The batch that it awaits, and trips to go.
+        self._guesses: dict[int, int] = {}  # In each attempt's latest window.
+
+    def _send(self, windows, *arguments):
+        self._guesses |= {each.attempt: each.start + len(each.tokens) - each.given for each in windows}
+        return super()._send(windows, *arguments)
 
     def _commit(self, attempt, verdict, now_s):
-        early = len(verdict.tokens) < len(attempt.last_guesses)
+        early = len(verdict.tokens) < self._guesses[attempt.number]
         commit = super()._commit(attempt, verdict, now_s)
         self._repairs.early_rejects += early
         if early and self._repairs.trips and not attempt.finished:

@@ -39,7 +39,10 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         if name == "mode":
             mode = value
             continue
-        owner, constant = name.split(".")
+        owner, constant = name.rsplit(".", 1)
+        if owner == "X":
+            importlib.import_module("relay.ring.guessing.budget").X[constant] = ast.literal_eval(value)
+            continue
         target = shares if owner == "shares" else importlib.import_module(f"relay.ring.{owner}")
         assert hasattr(target, constant), name
         setattr(target, constant, ast.literal_eval(value))

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.guess.ngram import LONGEST_MATCH, NgramIndex, hints_along
+from relay.guess.ngram import LONGEST_MATCH, append, follow, hints_along, index_text
 
 TEXTS = st.lists(st.sampled_from([1, 2, 3, 1025]), min_size=1, max_size=120)
 
@@ -19,11 +19,12 @@ def by_search(text: list[int]) -> tuple[list[int], int]:
 @settings(deadline=None)
 @given(TEXTS, TEXTS, TEXTS, TEXTS)
 def test_the_index_agrees_with_a_search_whatever_was_asked_before(prompt, abandoned, output, path):
-    index = NgramIndex(prompt, limit=500)
-    index.follow(abandoned, 4)
-    index.extend(output)
-    assert index.follow(path, 1) == by_search(prompt + output + path)
-    assert index.follow([], 1) == by_search(prompt + output)
+    index = index_text(prompt, limit=500)
+    follow(index, abandoned, 4)
+    for token in output:
+        append(index, token)
+    assert follow(index, path, 1) == by_search(prompt + output + path)
+    assert follow(index, [], 1) == by_search(prompt + output)
 
 
 @settings(deadline=None)
@@ -35,4 +36,4 @@ def test_distillation_sees_the_hints_that_serving_gives(text):
 
 
 def test_a_loop_is_followed_past_the_end_of_the_text():
-    assert NgramIndex([9, 1, 2, 3, 1, 2], limit=14).follow([], 100) == ([3, 1, 2, 3, 1, 2, 3, 1], 2)
+    assert follow(index_text([9, 1, 2, 3, 1, 2], limit=14), [], 100) == ([3, 1, 2, 3, 1, 2, 3, 1], 2)

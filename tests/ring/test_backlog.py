@@ -12,7 +12,7 @@ def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
         attempt = Attempt(number, 0, submit, Tally(), now_s=0)
         backlog.add(attempt, now_s=0)
     backlog.take(room=100, most_tokens=200, taken={})
-    return attempt.fresh_rows
+    return attempt.cells
 
 
 def test_committed_tokens_go_before_a_new_prompt():

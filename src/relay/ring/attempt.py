@@ -1,11 +1,10 @@
 """The head's record of one attempt: its committed text, and the tree of guesses in flight beyond it.
 
-What must always hold: `root`, when there is one, is the row of the last committed token, and every
+What must always hold: `root`, when there is one, is the cell of the last committed token, and every
 row in flight that may still be true descends from it. Without one, committed rows are waiting to go.
 """
 
 from array import array
-from dataclasses import dataclass, field
 from hashlib import blake2b
 from typing import Literal
 
@@ -19,31 +18,6 @@ from relay.ring.messages import Opening, Submit, Tally, TraceEvent, Window
 _KEY_BYTES = 16
 
 
-@dataclass(slots=True, eq=False)
-class Node:
-    """A row that has been given a cell."""
-
-    token: int
-    cell: int
-    position: int
-    parent: "Node | None"  # None at the root.
-    children: "dict[int, Node]" = field(default_factory=dict)  # By token.
-    # What the guesser makes of it.
-    survival: float = 1.0
-    chances: dict[int, float] | None = None  # Of the tokens that may come next.
-    run: list[int] = field(default_factory=list)  # What the n-gram index says comes next...
-    matched: int = 0  # ...from a match this long.
-    claim: tuple[int, float] | None = None  # The early head's first choice, and the chance it gave it.
-
-    def path(self) -> list[int]:
-        """The guesses from the root down to this one."""
-        node, tokens = self, []
-        while node.parent:
-            tokens.append(node.token)
-            node = node.parent
-        return tokens[::-1]
-
-
 class Attempt:
     def __init__(self, number: int, gateway: GatewayId, submit: Submit, tally: Tally, now_s: float) -> None:
         self.number, self.gateway, self.ticket, self.job = number, gateway, submit.ticket, submit.job
@@ -52,15 +26,16 @@ class Attempt:
         self.limit_cells = self.total + SPARE_CELLS
         self.epoch = 0
         self.cells = 0  # Handed out in this epoch.
-        self.root: Node | None = None
-        self.fresh: list[Node] = []  # Guesses for the next window.
-        self.last_guesses: list[Node] = []  # Those of the latest.
-        self.last_start = 0  # Its first cell.
-        self.last_sent_s = now_s
+        self.root: int | None = None
+        self.window_start = 0  # The first cell of the next window.
         self.last_serial = 0  # Of the batch that took the latest window.
         self.trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
-        self._start = self._given = 0  # Of the next window.
+        self._given = 0  # The committed offset, as this epoch's windows state it.
+        self._children: dict[int, dict[int, int]] = {}  # The cells of guesses, by parent and token.
+        self._positions: dict[int, int] = {}  # Of the root's and the guesses' cells.
+        self._guesses: list[int] = []  # For the next window...
+        self._backs: list[int] = []  # ...and how far back the parent of each is.
         self._moved: list[int] = []  # Accepted cells that are not at their positions.
         self._rollback: tuple[int, ...] | None = None
         self._opening_due = False
@@ -79,15 +54,11 @@ class Attempt:
     @property
     def unsent(self) -> int:
         """Committed rows that are waiting to go."""
-        return 0 if self.root else len(self.text) - self.cells
+        return len(self.text) - self.cells if self.root is None else 0
 
-    @property
-    def fresh_rows(self) -> int:
-        """In the next window, so far."""
-        return self.cells - self._start
-
-    def is_fresh(self, node: Node) -> bool:
-        return node.cell >= self._start
+    def guesses_after(self, cell: int) -> dict[int, int]:
+        """Their cells, by token."""
+        return self._children.get(cell, {})
 
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
@@ -108,7 +79,7 @@ class Attempt:
 
     def _open_epoch(self, start: int, moved: tuple[int, ...]) -> None:
         self.epoch += 1
-        self.cells = self._start = start
+        self.cells = self.window_start = start
         self.root, self._rollback, self._moved = None, moved, []
         # The windows that this epoch fences may have carried keys.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
@@ -119,31 +90,29 @@ class Attempt:
         self.cells += rows
         self._given = len(self.text)
         if self.cells == len(self.text):
-            self.root = Node(self.text[-1], self.cells - 1, self.cells - 1, None)
+            self.root = self.cells - 1
+            self._children, self._positions = {}, {self.root: self.root}
 
-    def can_guess_after(self, node: Node) -> bool:
-        # The last token needs no row: nothing is sampled after it.
-        return node.position + 2 < self.total and self.cells < self.limit_cells
-
-    def add_guess(self, parent: Node, token: int) -> Node:
-        """Put a guess into the next window."""
-        assert token not in parent.children
-        node = parent.children[token] = Node(token, self.cells, parent.position + 1, parent)
+    def add_guess(self, parent: int, token: int) -> int:
+        """Put a guess into the next window, after the cell `parent`. Returns its own cell."""
+        cell, siblings = self.cells, self._children.setdefault(parent, {})
+        assert token not in siblings and cell < self.limit_cells, (token, cell)
+        siblings[token], self._positions[cell] = cell, self._positions[parent] + 1
+        self._guesses.append(token)
+        self._backs.append(cell - parent)
         self.cells += 1
-        self.fresh.append(node)
-        return node
+        return cell
 
     def cut_window(self, now_s: float, wants_guess: bool, wants_feedback: bool) -> Window:
-        start, guesses, keys = self._start, self.fresh, self.keys()
+        start, guesses, backs, keys = self.window_start, self._guesses, self._backs, self.keys()
         committed = self.text[start : self.cells - len(guesses)]
-        backs = [node.cell - node.parent.cell for node in guesses if node.parent]
         window = Window(
             self.number,
             self.epoch,
             start,
-            tokens=(*committed, *[node.token for node in guesses]),
+            tokens=(*committed, *guesses),
             given=self._given,
-            backs=(*[1] * len(committed), *backs) if max(backs, default=1) > 1 else None,
+            backs=(*[1] * len(committed), *backs) if sum(backs) > len(backs) else None,
             rollback=self._rollback,
             opening=self._opening() if self._opening_due else None,
             keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,
@@ -153,19 +122,17 @@ class Attempt:
         )
         self._tally.windows += bool(guesses)
         self._tally.guesses += len(guesses)
-        self._note("sent", start if committed else guesses[0].position, len(window.tokens), now_s)
-        self.last_start, self.last_sent_s = start, now_s
-        self._start, self.fresh, self._keys_sent = self.cells, [], len(keys)
-        self._rollback, self._opening_due, self.last_guesses = None, False, guesses
+        self._note("sent", start if committed else self._positions[start], len(window.tokens), now_s)
+        self.window_start, self._guesses, self._backs, self._keys_sent = self.cells, [], [], len(keys)
+        self._rollback, self._opening_due = None, False
         return window
 
     def shorten(self, window: Window, rows: int) -> Window:
         """Take back the last guesses of the window just cut, before it has left."""
-        for _ in range(rows):
-            node = self.last_guesses.pop()
-            assert node.parent
-            del node.parent.children[node.token]
-        self.cells = self._start = self.cells - rows
+        for offset in range(len(window.tokens) - rows, len(window.tokens)):
+            parent = window.start + offset - (window.backs[offset] if window.backs else 1)
+            del self._children[parent][window.tokens[offset]]
+        self.cells = self.window_start = self.cells - rows
         self._tally.guesses -= rows
         self._tally.stopped += rows
         return replace(window, tokens=window.tokens[:-rows], backs=window.backs and window.backs[:-rows])
@@ -181,15 +148,15 @@ class Attempt:
         self._tally.committed += 1
         if self.root is None:
             return
-        position = len(self.text) - 1
-        if guess := self.root.children.get(token):
-            self.root, guess.parent = guess, None
-            if guess.cell != position:
-                self._moved.append(guess.cell)
+        position, guesses = len(self.text) - 1, self._children.pop(self.root, {})
+        if token in guesses:
+            self.root = guesses[token]
+            if self.root != position:
+                self._moved.append(self.root)
             self._tally.accepted += 1
             self._note("accepted", position, 1, now_s)
         elif wrong := self.cells - position:
-            self._tally.rejects += bool(self.root.children)
+            self._tally.rejects += bool(guesses)
             self._tally.abandoned_rows += wrong
             self._note("rejected", position, 1, now_s)
             self._note("fenced", position, wrong, now_s)

@@ -18,7 +18,7 @@ from relay.ring.backlog import Backlog
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.gauge import Gauge
-from relay.ring.guesser import Guesser
+from relay.ring.guessing.guesser import Guesser
 from relay.ring.machine import Announce, Effect, Forward, GatewayId, Reply, Step
 from relay.ring.messages import (
     Admission,
@@ -140,7 +140,7 @@ class Head:
             return None
         offset = len(attempt.text) - len(attempt.job.prompt)
         for token in tokens:
-            self._guesser.learn(attempt, token, now_s)
+            self._guesser.learn(attempt, token)
             attempt.commit(token, now_s)
         self._pace.tokens.add(len(tokens), now_s)
         if attempt.finished:
@@ -166,11 +166,11 @@ class Head:
             return None
         windows = [attempt.cut_window(now_s, *self._guesser.wants(attempt)) for attempt in taken]
         tokens, ran = self._run(windows)
-        work, review = self._guesser.review(tokens, ran)
-        step, outputs = Step(work.plus(self._cache.layers.count, len(ran.computed)), review), ran.outputs
+        noting, guessing = self._guesser.review(windows, tokens, ran)
+        step, outputs = Step(noting.plus(self._cache.layers.count, len(ran.computed)), guessing), ran.outputs
         # When rows are scarcer further on than here, it pays to hold them for the early head's opinion.
-        if review.layer_steps and not self._pace.head_is_slowest:
-            step, outputs = Step(step.work.joined(review)), outputs[self._stop_doomed(taken, windows)]
+        if guessing.layer_steps and not self._pace.head_is_slowest:
+            step, outputs = Step(step.work.joined(guessing)), outputs[self._stop_doomed(taken, windows)]
         self._pace.on_step(len(outputs), now_s)
         self._running = _Running(now_s, ran, windows, outputs.tobytes())
         return step
@@ -200,9 +200,9 @@ class Head:
     def _stop_doomed(self, attempts: list[Attempt], windows: list[Window]) -> list[int]:
         """Shorten `windows` in place. Returns the indices of the rows that are left."""
         kept: list[int] = []
-        first = 0
+        first, counts = 0, self._guesser.doomed(windows)
         for index, (attempt, window) in enumerate(zip(attempts, windows, strict=True)):
-            if doomed := min(self._guesser.doomed(attempt), len(window.tokens) - 1):
+            if doomed := min(counts[index], len(window.tokens) - 1):
                 windows[index] = attempt.shorten(window, doomed)
                 self._cache.tracks[attempt.number].length -= doomed
             kept += range(first, first + len(window.tokens) - doomed)
@@ -242,7 +242,7 @@ class Head:
             return []
         self._tick_s = now_s + TICK_S
         for attempt in self._attempts.values():
-            if attempt.root and attempt.last_serial <= self._pace.answered:
+            if attempt.root is not None and attempt.last_serial <= self._pace.answered:
                 self._rebuild(attempt, len(attempt.text), now_s)
         effects: list[Effect] = [Announce(self._status(now_s))]
         if not self._running and now_s - self._sent_s >= TICK_S / 2:

@@ -4,11 +4,10 @@ import re
 from typing import Literal, NamedTuple
 
 from relay.guess.interface import EarlyHead
-from relay.ring.budget import Budget
 from relay.ring.cache import Cache
-from relay.ring.drafter import Drafter
-from relay.ring.fixed import Fixed
-from relay.ring.guesser import Guesser
+from relay.ring.guessing.budget import Budget
+from relay.ring.guessing.fixed import Fixed
+from relay.ring.guessing.guesser import Guesser
 from relay.ring.pace import Pace
 
 MOST_FIXED_DEPTH = 64
@@ -21,11 +20,7 @@ class Speculation(NamedTuple):
     def guesser(self, cache: Cache, early_head: EarlyHead | None, pace: Pace) -> Guesser:
         if self.depth:
             return Fixed(self.depth)
-        return (
-            Budget(pace, Drafter(early_head, cache) if early_head else None)
-            if self.mode == "adaptive"
-            else Guesser()
-        )
+        return Budget(pace, cache, early_head) if self.mode == "adaptive" else Guesser()
 
     @classmethod
     def parse(cls, text: str) -> "Speculation":

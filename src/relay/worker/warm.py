@@ -1,14 +1,14 @@
 """Loads every compiled kernel, compiling it the first time, so that no step has to wait for one."""
 
 from relay.guess.heads import load_heads
-from relay.guess.ngram import NgramIndex
 from relay.model import layers
 from relay.model.checkpoint import open_checkpoint
+from relay.ring.guessing import warm as guessing
 
 
 def warm() -> None:
     layers.warm()
-    NgramIndex([0, 0], limit=3).follow([], 1)
+    guessing.warm()
     # Kernels do not depend on a model's shape, so the toy's heads serve for any.
     toy = open_checkpoint()
     if heads := load_heads(toy):

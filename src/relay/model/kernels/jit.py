@@ -10,6 +10,7 @@ import numba
 import numba.extending
 import numpy as np
 from numba.core.caching import FunctionCache
+from numba.core.dispatcher import Dispatcher
 
 from relay.model.interface import Floats
 
@@ -26,9 +27,14 @@ def _digest(folder: Path) -> bytes:
 class _KernelCache(FunctionCache):
     """Numba notices a change to a function's own file only, but kernels inline code from their neighbours."""
 
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        called: list[Any] = [each for each in function.__globals__.values() if isinstance(each, Dispatcher)]
+        own = {Path(__file__).parent, Path(function.__code__.co_filename).parent}
+        self.folders: set[Path] = own.union(*(each._cache.folders for each in called))
+
     def _index_key(self, sig: Any, codegen: Any) -> Any:
-        folders = Path(__file__).parent, Path(self._py_func.__code__.co_filename).parent
-        return (*super()._index_key(sig, codegen), *map(_digest, folders))
+        return (*super()._index_key(sig, codegen), *map(_digest, sorted(self.folders)))
 
 
 def _compile(function: Function, **options: bool) -> Function:

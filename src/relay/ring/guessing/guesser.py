@@ -1,12 +1,13 @@
 """What the head asks of whatever decides its guesses. The base class never guesses: speculation off."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from relay.model.interface import Ints
 from relay.ring.attempt import Attempt
 from relay.ring.cache import Ran
 from relay.ring.machine import Work
-from relay.ring.messages import Verdict, Verdicts
+from relay.ring.messages import Verdict, Verdicts, Window
 
 
 class Wants(NamedTuple):
@@ -14,6 +15,13 @@ class Wants(NamedTuple):
 
     guess: bool = False
     feedback: bool = False
+
+
+class Review(NamedTuple):
+    """The early head's work on one step."""
+
+    noting: Work = Work()
+    guessing: Work = Work()
 
 
 class Guesser:
@@ -27,7 +35,7 @@ class Guesser:
     def absorb(self, verdicts: Verdicts) -> None:
         """Take the tail's feedback, before its verdicts are applied. Raises ProtocolError."""
 
-    def learn(self, attempt: Attempt, token: int, now_s: float) -> None:
+    def learn(self, attempt: Attempt, token: int) -> None:
         """A true token is about to be committed."""
 
     def on_verdict(self, attempt: Attempt, verdict: Verdict) -> None:
@@ -37,13 +45,13 @@ class Guesser:
         """Add up to `room` guesses to the next windows, and their attempts to `taken`."""
 
     def wants(self, attempt: Attempt) -> Wants:
-        """Asked once for each window, in the step's order, just before it is cut."""
+        """For the attempt's window in this step."""
         return Wants()
 
-    def review(self, tokens: Ints, ran: Ran) -> tuple[Work, Work]:
-        """The step's windows have been run. Returns the work of remembering them, and of guessing on."""
-        return Work(), Work()
+    def review(self, windows: Sequence[Window], tokens: Ints, ran: Ran) -> Review:
+        """The step's windows have been run, so the early head can remember them, and guess on."""
+        return Review()
 
-    def doomed(self, attempt: Attempt) -> int:
-        """After `review`: how many rows at the end of the attempt's window are not worth sending."""
-        return 0
+    def doomed(self, windows: Sequence[Window]) -> list[int]:
+        """After `review`: how many rows at the end of each window are not worth sending."""
+        return [0] * len(windows)

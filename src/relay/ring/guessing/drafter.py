@@ -1,0 +1,85 @@
+"""Runs the early head over a step's rows, where and when it pays.
+
+A pass has a fixed cost that every stream waits for, so it runs only if the rows that it would look at
+are expected to gain more than that. At a high price it does not even keep its memory, and costs nothing.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from relay.guess.interface import EarlyHead
+from relay.model.interface import Draw, Ints
+from relay.ring.cache import Cache, Ran, pick
+from relay.ring.guessing.forest import Forest
+from relay.ring.guessing.guesser import Review
+from relay.ring.machine import Work
+from relay.ring.messages import ProtocolError, Verdicts, Window
+from relay.ring.pace import Pace
+
+LOOK_PRICE = 0.6  # Above this, hardly any of its guesses could be afforded.
+_NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for guesses long after its queue has gone.
+_BLEND = 0.2
+
+
+class Drafter:
+    def __init__(self, head: EarlyHead, cache: Cache, forest: Forest, pace: Pace) -> None:
+        self._head, self._cache, self._forest, self._pace = head, cache, forest, pace
+        self._surplus = 0.0  # What recent passes gained, or would have, beyond their cost.
+
+    @property
+    def has_been_paying(self) -> bool:
+        return self._surplus > 0
+
+    def review(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Review:
+        noting = self._note(windows, tokens, ran, price)
+        worth_a_look = price < LOOK_PRICE and self._forest.attempts
+        return Review(noting, self._guess(windows, tokens, ran, price) if worth_a_look else Work())
+
+    def _note(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
+        speculating = [price < _NOTE_PRICE and window.attempt in self._forest.attempts for window in windows]
+        wanted = np.repeat(speculating, [len(window.tokens) for window in windows])[ran.computed]
+        noted, skipped = ran.computed[wanted], ran.computed[~wanted]
+        if len(noted):
+            self._head.note(pick(ran.rows, noted), tokens[noted], ran.outputs[noted])
+        if len(skipped):
+            self._head.skip(pick(ran.rows, skipped))
+        return Work().plus(self._head.note_share, len(noted))
+
+    def _guess(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
+        # In tokens: a row of this stage is worth the price, and the head is a share of such a row.
+        row_cost = price * self._head.guess_share / self._cache.layers.count
+        looks = self._forest.choose_looks(windows, row_cost)
+        surplus = looks.gain - row_cost * self._pace.step_s / self._pace.row_s
+        if looks.offered:
+            self._surplus += _BLEND * (surplus - self._surplus)
+        if surplus <= 0:
+            return Work()
+        samplings = [self._forest.attempts[number].job.sampling for number in looks.attempts.tolist()]
+        draws, at = list(map(Draw, samplings, (looks.positions + 1).tolist())), looks.indices
+        choices = self._head.guess(pick(ran.rows, at), tokens[at], ran.outputs[at], looks.hints, draws)
+        self._forest.take_choices(looks, choices)
+        return Work().plus(self._head.guess_share, len(at))
+
+    def absorb(self, verdicts: Verdicts) -> None:
+        """Feedback names cells, which mean nothing once their epoch is over. Shared pages have had theirs."""
+        sequences: list[int] = []
+        cells: list[int] = []
+        kept: list[int] = []
+        count = 0
+        for verified in verdicts.verified:
+            track = self._cache.tracks.get(verified.attempt)
+            if track and track.epoch == verified.epoch:
+                for index, cell in enumerate(verified.cells, count):
+                    if track.found_cells <= cell < track.length:
+                        sequences.append(track.sequence)
+                        cells.append(cell)
+                        kept.append(index)
+            count += len(verified.cells)
+        if not kept:
+            return
+        try:
+            feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(count, -1)[kept].tobytes()
+            self._head.absorb(np.array(sequences, np.int32), np.array(cells, np.int32), feedback)
+        except ValueError as error:
+            raise ProtocolError(f"the tail's feedback does not fit the early head: {error}") from None

@@ -1,0 +1,97 @@
+"""The chance that a guess is right, learned from the verdicts.
+
+A source's own claim is corrected twice: by how guesses of its kind have fared on this ring, and by
+how that source has fared for this request.
+"""
+
+from bisect import bisect_right
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.model.interface import Sampling
+from relay.model.kernels.jit import inner
+
+_LEAST, _MOST = 1e-4, 0.9995
+_MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a kind of match.
+_EVEN_MATCH = 3.5  # A match this long is right about half the time.
+_HEAT_STEPS = (0.1, 0.35, 0.7, 1.25)
+_TRUST = 4.0  # A claim counts for this many hits and misses of evidence.
+_RING_FADE, _REQUEST_FADE = 0.999, 0.98  # Of the evidence, with each guess.
+_MATCHES, _HEADS = range(2)
+
+_EVIDENCE = np.dtype([(name, "f8") for name in ("hits", "misses", "expected_hits", "expected_misses")])
+Evidence = Any  # One such record.
+
+
+class Odds(NamedTuple):
+    """One request's view."""
+
+    by_kind: NDArray[np.void]  # Of match. Shared with the ring's other requests of like heat.
+    by_source: NDArray[np.void]
+
+
+class MatchTable:
+    """How often the n-gram index is right on this ring, by sampling heat and match length."""
+
+    def __init__(self) -> None:
+        self._evidence = np.zeros((len(_HEAT_STEPS) + 1, len(_MATCH_STEPS)), _EVIDENCE)
+
+    def for_request(self, sampling: Sampling) -> Odds:
+        return Odds(self._evidence[bisect_right(_HEAT_STEPS, sampling.temperature)], np.zeros(2, _EVIDENCE))
+
+
+def prior_of_match(length: int) -> float:
+    return length / (length + _EVEN_MATCH)
+
+
+_PRIORS = tuple(map(prior_of_match, _MATCH_STEPS))
+
+
+@inner
+def chance_of_match(odds: Odds, length: int) -> float:
+    kind = _kind_of(length)
+    return max(_correct(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind])), _LEAST)
+
+
+@inner
+def observe_match(odds: Odds, length: int, hit: bool) -> None:
+    kind = _kind_of(length)
+    _observe(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind]), hit, _REQUEST_FADE)
+    _observe(odds.by_kind[kind], _PRIORS[kind], hit, _RING_FADE)
+
+
+@inner
+def chance_of_claim(odds: Odds, claim: float) -> float:
+    """Guess heads state their own chances, from their margin under the noise."""
+    return _correct(odds.by_source[_HEADS], claim)
+
+
+@inner
+def observe_claim(odds: Odds, claim: float, hit: bool) -> None:
+    _observe(odds.by_source[_HEADS], claim, hit, _REQUEST_FADE)
+
+
+@inner
+def _kind_of(length: int) -> int:
+    kind = len(_MATCH_STEPS) - 1
+    while kind and length < _MATCH_STEPS[kind]:
+        kind -= 1
+    return kind
+
+
+@inner
+def _correct(seen: Evidence, claim: float) -> float:
+    """Scale the odds by observed over expected hits, and by expected over observed misses."""
+    more_hits = (seen.hits + _TRUST) / (seen.expected_hits + _TRUST)
+    scaled: float = claim * more_hits * (seen.expected_misses + _TRUST) / (seen.misses + _TRUST)
+    return min(scaled / (scaled + 1 - claim), _MOST)
+
+
+@inner
+def _observe(seen: Evidence, claim: float, hit: bool, fade: float) -> None:
+    seen.hits = seen.hits * fade + hit
+    seen.misses = seen.misses * fade + (not hit)
+    seen.expected_hits = seen.expected_hits * fade + claim
+    seen.expected_misses = seen.expected_misses * fade + 1 - claim

@@ -1,0 +1,31 @@
+"""Takes a forest through one step, so that its kernels are loaded before a request waits for them."""
+
+import numpy as np
+
+from relay.guess.interface import CHOICES, Choices
+from relay.guess.ngram import append, follow, index_text
+from relay.model.interface import Sampling
+from relay.ring.attempt import Attempt
+from relay.ring.guessing.auction import Terms
+from relay.ring.guessing.forest import Forest
+from relay.ring.messages import Job, Submit, Tally
+
+
+def warm() -> None:
+    index = index_text([0], limit=3)
+    append(index, 0)
+    follow(index, [], 1)
+
+    attempt = Attempt(0, 0, Submit(0, 0, Job("", (0,), 8, Sampling(0)), ()), Tally(), now_s=0.0)
+    attempt.take_committed(1)
+    forest = Forest()
+    forest.add(attempt)
+    forest.note_late_guesses(attempt, [(0, 0.5)])
+    forest.catch_up([attempt], now_s=0.0)
+    forest.grow(Terms(price=0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0), {})
+    windows = [attempt.cut_window(0.0, wants_guess=False, wants_feedback=False)]
+    looks = forest.choose_looks(windows, row_cost=0.0)
+    shape = len(looks.indices), CHOICES
+    forest.take_choices(looks, Choices(np.zeros(shape, np.int32), np.zeros(shape, np.float32)))
+    forest.count_doomed(windows, least_survival=0.0)
+    forest.remove(attempt)
