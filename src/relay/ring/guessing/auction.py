@@ -103,7 +103,8 @@ def _bid_after(
         # To let the early head look first loses a step if the guess is right, and saves a row if it is not.
         should_wait = unseen and survival * terms.haste < terms.price * (1 - chance)
         if survival * weight >= terms.price and not node.sent[choice] and not should_wait:
-            heapq.heappush(heap, (-survival * weight, number, cell, node.tokens[choice] + 0))
+            bid: Any = -np.float64(survival * weight), number, cell, np.int64(node.tokens[choice])
+            heapq.heappush(heap, bid)
 
 
 @inner
