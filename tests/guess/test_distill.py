@@ -47,6 +47,11 @@ def test_a_corpus_without_text_is_refused(tmp_path: Path) -> None:
         read_corpus([tmp_path])
 
 
+def test_the_shipped_heads_are_not_overwritten_by_default() -> None:
+    with pytest.raises(UserError, match="--out"):
+        CliRunner().invoke(app, ["distill"], catch_exceptions=False)
+
+
 def test_a_model_too_small_for_heads_is_refused(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="too small"):
         choose_shape(open_checkpoint(write_random_checkpoint(tmp_path)).config, early_layers=1)

@@ -14,6 +14,7 @@ import torch
 import transformers
 
 import relay
+from relay.guess.heads import default_path, load_heads
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.layers import LayerRange
@@ -127,6 +128,16 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     assert worst_error(checkpoint.path, oracle, some_tokens(200, vocabulary=101)) < 1e-3
     assert (checkpoint.name, checkpoint.chat_template) == ("small", "{{ eos_token }}")
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
+
+
+def test_one_gguf_files_guess_heads_do_not_stop_its_neighbour_from_loading(toy, tmp_path):
+    for name in ("llama", "qwen2"):
+        write_gguf(tmp_path / f"{name}.gguf", random_model(name))
+    llama, qwen2 = (open_checkpoint(tmp_path / f"{name}.gguf") for name in ("llama", "qwen2"))
+
+    load_heads(toy).save(llama, default_path(llama))
+
+    assert load_heads(llama) is not None and load_heads(qwen2) is None
 
 
 @pytest.mark.parametrize("split", ["gpt-2", "qwen2"])

@@ -30,6 +30,10 @@ def distill(
     processes: options.Processes = None,
 ) -> None:
     """Fit guess heads to a model, on text that it writes itself. Needs gigabytes of temporary files."""
+    if model is None and out is None:
+        raise UserError(
+            "give --model; or --out, to fit heads to the toy without replacing those it ships with"
+        )
     if importlib.util.find_spec("torch") is None:
         raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
 

@@ -75,7 +75,9 @@ class Heads:
 
 
 def default_path(checkpoint: Checkpoint) -> Path:
-    return (checkpoint.path if checkpoint.path.is_dir() else checkpoint.path.parent) / FILE_NAME
+    """A GGUF file's heads bear its name, since several models may share its folder."""
+    path = checkpoint.path
+    return path / FILE_NAME if path.is_dir() else path.with_name(f"{checkpoint.name}.{FILE_NAME}")
 
 
 def load_heads(checkpoint: Checkpoint, path: Path | None = None) -> Heads | None:
