@@ -15,6 +15,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
+from relay.ring.drafter import Drafter
 
 from experiments.correction import record as middles
 from experiments.correction.machines import Correct, CorrectedBudget, CorrectedHead, CorrectingStage
@@ -24,7 +25,6 @@ from experiments.traced.record import Trace, read
 from experiments.traced.ring import HOP_OVERHEAD_S, Ring, Shares
 from experiments.traced.sweep import shipped_shares
 from experiments.traced.synthetic import shifted
-from relay.ring.drafter import Drafter
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
 from relay.testbed.profile import Profile, load_profile
@@ -59,7 +59,7 @@ def corrected_ring(
     def guesser(cache, early_head, pace) -> CorrectedBudget:
         return CorrectedBudget(pool, forgiven, pace, Drafter(early_head, cache))
 
-    with patch.multiple("relay.worker.seat", Head=CorrectedHead, Stage=stage):
+    with patch.multiple("relay.worker.occupant", Head=CorrectedHead, Stage=stage):
         return CorrectedRing(traces, profile, SimpleNamespace(guesser=guesser), shares)
 
 

@@ -53,7 +53,7 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         machines["Head"] = partial(RepairingHead, repairs)
     else:
         speculation = Speculation.parse(trial.arm)
-    with patch.multiple("relay.worker.seat", **machines):
+    with patch.multiple("relay.worker.occupant", **machines):
         ring = Ring(traces, profile, speculation, shares)
     outcome = ring.run(1 if trial.lone else None)
     tally, (_, *loads) = outcome.statuses[-1].tally, outcome.statuses[-1].loads

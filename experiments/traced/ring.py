@@ -15,8 +15,8 @@ from relay.ring.machine import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment
-from relay.worker.seat import Occupant
 
 ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 128, 40
 HOP_OVERHEAD_S = 0.0005

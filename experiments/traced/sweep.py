@@ -3,7 +3,7 @@
     python -m experiments.traced.sweep TRACES steady,storm:lan,steady:harbourline:1 '' pace._PRICE_SCALE=2
 
 A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn. An arm is a comma-separated
-list of MODULE.CONSTANT=VALUE in `relay.ring`, `shares.NAME=VALUE`, or `mode=fixed:8`.
+list of MODULE.CONSTANT=VALUE in `relay.ring`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
 """
 
 import ast
@@ -17,6 +17,7 @@ from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
 from relay.guess.heads import load_heads
 from relay.model.checkpoint import open_checkpoint
+from relay.ring.guessing import budget
 from relay.ring.speculation import Speculation
 from relay.testbed.profile import load_profile
 from relay.worker.loading import load
@@ -40,8 +41,8 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
             mode = value
             continue
         owner, constant = name.rsplit(".", 1)
-        if owner == "X":
-            importlib.import_module("relay.ring.guessing.budget").X[constant] = ast.literal_eval(value)
+        if owner == "rules":
+            budget.RULES = budget.RULES._replace(**{constant: ast.literal_eval(value)})
             continue
         target = shares if owner == "shares" else importlib.import_module(f"relay.ring.{owner}")
         assert hasattr(target, constant), name

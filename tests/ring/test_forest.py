@@ -8,11 +8,11 @@ from relay.guess.interface import Choices
 from relay.guess.ngram import hints_along
 from relay.model.interface import Sampling
 from relay.ring.attempt import Attempt
-from relay.ring.guessing.auction import Terms
+from relay.ring.guessing.auction import Rules, Terms
 from relay.ring.guessing.forest import Forest
 from relay.ring.messages import Job, Submit, Tally, Window
 
-TERMS = Terms(price=0.05, room=100, step_s=1.0, mean_speed=1.0, reviewing=False, now_s=0.0)
+TERMS = Terms(price=0.05, room=100, step_s=1.0, mean_speed=1.0, reviewing=False, now_s=0.0, rules=Rules())
 LOOP = (1, 2, 3) * 30
 
 

@@ -14,7 +14,7 @@ from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
 from relay.testbed.chaos.forgery import Forger
 from relay.testbed.simulator import Simulation
-from relay.worker.seat import Occupant
+from relay.worker.occupant import Occupant
 
 LIE_SHARE = 0.1
 

@@ -9,8 +9,8 @@ from relay.ring.messages import Cost, Job, Submit
 from relay.ring.speculation import Speculation
 from relay.testbed.simulator.models import tiny_checkpoint
 from relay.worker.loading import load
+from relay.worker.occupant import MIRROR_HOLD_S, Occupant
 from relay.worker.post import Assignment
-from relay.worker.seat import MIRROR_HOLD_S, Occupant
 
 COST = Cost(0.01, 0)
 PROMPT_PAGES = 5

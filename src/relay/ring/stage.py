@@ -1,29 +1,16 @@
 """A stage between the head and the tail: runs the windows that pass its fence, and hands them on."""
 
-import math
-
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.gauge import Gauge
-from relay.ring.intake import Intake, Taken
+from relay.ring.follower import Follower
+from relay.ring.intake import Taken
 from relay.ring.machine import Effect, Forward, Step, Work
-from relay.ring.messages import Batch, Cost, Verdicts
+from relay.ring.messages import Batch, Cost
 
 
-class Stage:
-    wake_s = math.inf
-
+class Stage(Follower):
     def __init__(self, generation: int, cache: Cache, cost: Cost) -> None:
-        self._generation, self._cache = generation, cache
-        self._gauge = Gauge(cost)
-        self._intake = Intake(generation, cache, self._gauge)
+        super().__init__(generation, cache, cost)
         self._running: tuple[Taken, Ran, float] | None = None
-
-    def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
-        self._intake.put(message, now_s)
-        return []
-
-    def tick(self, now_s: float) -> list[Effect]:
-        return []
 
     def step(self, now_s: float) -> Step | None:
         if (taken := self._intake.take()) is None:

@@ -1,32 +1,19 @@
 """The last stage: runs only rows that may still be true, samples, and answers the head directly."""
 
-import math
-
 from relay.guess.interface import LateHead
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.gauge import Gauge
-from relay.ring.intake import Intake, Taken
+from relay.ring.follower import Follower
+from relay.ring.intake import Taken
 from relay.ring.judge import Judge, Judgement
 from relay.ring.machine import Effect, Forward, Step
-from relay.ring.messages import Batch, Cost, Verdicts
+from relay.ring.messages import Cost, Verdicts
 
 
-class Tail:
-    wake_s = math.inf
-
+class Tail(Follower):
     def __init__(self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None) -> None:
-        self._generation, self._cache = generation, cache
-        self._gauge = Gauge(cost)
-        self._intake = Intake(generation, cache, self._gauge)
+        super().__init__(generation, cache, cost)
         self._judge = Judge(cache.layers, late_head)
         self._running: tuple[Taken, Judgement, Ran, float] | None = None
-
-    def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
-        self._intake.put(message, now_s)
-        return []
-
-    def tick(self, now_s: float) -> list[Effect]:
-        return []
 
     def step(self, now_s: float) -> Step | None:
         if (taken := self._intake.take()) is None:

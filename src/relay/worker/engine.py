@@ -9,8 +9,8 @@ from collections.abc import Callable
 from relay.cluster.wire import ToStage
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import ProtocolError
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment
-from relay.worker.seat import Occupant
 
 MOST_WAITING = 65536  # Past this, a peer that sends more loses its connection.
 _LONGEST_WAIT_S = 1.0

@@ -31,8 +31,8 @@ from relay.ring.speculation import Speculation
 from relay.worker.callers import Caller, Callers
 from relay.worker.engine import Engine
 from relay.worker.loading import load, time_one_layer
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment, Post
-from relay.worker.seat import Occupant
 from relay.worker.survey import survey
 from relay.worker.switchboard import Switchboard
 from relay.worker.warm import warm

@@ -12,8 +12,8 @@ from relay.model.config import Config, cell_bytes
 from relay.model.interface import PAGE_CELLS
 from relay.ring.machine import Announce, Effect, Forward, Mirror, Reply
 from relay.ring.messages import Batch, Cancel, Pages, ProtocolError, Submit, Verdicts
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment, Post
-from relay.worker.seat import Occupant
 
 # Far below what costs a link its connection, which would start the mirroring all over again.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20

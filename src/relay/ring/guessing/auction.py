@@ -21,20 +21,27 @@ Bidder = Any  # One such record.
 Bid = tuple[float, int, int, int]  # Minus its worth, so that the best sorts first; bidder; parent; token.
 
 
+class Rules(NamedTuple):
+    """Found by sweeps; see journal/budget.md. They are passed in, since a kernel would fix them when compiled."""
+
+    most_depth: int = 192
+    most_in_window: int = 48
+    most_choices: int = 4  # After one row.
+    most_favour: float = 2.0
+    haste: float = 0.1  # What leaving a step sooner gains, in tokens.
+    lateness: float = 2.0  # The share of its worth that a guess loses for each token's time that it is late.
+
+
 class Terms(NamedTuple):
+    """The terms of one step."""
+
     price: float
     room: int
     step_s: float
     mean_speed: float  # Tokens a second, of the ring's streams.
     reviewing: bool  # The early head is likely to look at this step's rows.
     now_s: float
-    most_depth: int = 192
-    most_in_window: int = 48
-    most_choices: int = 4  # After one row.
-    most_favour: float = 2.0
-    haste: float = 0.02  # What leaving a step sooner gains, in tokens. See journal/budget.md.
-    x: float = 1.0
-    y: float = 1.0
+    rules: Rules
 
 
 @kernel
@@ -50,7 +57,7 @@ def sell(trees: dict[int, Tree], bidders: NDArray[np.void], terms: Terms) -> Int
         rank, number, parent, token = heapq.heappop(heap)
         bidder: Bidder = bidders[number]
         tree = trees[bidder.attempt]
-        if _has_room(tree, bidder, node_at(tree, parent), terms):
+        if _has_room(tree, bidder, node_at(tree, parent), terms.rules):
             node = grow(tree, bidder.root, parent, token, bidder.cells, terms.now_s)
             node.weight = -rank / node.survival
             _bid_after(tree, bidder, number, bidder.cells, node.weight, terms, heap)
@@ -85,10 +92,10 @@ def _gather(trees: dict[int, Tree], bidders: NDArray[np.void], terms: Terms) -> 
 def _weight(parent: Node, own_speed: float, terms: Terms) -> float:
     """The worth of a guess after `parent`, over its survival."""
     # A token matters more to a slow stream. This is what holds up the slowest 1% when rows are dear.
-    favour = min(max(terms.mean_speed / own_speed, 1), terms.most_favour) if own_speed else 1.0
+    favour = min(max(terms.mean_speed / own_speed, 1), terms.rules.most_favour) if own_speed else 1.0
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
-    least = terms.y * terms.step_s * max(own_speed, terms.mean_speed)
-    return favour * min(max(1 - terms.x * late_s * own_speed, least), 1)
+    least = terms.step_s * max(own_speed, terms.mean_speed)
+    return favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1)
 
 
 @kernel
@@ -101,17 +108,17 @@ def _bid_after(
         chance = node.chances[choice]
         survival = node.survival * chance
         # To let the early head look first loses a step if the guess is right, and saves a row if it is not.
-        should_wait = unseen and survival * terms.haste < terms.price * (1 - chance)
+        should_wait = unseen and survival * terms.rules.haste < terms.price * (1 - chance)
         if survival * weight >= terms.price and not node.sent[choice] and not should_wait:
             bid: Any = -np.float64(survival * weight), number, cell, np.int64(node.tokens[choice])
             heapq.heappush(heap, bid)
 
 
 @inner
-def _has_room(tree: Tree, bidder: Bidder, parent: Node, terms: Terms) -> bool:
+def _has_room(tree: Tree, bidder: Bidder, parent: Node, rules: Rules) -> bool:
     return bool(
-        parent.position - node_at(tree, bidder.root).position < terms.most_depth
-        and parent.children < terms.most_choices
-        and bidder.cells - max(bidder.window_start, bidder.root + 1) < terms.most_in_window
+        parent.position - node_at(tree, bidder.root).position < rules.most_depth
+        and parent.children < rules.most_choices
+        and bidder.cells - max(bidder.window_start, bidder.root + 1) < rules.most_in_window
         and can_grow(tree, parent, bidder.root, bidder.cells)
     )

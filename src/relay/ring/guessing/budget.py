@@ -10,17 +10,17 @@ from relay.guess.interface import EarlyHead
 from relay.model.interface import Ints
 from relay.ring.attempt import Attempt
 from relay.ring.cache import Cache, Ran
-from relay.ring.guessing.auction import Terms
+from relay.ring.guessing.auction import Rules, Terms
 from relay.ring.guessing.drafter import LOOK_PRICE, Drafter
 from relay.ring.guessing.forest import Forest
 from relay.ring.guessing.guesser import Guesser, Review, Wants
 from relay.ring.messages import Verdict, Verdicts, Window
 from relay.ring.pace import Pace
 
+RULES = Rules()
 _LATE_HEAD_PRICE = 0.3  # Above this, the tail's guess saves less than it costs.
 _BOTH_HEADS_PRICE = 0.04  # Likewise, when all that it saves is the wait for the early head's.
 _DOOM = 0.5  # Of the price: a row that has already been run here needs less to be worth the other stages.
-X: dict = {}  # type: ignore
 
 
 class Budget(Guesser):
@@ -54,7 +54,7 @@ class Budget(Guesser):
         self._forest.catch_up(taken, now_s)
         if price < 1 and room > 0 and (streams := len(self._forest.attempts)):
             mean_speed = self._pace.tokens.per_s(now_s) / streams
-            terms = Terms(price, room, self._pace.last_step_s, mean_speed, reviewing, now_s, **X)
+            terms = Terms(price, room, self._pace.last_step_s, mean_speed, reviewing, now_s, RULES)
             self._forest.grow(terms, taken)
 
     def wants(self, attempt: Attempt) -> Wants:

@@ -6,7 +6,7 @@ from relay.guess.interface import CHOICES, Choices
 from relay.guess.ngram import append, follow, index_text
 from relay.model.interface import Sampling
 from relay.ring.attempt import Attempt
-from relay.ring.guessing.auction import Terms
+from relay.ring.guessing.auction import Rules, Terms
 from relay.ring.guessing.forest import Forest
 from relay.ring.messages import Job, Submit, Tally
 
@@ -22,7 +22,9 @@ def warm() -> None:
     forest.add(attempt)
     forest.note_late_guesses(attempt, [(0, 0.5)])
     forest.catch_up([attempt], now_s=0.0)
-    forest.grow(Terms(price=0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0), {})
+    forest.grow(
+        Terms(price=0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0, rules=Rules()), {}
+    )
     windows = [attempt.cut_window(0.0, wants_guess=False, wants_feedback=False)]
     looks = forest.choose_looks(windows, row_cost=0.0)
     shape = len(looks.indices), CHOICES

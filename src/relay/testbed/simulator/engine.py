@@ -8,8 +8,8 @@ from functools import partial
 from relay.cluster.wire import ToStage
 from relay.ring.machine import Effect
 from relay.testbed.simulator.world import Action, Process
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment
-from relay.worker.seat import Occupant
 
 
 class Engine:

@@ -23,7 +23,7 @@ from relay.testbed.simulator.network import Network
 from relay.testbed.simulator.worker import Worker
 from relay.testbed.simulator.world import Clock, SimulationError
 from relay.worker.loading import Loaded, load
-from relay.worker.seat import Occupant
+from relay.worker.occupant import Occupant
 
 FINGERPRINT = "simulated"
 MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.

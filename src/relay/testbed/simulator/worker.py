@@ -14,8 +14,8 @@ from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Callers, Links
 from relay.testbed.simulator.watchdog import Watchdog
 from relay.testbed.simulator.world import Process
+from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment, Post
-from relay.worker.seat import Occupant
 from relay.worker.switchboard import Switchboard
 
 

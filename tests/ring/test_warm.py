@@ -1,0 +1,25 @@
+import gc
+
+from numba.core.dispatcher import Dispatcher
+
+from relay.model.interface import Sampling
+from relay.ring.messages import Job
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.models import toy_checkpoint
+from relay.worker.warm import warm
+
+
+def test_no_step_waits_for_a_kernel_to_be_compiled():
+    """One that took seconds would stall every stream."""
+    warm()
+    kernels = [each for each in gc.get_objects() if type(each).__name__ == "CPUDispatcher"]
+    assert kernels and all(isinstance(kernel, Dispatcher) for kernel in kernels)
+    before = {kernel: len(kernel.signatures) for kernel in kernels}
+
+    sim = Simulation(checkpoint=toy_checkpoint())
+    for seed in range(3):
+        sim.submit_job(Job("tenant", (5, 6, 7) * (1 + 20 * seed), 40, Sampling(seed, temperature=0.5 * seed)))
+    sim.finish()
+
+    assert sim.statuses[0].tally.accepted
+    assert [kernel for kernel in kernels if len(kernel.signatures) > before[kernel]] == []
