@@ -22,7 +22,7 @@ Bid = tuple[float, int, int, int]  # Minus its worth, so that the best sorts fir
 
 
 class Rules(NamedTuple):
-    """Found by sweeps; see journal/budget.md. They are passed in, since a kernel would fix them when compiled."""
+    """From the sweeps in journal/budget.md. Passed in, since a kernel fixes constants as it is compiled."""
 
     most_depth: int = 192
     most_in_window: int = 48

@@ -22,9 +22,7 @@ def warm() -> None:
     forest.add(attempt)
     forest.note_late_guesses(attempt, [(0, 0.5)])
     forest.catch_up([attempt], now_s=0.0)
-    forest.grow(
-        Terms(price=0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0, rules=Rules()), {}
-    )
+    forest.grow(Terms(0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0, rules=Rules()), {})
     windows = [attempt.cut_window(0.0, wants_guess=False, wants_feedback=False)]
     looks = forest.choose_looks(windows, row_cost=0.0)
     shape = len(looks.indices), CHOICES
