@@ -5,9 +5,10 @@ from pathlib import Path
 import pytest
 
 from relay.gateway.insight.status import Node, Ring, Status
-from relay.testbed.chaos.findings import Stall, examine, held_pages, judge_under, stall_after, tracebacks
+from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
 from relay.testbed.chaos.injector import Fault
 from relay.testbed.chaos.script import Action, random_script
+from relay.testbed.chaos.stalls import Stall, misses, stall_after
 from relay.testbed.traffic.promises import Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
@@ -75,6 +76,27 @@ def test_tokens_already_on_their_way_do_not_count_as_resuming() -> None:
 def test_a_stall_counts_from_the_first_of_several_faults_though_the_last_began_it() -> None:
     record = Record(REQUEST, [Exchange("a", 0, arrivals=[(at, 1) for at in (9.5, 10.5, 11.5, 12, 20)])])
     assert stall_after([10, 12], [record]) == Stall(1, 10, 10, 8)
+
+
+@pytest.mark.parametrize(
+    ("stall", "has_standby", "verdict"),
+    [
+        (Stall(300, 3, 22, 22), False, "every promise kept"),
+        (Stall(300, 3.01, 14, 14), False, "no breach; LATE: the first stream took 3.01 s, against 3"),
+        (Stall(300, 2, 24.3, 24), False, "no breach; LATE: the last stream took 24.30 s, against 22"),
+        (Stall(300, 1, 2.6, 2.5), True, "every promise kept"),
+        (Stall(300, 1, 2.9, 2.8), True, "no breach; LATE: the longest gap took 2.80 s, against 2.5"),
+    ],
+)
+def test_a_late_recovery_is_told_apart_from_a_breach(stall: Stall, has_standby: bool, verdict: str) -> None:
+    findings = Findings(300, 1, {}, [], {}, stall=stall, misses=misses(stall, has_standby=has_standby))
+    (line,) = findings.lines()
+    assert line.endswith(f": {verdict}")
+
+
+def test_a_run_with_no_bounds_does_not_claim_to_have_kept_them() -> None:
+    (line,) = Findings(300, 1, {}, [], {}, stall=Stall(300, 17, 27, 27)).lines()
+    assert line.endswith(": no breach; times not judged")
 
 
 def test_a_seed_fixes_the_faults() -> None:

@@ -17,6 +17,8 @@ DRILL_HELP = (
 HANG_UP_SHARE = 0.05  # Of the clients, who leave on purpose.
 GATEWAYS = 2  # So that clients have another to resume on.
 STAGES = 4
+BOUNDED_STREAMS = 300
+EXIT_BROKEN, EXIT_LATE = 1, 3  # 2 is for a mistake on the command line.
 
 
 def chaos(
@@ -45,7 +47,7 @@ def chaos(
     reference: load_options.Reference = None,
     out: load_options.Out = None,
 ) -> None:
-    """Break a fresh cluster under load; with --url, only load one. Exits 1 if any promise was broken."""
+    """Break a fresh cluster under load; with --url, only load one. Exits 1 on a breach, 3 if only late."""
     from dataclasses import replace
 
     from relay.testbed.chaos.drills import find_drill
@@ -84,8 +86,18 @@ def chaos(
         results = [run.watch(gateways, judge)]
     elif drills:
         once = replace(run, load=Load(requests))
+        if not _is_bounded(workload, len(requests), profile, model):
+            drills = {spec: each._replace(timed=False) for spec, each in drills.items()}
         results = [replace(once, out=run.out / spec).drill(cluster, drills[spec]) for spec in drills]
     else:
         results = [run.script(cluster, random_script(seed, 60 * minutes, gap_s, STAGES, standby))]
     if any(findings.breaches for findings in results):
-        raise Exit(1)
+        raise Exit(EXIT_BROKEN)
+    if any(findings.misses for findings in results):
+        raise Exit(EXIT_LATE)
+
+
+def _is_bounded(workload: str, streams: int, profile: str, model: Path | None) -> bool:
+    """Recovery takes as long as its rows and trips do, so its times are promised for one load."""
+    steady = Path(workload).name.partition(".")[0] == "steady"
+    return steady and streams <= BOUNDED_STREAMS and profile == "harbourline" and model is None

@@ -16,7 +16,9 @@ class Drill(NamedTuple):
     started_share: float = 1.0  # The script begins once this share of the requests have had a token.
     # Clients resume only if the drill must end their streams, and it fails unless it did so in these ways.
     provokes: tuple[End, ...] = ()
-    stall_s: float | None = None
+    stall_s: float | None = None  # The gateways' deadline, if the drill must outlast it.
+    timed: bool = True  # Whether streams are promised to resume in time.
+    leaves_standby: bool = True  # Whether a standby, if there are any, is ready for every loss.
 
 
 def drills(index: int, stages: int) -> dict[str, Drill]:
@@ -41,10 +43,10 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
         "reset": Drill([step("reset", stage)]),
         "drain": Drill([step("drain", stage)]),
         "second-fault": Drill([kill, step("kill", following, at_s=SECOND_FAULT_AFTER_S)]),
-        "kill-twice": Drill([kill, step("kill", stage, at_s=SECOND_FAULT_AFTER_S)]),
+        "kill-twice": Drill([kill, step("kill", stage, at_s=SECOND_FAULT_AFTER_S)], leaves_standby=False),
         "etcd-leader": Drill([step("stop", leader), kill]),
         "etcd-quorum": Drill(no_quorum, started_share=0.3),
-        "no-spare": Drill(no_workers, provokes=("error", "refused"), stall_s=SHORT_STALL_S),
+        "no-spare": Drill(no_workers, provokes=("error", "refused"), stall_s=SHORT_STALL_S, timed=False),
         "planner": Drill([step("stop", planner), kill], provokes=("disconnected",)),
         "drain-gateway": Drill([step("drain", planner)]),
     }

@@ -1,6 +1,5 @@
-"""What a run under faults shows: the promises that it broke, and how long its streams stood still."""
+"""What a run under faults shows: the promises that it broke and, apart, the times that it missed."""
 
-import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -10,21 +9,12 @@ from msgspec import Struct, field
 from relay.gateway.insight.status import Status
 from relay.testbed.bench.figures import Figures, figures
 from relay.testbed.chaos.injector import Fault
+from relay.testbed.chaos.stalls import ECHO_S, Miss, Stall
 from relay.testbed.traffic.promises import Breach, Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
 
-ECHO_S = 1.0  # For this long after a fault, tokens that were already on their way may still arrive.
 MAX_BREACHES_SHOWN = 20
-
-
-class Stall(Struct, frozen=True):
-    """What a fault did to the streams in flight. The first two times count from the fault."""
-
-    streams: int
-    first_resumed_s: float
-    last_resumed_s: float
-    longest_gap_s: float
 
 
 class Findings(Struct):
@@ -36,6 +26,7 @@ class Findings(Struct):
     faults: list[Fault] = field(default_factory=list)
     replaced: list[str] = field(default_factory=list)  # Of the workers that began as stages.
     stall: Stall | None = None
+    misses: list[Miss] | None = None  # None if no bound on time applies.
     load_average: float | None = None
 
     def lines(self) -> Iterator[str]:
@@ -55,8 +46,17 @@ class Findings(Struct):
             words.append(f"longest gap {gap_s:.2f} s, median {self.figures['median']:.2f} tokens/s")
         if self.load_average is not None:
             words.append(f"machine's load {self.load_average:.0f}")
+        yield f"{', '.join(words)}: {self._verdict}"
+
+    @property
+    def _verdict(self) -> str:
         broken = Counter(breach.promise.value for breach in self.breaches)
-        yield f"{', '.join(words)}: " + (f"BROKEN {dict(broken)}" if broken else "every promise kept")
+        outputs = f"BROKEN {dict(broken)}" if broken else "no breach"
+        if self.misses is None:
+            return f"{outputs}; times not judged"
+        if self.misses:
+            return f"{outputs}; LATE: {'; '.join(map(str, self.misses))}"
+        return f"{outputs}; on time" if broken else "every promise kept"
 
 
 def examine(records: Sequence[Record], expected: Callable[[Request], Expected], judge: Judge) -> Findings:
@@ -82,19 +82,6 @@ def judge_under(faults: Iterable[Fault], urls: Mapping[str, str | None]) -> Judg
         )
 
     return Judge(gateway_died)
-
-
-def stall_after(faults_s: Sequence[float], records: Iterable[Record]) -> Stall | None:
-    """A stream resumes at the end of the longest gap that these faults can have begun."""
-    fault_s, echo_s = min(faults_s), max(faults_s) + ECHO_S
-    resumed_s, longest_s = [], 0.0
-    for record in records:
-        times_s = [at_s for at_s, _ in record.arrivals]
-        if times_s and times_s[0] <= fault_s and times_s[-1] > echo_s:
-            gaps = [(b - a, a, b) for a, b in itertools.pairwise(times_s) if b > fault_s]
-            resumed_s.append(max(gap for gap in gaps if gap[1] <= echo_s)[2] - fault_s)
-            longest_s = max(longest_s, max(gaps)[0])
-    return Stall(len(resumed_s), min(resumed_s), max(resumed_s), longest_s) if resumed_s else None
 
 
 def held_pages(status: Status | None) -> Iterator[Breach]:

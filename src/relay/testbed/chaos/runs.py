@@ -11,9 +11,10 @@ import msgspec
 
 from relay.testbed.chaos.casting import Cast
 from relay.testbed.chaos.drills import Drill
-from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, stall_after, tracebacks
+from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
 from relay.testbed.chaos.injector import Injector
 from relay.testbed.chaos.script import Step
+from relay.testbed.chaos.stalls import misses, stall_after
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -40,6 +41,8 @@ class Chaos:
         findings, records = chaos._play(replace(options, stall_s=drill.stall_s), drill.steps, started)
         opening = findings.faults[: sum(step.at_s == 0 for step in drill.steps)]
         findings.stall = stall_after([fault.at_s for fault in opening], records) if opening else None
+        if drill.timed and findings.stall:
+            findings.misses = misses(findings.stall, has_standby=options.standby and drill.leaves_standby)
         findings.breaches += _untested(drill, findings)
         return self._keep(findings)
 
