@@ -133,6 +133,21 @@ async def test_an_unreachable_etcd_is_one_line_of_advice(credentials):
             await node.membership.join(wait_s=0.1)
 
 
+async def test_a_node_outlasts_an_etcd_that_is_there_but_does_not_answer(etcd, credentials):
+    node = Node(etcd.endpoints, credentials, Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours"))
+    for member in etcd.members:
+        member.process.send_signal(signal.SIGSTOP)
+    async with asyncio.timeout(GIVE_UP_S):
+        joining = asyncio.create_task(node.membership.join(wait_s=0.1))
+        with pytest.raises(EtcdError):  # Begun after the join's first call, so it fails after that has.
+            await asyncio.create_task(node.membership.etcd.read(keys.ROOT))
+        for member in etcd.members:
+            member.process.send_signal(signal.SIGCONT)
+        await joining
+        assert set(await node.membership.members()) == {"a1"}
+        await node.membership.leave()
+
+
 async def test_an_earlier_life_neither_overwrites_nor_deletes_a_later_one(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         earlier, later = await start("a1"), await start("a1")

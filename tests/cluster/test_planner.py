@@ -159,6 +159,17 @@ def test_a_worker_outside_the_ring_cannot_accuse():
     assert cluster.decide() == []
 
 
+def test_a_doubtful_suspicion_is_believed_only_if_it_stands():
+    cluster = Cluster(2)
+    plan = cluster.plans[0]
+    late = (Suspicion(plan.generation, plan.seats[1].worker, doubtful=True),)
+    for suspicions in (late, (), late):
+        cluster.say("per0", suspicions=suspicions)
+        assert cluster.decide(after_s=0.25) == cluster.decide(after_s=0.75) == []
+    cluster.decide(after_s=0.25)
+    assert cluster.workers()[1] == "mel1"
+
+
 def test_gateways_must_agree():
     cluster = Cluster(2)
     cluster.join("mel-gateway", role="gateway")

@@ -10,6 +10,7 @@ from relay.ring.messages import ProtocolError
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import toy_checkpoint
+from relay.testbed.simulator.network import End
 from relay.worker.switchboard import MAX_UNSENT_MIRROR_BYTES
 
 PROMPT = range(1, 50)
@@ -96,6 +97,66 @@ def test_a_cut_in_one_direction_between_live_stages_is_routed_round(stage):
     under_way(sim)
     sim.network.cut([(sim.stage(stage), sim.stage((stage + 1) % 4))])
     assert_unnoticed(sim, longest_gap_s=3)
+
+
+def inbound_ring_link(sim: Simulation, stage: int) -> End:
+    """The end at which a stage gets its windows. Of two ends, the one that dialled has the lower number."""
+    ends = sim.network.ends_of(sim.node(sim.stage(stage)).process)
+    (end,) = (e for e in ends if e.other.process.name == sim.stage(stage - 1) and e.other.number < e.number)
+    return end
+
+
+@pytest.mark.parametrize("stage", range(4))
+def test_one_connection_stalled_in_retransmission_replaces_nothing(stage):
+    sim = Simulation()
+    under_way(sim)
+    plans = sim.plans
+    inbound_ring_link(sim, stage).stall(1.5)
+    assert_unnoticed(sim, longest_gap_s=2.5)
+    assert sim.plans == plans
+
+
+def test_a_stage_that_beats_but_whose_windows_never_come_is_replaced():
+    sim = Simulation()
+    under_way(sim)
+    name = sim.stage(1)
+    inbound_ring_link(sim, 2).stall(60)
+    assert_unnoticed(sim, longest_gap_s=4.5)
+    assert sim.stage(1) != name
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("outage_s", [0.9, 1.5, 4, 8])
+def test_an_outage_of_the_whole_network_replaces_nothing(outage_s, seed):
+    sim = Simulation(seed=seed)
+    under_way(sim)
+    plans = sim.plans
+    sim.network.cut([(None, None)])
+    sim.run_for(outage_s)
+    for end in sim.network.ends.values():
+        end.stall(sim.rng.uniform(0, 0.6))  # Each connection has backed off by itself.
+    sim.network.heal()
+    assert_unnoticed(sim, longest_gap_s=outage_s + 3)
+    assert sim.plans == plans
+
+
+@pytest.mark.parametrize("first", range(2))
+def test_two_stages_that_each_hear_nobody_still_get_their_neighbours_replaced(first):
+    sim = Simulation()
+    under_way(sim)
+    for name in (sim.stage(first), sim.stage(first + 2)):
+        sim.crash(name, power_loss=True)
+    assert_unnoticed(sim, longest_gap_s=4)
+
+
+@pytest.mark.parametrize("stage", range(1, 4))
+def test_a_repair_does_not_wait_for_a_planner_that_died_with_the_stage(stage):
+    sim = Simulation(standby=True, gateway_count=2)
+    under_way(sim, streams=8)
+    for name in (sim.etcd.state.planner.name, sim.stage(stage)):
+        sim.crash(name, power_loss=True)
+    assert_exact_and_freed(sim)
+    assert max(b - a for stream in sim.streams for a, b in pairwise(stream.arrivals_s)) < 2
 
 
 def test_a_deaf_stage_is_replaced_in_the_end():

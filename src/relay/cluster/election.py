@@ -1,8 +1,8 @@
 """Which gateway's planner is heard, and how its decisions become facts.
 
-Every gateway plans, so each has the history that planning needs; only the elected one commits. A commit
-is one transaction that holds only if the election and every plan are as the planner saw them, so two
-planners that both believe themselves elected can do no harm.
+Every gateway plans, so each has the history that planning needs; the elected one commits, and any may
+commit a repair. A commit is one transaction that holds only if the election and every plan are as the
+planner saw them, so two planners that commit at once can do no harm.
 """
 
 import asyncio
@@ -18,9 +18,12 @@ from relay.cluster.etcd import EtcdError, Snapshot, last_changed_at, put, unchan
 from relay.cluster.membership import Membership
 from relay.cluster.plan import Plan, View
 from relay.cluster.planner import Planner
+from relay.cluster.stopwatch import Stopwatch
 
-TICK_S = 0.2
-DEPOSE_AFTER_S = 1.0  # A planner that died with its city would otherwise hold up repairs for a whole lease.
+TICK_S = 0.1
+# Streams wait for a repair, and the elected planner may have died with the stage. So the others give it
+# only until their next tick, by which one that has just woken from a pause has a fresh view.
+DEPOSE_AFTER_S = TICK_S / 2
 
 log = structlog.get_logger()
 
@@ -33,7 +36,7 @@ class Candidacy:
 
     def __init__(self, planner: Planner) -> None:
         self._planner = planner
-        self._due_since_s: dict[int, float] = {}  # By the generation that needs repair.
+        self._unrepaired = Stopwatch[int]()  # By generation.
 
     def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
         """What to commit, if anything. Committing takes the election, even with no plans."""
@@ -48,8 +51,8 @@ class Candidacy:
         due = [
             old.generation for old, new in changes if old and old.seats and old.generation < new.generation
         ]
-        self._due_since_s = {generation: self._due_since_s.get(generation, now_s) for generation in due}
-        return now_s - min(self._due_since_s.values(), default=now_s) >= DEPOSE_AFTER_S
+        self._unrepaired.observe(due, now_s)
+        return bool(self._unrepaired.past(DEPOSE_AFTER_S))
 
 
 async def run_planner(membership: Membership, planner: Planner) -> None:
@@ -83,7 +86,7 @@ async def commit(membership: Membership, seen: Snapshot, plans: Sequence[Plan]) 
     writes = [put(keys.plan_key(plan.ring), keys.encode(plan)) for plan in plans]
     if _holder(membership, seen) != "us":
         writes.append(put(keys.PLANNER, membership.member.peer.name.encode(), membership.lease))
-    await membership.etcd.transact(conditions, writes, keys.PLANNER)
+    await membership.etcd.transact(conditions, writes, keys.PLANNER, urgent=True)
     for plan in plans:
         workers = [seat.worker.name for seat in plan.seats]
         log.info("plan proposed", ring=plan.ring, version=plan.version, workers=workers)

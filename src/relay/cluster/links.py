@@ -5,8 +5,9 @@ generation before it sees any message of it, however far behind its own watch on
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
+from typing import NamedTuple
 
 import structlog
 
@@ -15,12 +16,26 @@ from relay.cluster.plan import Member, Peer, Plan
 from relay.cluster.silence import Silence
 from relay.link.connection import Connection, Dialer
 from relay.link.tls import Credentials
+from relay.link.warmup import WarmUp
 from relay.ring.messages import ProtocolError
 
 DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
 BEAT = wire.encode(wire.Beat())
 
 log = structlog.get_logger()
+
+
+class _Open(NamedTuple):
+    connection: Connection
+    silence: Silence
+    warm_up: WarmUp | None
+
+    def pad(self) -> None:
+        """One round trip's padding. The ping's echo says when it is through, and the next is due."""
+        if self.warm_up and not self.warm_up.is_done:
+            padding = bytes(self.warm_up.padding_bytes(self.connection.sent_bytes))
+            self.connection.send(wire.encode(wire.Beat(padding)))
+            self.connection.send(wire.encode(wire.Ping(time.monotonic())))
 
 
 class Links:
@@ -35,15 +50,16 @@ class Links:
         self._me, self._credentials, self._proxy = me, credentials, proxy
         self._on_message, self._on_lost = on_message, on_lost
         self._dialers: dict[Peer, Dialer] = {}
-        self._silences: dict[Peer, Silence] = {}  # Of open connections.
+        self._open: dict[Peer, _Open] = {}
         self._plans: dict[Peer, Plan | None] = {}
+        self._warm: Container[Peer] = ()
 
-    def keep(self, wanted: dict[Peer, Plan | None]) -> None:
-        """Have links to these peers and no others, and tell each its plan."""
-        before, self._plans = self._plans, wanted
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
+        """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
+        before, self._plans, self._warm = self._plans, wanted, warm
         for peer in self._dialers.keys() - wanted.keys():
             self._dialers.pop(peer).close()
-            self._silences.pop(peer, None)
+            self._open.pop(peer, None)
         for peer, plan in wanted.items():
             if peer not in self._dialers:
                 self._dialers[peer] = self._dial(peer)
@@ -58,11 +74,11 @@ class Links:
         return self._dialers[peer].backlog_bytes if peer and peer in self._dialers else 0
 
     def beat(self, now_s: float) -> None:
-        for peer, silence in list(self._silences.items()):
-            if silence.tick(now_s) > DEAD_LINK_S:
-                self._dialers[peer].reset()
+        for link in self._open.values():
+            if link.silence.tick(now_s) > DEAD_LINK_S:
+                link.connection.abort()
             else:
-                self._dialers[peer].send(BEAT)
+                link.connection.send(BEAT)
 
     def _dial(self, peer: Peer) -> Dialer:
         return Dialer(
@@ -75,19 +91,24 @@ class Links:
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:
-        self._silences[peer] = Silence(time.monotonic())
+        link = _Open(connection, Silence(time.monotonic()), WarmUp() if peer in self._warm else None)
+        self._open[peer] = link
         connection.send(wire.encode(wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)))
         if plan := self._plans[peer]:
             connection.send(wire.encode(plan))
+        link.pad()
 
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
-        self._silences[peer].hear(time.monotonic())
+        self._open[peer].silence.hear(time.monotonic())
         try:
-            self._on_message(peer, wire.decode(frame))
+            message = wire.decode(frame)
+            if isinstance(message, wire.Ping):
+                self._open[peer].pad()
+            self._on_message(peer, message)
         except ProtocolError as error:
             log.warning("link dropped", peer=peer.name, reason=str(error))
             connection.abort()
 
     def _closed(self, peer: Peer, _: Connection) -> None:
-        self._silences.pop(peer, None)
+        self._open.pop(peer, None)
         self._on_lost(peer)

@@ -17,10 +17,13 @@ from relay.cluster.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, last_c
 from relay.cluster.keys import Registration
 from relay.cluster.plan import Member, View
 from relay.errors import UserError
+from relay.link.backoff import Backoff
 
 LEASE_S = 5
 RENEW_EVERY_S = 1.25
-JOIN_WAIT_S = 15.0  # etcd may be starting, or electing a leader.
+JOIN_WAIT_S = 15.0  # For any sign of etcd, which may be starting too. Without one, the address is wrong.
+SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no leader.
+MAX_JOIN_PAUSE_S = 5.0
 LEAVE_WAIT_S = 1.0
 
 log = structlog.get_logger()
@@ -57,21 +60,23 @@ class Membership:
 
     async def join(self, wait_s: float = JOIN_WAIT_S) -> None:
         """Register, and take a first view. Raises UserError."""
-        failure = "no answer"
-        try:
-            async with asyncio.timeout(wait_s):
-                while True:
-                    try:
-                        return await self._join()
-                    except EtcdError as error:
-                        failure = str(error)
-                    await asyncio.sleep(RETRY_S)
-        except TimeoutError:
-            await self.etcd.close()
-            raise UserError(
-                f"cannot reach etcd at {','.join(self._endpoints)} ({failure}): "
-                "check that it is running with a quorum, and check --etcd and --tls-dir"
-            ) from None
+        clock = asyncio.get_running_loop().time
+        began_s, backoff = clock(), Backoff(RETRY_S, MAX_JOIN_PAUSE_S)
+        while True:
+            try:
+                return await self._join()
+            except EtcdError as error:
+                if clock() - began_s >= (SLOW_JOIN_WAIT_S if self.etcd.is_there else wait_s):
+                    await self.etcd.close()
+                    raise UserError(
+                        f"cannot reach etcd at {','.join(self._endpoints)} ({error}): "
+                        "check that it is running with a quorum, and check --etcd and --tls-dir"
+                    ) from None
+                if self.etcd.is_there:
+                    log.warning("etcd is not ready; trying again", reason=str(error))
+                else:
+                    backoff.reset()  # Nobody is there to be spared.
+            await backoff.wait()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -129,6 +134,7 @@ class Membership:
         self._on_view(self.view)
 
     async def _keep_lease(self) -> None:
+        backoff = Backoff(RETRY_S, RENEW_EVERY_S)
         while not self.retired.is_set():
             try:
                 if not await self.etcd.renew(self.lease) and not self.retired.is_set():
@@ -136,11 +142,13 @@ class Membership:
                     self.lease = await self.etcd.grant(LEASE_S)
                     self._unwritten.set()
             except EtcdError:
-                await asyncio.sleep(RETRY_S)
+                await backoff.wait()
             else:
+                backoff.reset()
                 await asyncio.sleep(RENEW_EVERY_S)
 
     async def _keep_record(self) -> None:
+        backoff = Backoff(RETRY_S, RENEW_EVERY_S)
         while not self.retired.is_set():
             await self._unwritten.wait()
             self._unwritten.clear()
@@ -148,7 +156,11 @@ class Membership:
                 await self._write()
             except EtcdError:
                 self._unwritten.set()
-                await asyncio.sleep(RETRY_S)
+                if self.member.suspicions:
+                    backoff.reset()  # Streams are waiting.
+                await backoff.wait()
+            else:
+                backoff.reset()
 
     async def _write(self) -> None:
         """Compare-and-swap, so that a copy held up in a paused endpoint cannot undo a later record."""
@@ -156,7 +168,8 @@ class Membership:
         value, lease = keys.encode(Registration(member, self._joined)), self.lease
         while not self.retired.is_set():
             condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
-            self._entry = await self.etcd.transact([condition], [put(self._key, value, lease)], self._key)
+            writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
+            self._entry = await self.etcd.transact([condition], writes, self._key, urgent=urgent)
             if self._entry is None:
                 continue
             if (self._entry.value, self._entry.lease) == (value, lease):

@@ -25,6 +25,7 @@ class Suspicion(Struct, frozen=True):
 
     generation: Id
     suspect: Peer
+    doubtful: bool = False  # The fault may well be the network's, so it must stand for a while.
 
 
 class Member(Struct, frozen=True):

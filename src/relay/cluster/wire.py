@@ -29,8 +29,10 @@ class Hello(Struct, frozen=True, tag=True):
     to: Peer  # A later life at the same address must not answer for this one.
 
 
-class Beat(Struct, frozen=True, tag=True):
+class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
     """Says only that the sender is alive."""
+
+    padding: bytes = b""  # To warm a new connection up.
 
 
 class Ping(Struct, frozen=True, tag=True):

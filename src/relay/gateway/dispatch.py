@@ -81,9 +81,7 @@ class Dispatcher:
 
     @property
     def suspicions(self) -> tuple[Suspicion, ...]:
-        return tuple(
-            Suspicion(each.plan.generation, each.head) for each in self.outlooks.values() if each.silent
-        )
+        return tuple(outlook.suspicion for outlook in self.outlooks.values() if outlook.silent)
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
         record = Record(job, list(committed), Silence(now_s))

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from relay.cluster.plan import Plan
+from relay.cluster.plan import Plan, Suspicion
 from relay.cluster.router import Candidate
 from relay.cluster.silence import FIRST_CONTACT_S, Silence
 from relay.ring.messages import Admission, Load, RingStatus
@@ -28,6 +28,11 @@ class Outlook:
     @property
     def silent(self) -> bool:
         return self._silence.seconds >= self._suspect_after_s
+
+    @property
+    def suspicion(self) -> Suspicion:
+        """We have one link to the head and no witness, so if a stage guards it, that one knows better."""
+        return Suspicion(self.plan.generation, self.head, doubtful=len(self.plan.seats) > 1)
 
     @property
     def working(self) -> bool:

@@ -5,7 +5,6 @@ nothing here sends them again. No callback ever runs for a peer whose certificat
 """
 
 import asyncio
-import random
 import socket
 from collections import deque
 from collections.abc import Callable
@@ -14,6 +13,7 @@ from typing import cast
 import structlog
 
 from relay.link import tcp
+from relay.link.backoff import Backoff
 from relay.link.frames import MAX_FRAME_BYTES, FrameError, FrameReader, header
 from relay.link.tls import Credentials
 
@@ -44,6 +44,7 @@ class Connection(asyncio.Protocol):
         self._on_close = on_close
         self._reader = FrameReader()
         self.is_open = False
+        self.sent_bytes = 0
 
     @property
     def backlog_bytes(self) -> int:
@@ -58,6 +59,7 @@ class Connection(asyncio.Protocol):
             _log.warning("link dropped: the peer is not reading", backlog_bytes=self.backlog_bytes)
             self.abort()
             return
+        self.sent_bytes += len(frame)
         # One write, or the length would travel in a TLS record and a packet of its own.
         self._transport.write(header(frame) + frame)
 
@@ -166,14 +168,14 @@ class Dialer:
 
     async def _keep_dialling(self) -> None:
         loop = asyncio.get_running_loop()
-        backoff_s = MIN_BACKOFF_S
+        backoff = Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S)
         while not self._closed:
             began_s = loop.time()
             await self._dial()
             # Opening proves little: under TLS 1.3 a refused client learns so only afterwards.
-            lasted = loop.time() - began_s > 2 * MAX_BACKOFF_S
-            backoff_s = MIN_BACKOFF_S if lasted else min(2 * backoff_s, MAX_BACKOFF_S)
-            await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
+            if loop.time() - began_s > 2 * MAX_BACKOFF_S:
+                backoff.reset()
+            await backoff.wait()
 
     async def _dial(self) -> None:
         """Returns when the attempt has failed, or its connection has ended."""

@@ -1,4 +1,4 @@
-"""A worker's place in the cluster: which seat the plans give it, whom it talks to, and whom it suspects.
+"""A worker's place in the cluster: which seat the plans give it, and so whom it talks to and guards.
 
 Plans name one life of a process, so a worker that restarts has no place until it is given one. One
 that wakes from a pause still believes in its old seat, but the others' generation has moved on.
@@ -6,8 +6,8 @@ that wakes from a pause still believes in its old seat, but the others' generati
 
 from typing import NamedTuple
 
-from relay.cluster.plan import Peer, Plan, Seat, Suspicion
-from relay.cluster.silence import FIRST_CONTACT_S, Silence
+from relay.cluster.plan import Peer, Plan, Seat
+from relay.worker.sentry import Sentry
 
 
 class Assignment(NamedTuple):
@@ -27,10 +27,9 @@ class Assignment(NamedTuple):
 class Post:
     def __init__(self, me: Peer, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
-        self._me, self._suspect_after_s = me, suspect_after_s
+        self.sentry = Sentry(suspect_after_s)
+        self._me = me
         self._plans: dict[int, Plan] = {}
-        self._watched: Suspicion | None = None
-        self._silence = Silence(0)
 
     def learn(self, plan: Plan, now_s: float) -> bool:
         """Take a plan, from etcd or from a peer. True if the assignment has changed."""
@@ -40,7 +39,8 @@ class Post:
         before, self.assignment = self.assignment, self._find_assignment()
         if self.assignment == before:
             return False
-        self._watch_previous(now_s)
+        generation = self.assignment.plan.generation if self.assignment else 0
+        self.sentry.guard(generation, self._previous_stage, self.next_stage, now_s)
         return True
 
     def _find_assignment(self) -> Assignment | None:
@@ -50,12 +50,10 @@ class Post:
                     return Assignment(plan, stage, standing_by=seat.worker != self._me)
         return None
 
-    def _watch_previous(self, now_s: float) -> None:
-        before, self._watched = self._watched, None
-        if (ours := self.assignment) and not ours.standing_by and (previous := ours.neighbour(-1)):
-            self._watched = Suspicion(ours.plan.generation, previous.worker)
-            if not before or before.suspect != previous.worker:
-                self._silence = Silence(now_s, FIRST_CONTACT_S)
+    @property
+    def _previous_stage(self) -> Peer | None:
+        previous = self.assignment and not self.assignment.standing_by and self.assignment.neighbour(-1)
+        return previous.worker if previous else None
 
     @property
     def next_stage(self) -> Peer | None:
@@ -67,16 +65,12 @@ class Post:
         return self.assignment.seat.standby if self.assignment and not self.assignment.standing_by else None
 
     @property
-    def peers(self) -> set[Peer]:
-        """Whom to keep a link to. Standbys' links are opened early, to save a failover the wait."""
+    def downstream(self) -> set[Peer]:
+        """Who takes our windows, or would after a failover: a standby's links are opened early."""
         following = self.assignment and self.assignment.neighbour(1)
-        return {peer for peer in (self.next_stage, self.standby, following and following.standby) if peer}
+        return {peer for peer in (following.worker, following.standby) if peer} if following else set()
 
-    def hear(self, peer: Peer, now_s: float) -> None:
-        if self._watched and peer == self._watched.suspect:
-            self._silence.hear(now_s)
-
-    def tick(self, now_s: float) -> tuple[Suspicion, ...]:
-        """Call at every beat. Returns what to publish."""
-        silent = self._silence.tick(now_s) >= self._suspect_after_s
-        return (self._watched,) if self._watched and silent else ()
+    @property
+    def peers(self) -> set[Peer]:
+        """Whom to keep a link to. The link to the stage before us is only for its beats."""
+        return self.downstream | {peer for peer in (self.standby, self._previous_stage) if peer}

@@ -105,7 +105,7 @@ class Worker:
         self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
         self.links = Links(
-            me, credentials, settings.proxy, lambda _peer, _beat: None, self._switchboard.on_link_lost
+            me, credentials, settings.proxy, self._on_callee_beat, self._switchboard.on_link_lost
         )
         self._membership = Membership(
             settings.etcd,
@@ -174,6 +174,9 @@ class Worker:
 
     def _on_message(self, caller: Caller, message: wire.Message) -> None:
         self._switchboard.on_message(caller.hello.peer, caller.number, message, time.monotonic())
+
+    def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
+        self._switchboard.on_callee_beat(peer, time.monotonic())
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)

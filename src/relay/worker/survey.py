@@ -10,12 +10,15 @@ from relay.cluster import wire
 from relay.cluster.links import Links
 from relay.cluster.membership import Membership
 from relay.cluster.plan import Member, Peer
+from relay.link.backoff import Backoff
 from relay.link.tls import Credentials
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
 _LEAST_PINGS, _MOST_PINGS, _ENOUGH_MS = 3, 50, 200.0
 _WAIT_S = 3.0
-_FIRST_LOOK_S, _BACKOFF, _LAST_LOOK_S = 0.2, 1.3, 60.0
+# Each look reads every member's record, so etcd's load from looks grows with the square of the cluster.
+# Few are needed: of any two workers, the later to join finds the other at its first.
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 4.0, 80.0
 
 
 async def survey(
@@ -24,8 +27,8 @@ async def survey(
     proxy: str | None,
     report: Callable[[dict[str, float]], None],
 ) -> None:
-    """Look for new sites, often at first and then seldom. Never returns."""
-    me, pause_s = membership.member, _FIRST_LOOK_S
+    """Look for new sites, ever more seldom. Never returns."""
+    me, backoff = membership.member, Backoff(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)
     round_trips_ms: dict[str, float] = {}
     while True:
         workers = [member.peer for member in (await membership.members()).values() if member.role == "worker"]
@@ -34,8 +37,7 @@ async def survey(
         found = await asyncio.gather(*(_round_trip_ms(me, peer, credentials, proxy) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}
         report(dict(round_trips_ms))
-        await asyncio.sleep(pause_s)
-        pause_s = min(pause_s * _BACKOFF, _LAST_LOOK_S)
+        await backoff.wait()
 
 
 async def _round_trip_ms(me: Member, peer: Peer, credentials: Credentials, proxy: str | None) -> float | None:

@@ -4,6 +4,7 @@ No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of wh
 `relay.worker.process`, and the simulator's.
 """
 
+from collections.abc import Container
 from typing import Protocol
 
 from relay.cluster import wire
@@ -22,7 +23,7 @@ MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
 class Links(Protocol):
     """The connections that a worker dials."""
 
-    def keep(self, wanted: dict[Peer, Plan | None]) -> None: ...
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer]) -> None: ...
     def send(self, peer: Peer | None, message: wire.Message) -> None: ...
     def backlog_bytes(self, peer: Peer | None) -> int: ...
     def beat(self, now_s: float) -> None: ...
@@ -67,7 +68,7 @@ class Switchboard:
 
     def on_message(self, peer: Peer, caller: int, message: wire.Message, now_s: float) -> None:
         """Raises ProtocolError."""
-        self._post.hear(peer, now_s)
+        self._post.sentry.hear_caller(peer, now_s)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
                 self._shell.engine.deliver(message, caller)
@@ -81,6 +82,9 @@ class Switchboard:
             case _:
                 raise ProtocolError(f"a worker takes no {type(message).__name__}")
 
+    def on_callee_beat(self, peer: Peer, now_s: float) -> None:
+        self._post.sentry.hear_callee(peer, now_s)
+
     def on_link_lost(self, peer: Peer) -> None:
         if peer == self._post.standby:
             self._shell.engine.restart_mirror()
@@ -90,7 +94,7 @@ class Switchboard:
         self._shell.links.beat(now_s)
         self._shell.callers.beat(now_s)
         self._pace_mirror()
-        return self._post.tick(now_s)
+        return self._post.sentry.tick(now_s)
 
     def perform(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -108,7 +112,8 @@ class Switchboard:
     def _learn(self, plan: Plan, now_s: float) -> None:
         if self._post.learn(plan, now_s):
             ours = self._post.assignment
-            self._shell.links.keep(dict.fromkeys(self._post.peers, ours.plan) if ours else {})
+            peers, warm = self._post.peers, self._post.downstream
+            self._shell.links.keep(dict.fromkeys(peers, ours.plan) if ours else {}, warm)
             self._shell.engine.assign(ours)
             self._shell.on_assigned(ours)
 

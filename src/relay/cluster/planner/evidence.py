@@ -4,13 +4,16 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
-from relay.cluster.plan import Member, Peer, Plan, Suspicion, View
+from relay.cluster.plan import Member, Peer, Suspicion, View
+from relay.cluster.stopwatch import Stopwatch
 
 # Outlasts a lease, which a dead or paused worker keeps for a while.
 SUSPECTED_FOR_S = 10.0
 # Heartbeats find a dead stage long before its lease lapses, so a lapse alone more likely means that
 # etcd was in trouble. Then many lapse at once, and their owners are about to register again.
 ABSENT_GRACE_S = 5.0
+# A doubtful suspicion may have been held up by an outage that is now over. If so, it is soon withdrawn.
+DOUBTFUL_GRACE_S = 1.0
 
 
 class _Accusation(NamedTuple):
@@ -23,7 +26,8 @@ class Evidence:
         self._view = View()
         self._now_s = 0.0
         self._arrived_s: dict[Peer, float] = {}
-        self._absent_since_s: dict[Peer, float] = {}
+        self._absent = Stopwatch[Peer]()
+        self._standing = Stopwatch[_Accusation]()
         self._accused_s: dict[_Accusation, float] = {}  # When each was last seen standing.
         self._suspected_s: dict[Peer, float] = {}
         self._blamed: set[Peer] = set()
@@ -35,14 +39,13 @@ class Evidence:
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         seats = [seat for plan in view.plans.values() for seat in plan.seats]
         placed = (peer for seat in seats for peer in (seat.worker, seat.standby) if peer)
-        self._absent_since_s = {p: self._absent_since_s.get(p, now_s) for p in placed if not self.member(p)}
+        self._absent.observe((peer for peer in placed if not self.member(peer)), now_s)
         self._accused_s = {a: at for a, at in self._accused_s.items() if now_s - at < SUSPECTED_FOR_S}
         self._suspected_s = {p: at for p, at in self._suspected_s.items() if now_s - at < SUSPECTED_FOR_S}
-        gateways = [member for member in view.members.values() if member.role == "gateway"]
         self._blamed = set()
-        for plan in view.plans.values():
-            self._hear_workers(plan)
-            self._hear_gateways(plan, gateways)
+        believed = self._believed()
+        self._hear_workers(believed)
+        self._hear_gateways(believed)
         self._suspected_s.update(dict.fromkeys(self._blamed, now_s))
         self._find_dark_sites({seat.worker for seat in seats})
 
@@ -52,9 +55,9 @@ class Evidence:
 
     def is_lost(self, peer: Peer) -> bool:
         """Whether a seated worker or a standby must be taken for dead."""
-        if peer in self._absent_since_s:
+        if peer in self._absent.seconds:
             restarted = peer.name in self._view.members
-            if restarted or self._now_s - self._absent_since_s[peer] >= ABSENT_GRACE_S:
+            if restarted or self._absent.seconds[peer] >= ABSENT_GRACE_S:
                 return True
         return peer in self._blamed
 
@@ -76,14 +79,20 @@ class Evidence:
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
 
-    def _hear_workers(self, plan: Plan) -> None:
-        seated = [seat.worker for seat in plan.seats]
-        for accuser in filter(None, map(self.member, seated)):
-            for suspicion in accuser.suspicions:
-                if suspicion.generation == plan.generation and suspicion.suspect in seated:
-                    accusation = _Accusation(accuser.peer, suspicion)
-                    self._blamed.add(accuser.peer if self._is_deaf(accusation) else suspicion.suspect)
-                    self._accused_s[accusation] = self._now_s
+    def _believed(self) -> list[_Accusation]:
+        members = self._view.members.values()
+        self._standing.observe((_Accusation(m.peer, s) for m in members for s in m.suspicions), self._now_s)
+        standing = self._standing.seconds.items()
+        return [each for each, for_s in standing if not each.suspicion.doubtful or for_s >= DOUBTFUL_GRACE_S]
+
+    def _hear_workers(self, believed: list[_Accusation]) -> None:
+        plans = self._view.plans.values()
+        generations = {seat.worker: plan.generation for plan in plans for seat in plan.seats}
+        for accusation in believed:
+            accuser, suspicion = accusation
+            if generations.get(accuser) == generations.get(suspicion.suspect) == suspicion.generation:
+                self._blamed.add(accuser if self._is_deaf(accusation) else suspicion.suspect)
+                self._accused_s[accusation] = self._now_s
 
     def _is_deaf(self, accusation: _Accusation) -> bool:
         """Whether it now accuses the replacement too, though that one has shown etcd that it is alive."""
@@ -93,11 +102,13 @@ class Evidence:
             return False
         return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._accused_s)
 
-    def _hear_gateways(self, plan: Plan, gateways: list[Member]) -> None:
+    def _hear_gateways(self, believed: list[_Accusation]) -> None:
         """One gateway's silence from a head may be its own fault, so it takes them all."""
-        if plan.seats and gateways:
-            suspicion = Suspicion(plan.generation, plan.seats[0].worker)
-            if all(suspicion in gateway.suspicions for gateway in gateways):
+        gateways = {member.peer for member in self._view.members.values() if member.role == "gateway"}
+        heads = {plan.generation: plan.seats[0].worker for plan in self._view.plans.values() if plan.seats}
+        votes = Counter(suspicion for accuser, suspicion in believed if accuser in gateways)
+        for suspicion, count in votes.items():
+            if count == len(gateways) and heads.get(suspicion.generation) == suspicion.suspect:
                 self._blamed.add(suspicion.suspect)
 
     def _find_dark_sites(self, seated: set[Peer]) -> None:

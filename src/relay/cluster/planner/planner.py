@@ -1,7 +1,5 @@
 """The order of the planner's concerns: repairs first, then the number of rings, then standbys."""
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
 from relay.cluster.plan import Plan, View
@@ -11,30 +9,18 @@ from relay.cluster.planner.forming import form_ring
 from relay.cluster.planner.repair import is_broken, merge, repair
 from relay.cluster.planner.settings import Settings
 from relay.cluster.planner.standbys import assign_standbys
+from relay.cluster.stopwatch import Stopwatch
 
 MERGE_AFTER_S = 3.0  # A dissolved ring's caches are gone, so its silent stage gets a while to come back.
 DRAIN_S = 60.0  # Streams still on a surplus ring after this move to another.
-
-
-class _Stopwatch:
-    """How long each generation has been in some state without a break."""
-
-    def __init__(self, limit_s: float) -> None:
-        self._limit_s = limit_s
-        self._since_s: dict[int, float] = {}
-
-    def overdue(self, plans: Iterable[Plan], now_s: float) -> list[int]:
-        rings = {plan.generation: plan.ring for plan in plans}
-        self._since_s = {generation: self._since_s.get(generation, now_s) for generation in rings}
-        return [rings[g] for g, since_s in self._since_s.items() if now_s - since_s >= self._limit_s]
 
 
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._evidence = Evidence()
-        self._beyond_repair = _Stopwatch(MERGE_AFTER_S)
-        self._surplus = _Stopwatch(DRAIN_S)
+        self._beyond_repair = Stopwatch[int]()  # Both by generation.
+        self._surplus = Stopwatch[int]()
 
     def decide(self, view: View, now_s: float) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes."""
@@ -52,22 +38,23 @@ class Planner:
 
     def _repair(self, draft: Draft, now_s: float) -> None:
         wanted = draft.rings[: self.settings.rings]
-        for ring in sorted(
-            wanted, key=lambda ring: not is_broken(draft, ring)
-        ):  # Before any that only drain.
+        broken_first = sorted(wanted, key=lambda ring: not is_broken(draft, ring))
+        for ring in broken_first:
             if not draft.is_full:
                 repair(draft, ring)
-        broken = (draft.plans[ring] for ring in wanted if is_broken(draft, ring))
-        merge(draft, self._beyond_repair.overdue(broken, now_s))
+        broken = {draft.plans[ring].generation: ring for ring in wanted if is_broken(draft, ring)}
+        self._beyond_repair.observe(broken, now_s)
+        merge(draft, [broken[generation] for generation in self._beyond_repair.past(MERGE_AFTER_S)])
 
     def _drain(self, draft: Draft, now_s: float) -> None:
         surplus = [] if self.settings.rings is None else draft.rings[self.settings.rings :]
-        drained = self._surplus.overdue((draft.plans[ring] for ring in surplus), now_s)
+        self._surplus.observe((draft.plans[ring].generation for ring in surplus), now_s)
+        drained = self._surplus.past(DRAIN_S)
         for ring in draft.rings:
             plan = draft.plans[ring]
             if draft.is_full:
                 return
-            if ring in drained or (ring in surplus and is_broken(draft, ring)):
+            if ring in surplus and (plan.generation in drained or is_broken(draft, ring)):
                 draft.dissolve(ring)
             else:
                 leaving = any(draft.evidence.is_draining(seat.worker) for seat in plan.seats)

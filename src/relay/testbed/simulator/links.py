@@ -1,6 +1,6 @@
 """A simulated node's connections, with the conduct of `relay.cluster.links` and `relay.worker.callers`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 from relay.cluster import wire
@@ -97,7 +97,8 @@ class Links:
         self.on_message, self.on_lost = on_message, on_lost
         self._dialers: dict[Peer, _Dialer] = {}
 
-    def keep(self, wanted: dict[Peer, Plan | None]) -> None:
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
+        """There is no slow start here, so nothing to warm."""
         for peer in [peer for peer in self._dialers if peer not in wanted]:
             self._dialers.pop(peer).close()
         for peer in sorted(wanted, key=lambda peer: peer.incarnation):  # A set's order is not the seed's.

@@ -58,6 +58,10 @@ class End:
             del self._network.ends[self.number]
             self.process.after(0, self.on_close)
 
+    def stall(self, duration_s: float) -> None:
+        """Hold up what is sent to this end from now on, as a lost packet does."""
+        self._last_arrival_s = max(self._last_arrival_s, self._network.clock.now_s + duration_s)
+
     def _expect(self, frame: bytes | None, arrival_s: float) -> None:
         self.awaited_bytes += len(frame or b"")
         self._last_arrival_s = max(self._last_arrival_s, arrival_s)

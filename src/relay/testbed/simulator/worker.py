@@ -32,9 +32,7 @@ class Worker:
         self._switchboard: Switchboard = Switchboard(self, me, config, self.post, occupant)
         self.engine = Engine(self.process, occupant, self._perform)
         self.callers = Callers(me.peer, self._on_message, self.engine.disconnect)
-        self.links = Links(
-            network, self.process, me, lambda _peer, _beat: None, self._switchboard.on_link_lost
-        )
+        self.links = Links(network, self.process, me, self._on_callee_beat, self._switchboard.on_link_lost)
         self._clock, self._watchdog = network.clock, Watchdog(me.peer.name)
         network.listeners[me.peer.address] = self.process, self.callers.accept
         self.process.every(BEAT_S, self._beat)
@@ -58,6 +56,9 @@ class Worker:
 
     def _on_message(self, peer: Peer, caller: int, message: wire.Message) -> None:
         self._switchboard.on_message(peer, caller, message, self._clock.now_s)
+
+    def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
+        self._switchboard.on_callee_beat(peer, self._clock.now_s)
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
