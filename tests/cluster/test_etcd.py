@@ -204,7 +204,7 @@ async def test_versions_rise_even_after_etcd_has_lost_everything(etcd, credentia
         _, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
         before = (await worker.sees(seated)).plans[0]
 
-        await asyncio.to_thread(etcd.found)
+        await asyncio.to_thread(etcd.bootstrap)
 
         after = await worker.sees(lambda view: view.plans and view.plans[0] != before)
         assert after.plans[0].generation > before.generation

@@ -10,6 +10,11 @@ class Silence:
         self.seconds = -grace_s
         self._counted_s = now_s
 
+    @property
+    def is_in_grace(self) -> bool:
+        """Never heard, but not yet expected to have been."""
+        return self.seconds < 0
+
     def hear(self, now_s: float) -> None:
         self.seconds, self._counted_s = 0, now_s
 

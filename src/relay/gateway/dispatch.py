@@ -1,14 +1,12 @@
-"""The gateway's request records, and their placement on rings. No I/O.
+"""Places the gateway's records on rings. No I/O.
 
-The record is the only state that matters: a ring's caches can all be rebuilt from it. So whatever
-goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
-
-What must always hold: a record's tokens only grow, each from its own absolute offset.
+Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
+What must always hold: a record is placed under one ticket or is waiting, never both, and no ticket is
+used twice. So nothing from an earlier placement can reach it.
 """
 
 import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from relay.cluster.plan import Peer, Plan, Suspicion
@@ -17,28 +15,12 @@ from relay.cluster.silence import Silence
 from relay.cluster.wire import ToGateway
 from relay.gateway.interface import Reason
 from relay.gateway.outlook import Outlook
-from relay.model.interface import Logprobs
-from relay.ring.messages import Admission, Cancel, Commit, Commits, Job, RingStatus, Submit, TraceEvent
+from relay.gateway.record import Record
+from relay.ring.messages import Admission, Cancel, Commit, Commits, Job, RingStatus, Submit
 
 ADMISSION_LIMIT_S = 10.0
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
-MOST_RECORDS = 20_000
-MOST_TRACE_EVENTS = 20_000
-
-
-@dataclass(slots=True, eq=False)
-class Record:
-    job: Job
-    tokens: list[int]  # Committed.
-    unserved: Silence  # Time since a working ring last held it. Waiting in its queue does not count.
-    logprobs: list[Logprobs] = field(default_factory=list)  # These two, until the reader takes them.
-    trace: list[TraceEvent] = field(default_factory=list)
-    admitted: bool = False  # Once it has been, it may stall but is never refused.
-    failure: Reason | None = None
-    ring: int | None = None  # Where it is, or last was.
-    ticket: int | None = None  # While it is placed.
-    full_rings: set[int] = field(default_factory=set)
-    retry_s: float = 0
+MAX_RECORDS = 20_000
 
 
 class Send(NamedTuple):
@@ -85,7 +67,7 @@ class Dispatcher:
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
         record = Record(job, list(committed), Silence(now_s))
-        if len(self._placed) + len(self._waiting) >= MOST_RECORDS or now_s < self._crowded_until_s:
+        if len(self._placed) + len(self._waiting) >= MAX_RECORDS or now_s < self._crowded_until_s:
             return record, self.fail(record, Reason.FULL)
         return record, self._place(record, now_s)
 
@@ -143,11 +125,8 @@ class Dispatcher:
             return []
         if commit.offset > len(record.tokens):
             return self._withdraw(record)
-        fresh = slice(len(record.tokens) - commit.offset, record.job.max_tokens - commit.offset)
-        record.tokens += commit.tokens[fresh]
-        record.logprobs += commit.logprobs[fresh]
-        record.trace += commit.trace[: max(MOST_TRACE_EVENTS - len(record.trace), 0)]
-        if len(record.tokens) == record.job.max_tokens:
+        record.extend(commit)
+        if record.is_complete:
             del self._placed[commit.ticket]  # The head has ended it too.
             record.ticket = None
         return [Wake(record)]
@@ -182,15 +161,16 @@ class Dispatcher:
         return effects + self._place_waiting(now_s)
 
     def _check_deadline(self, record: Record, now_s: float) -> list[Effect]:
-        if (
-            record.ticket is not None
-            and record.ring is not None
-            and self.outlooks[record.ring].serves(record.ticket)
-        ):
+        if self._is_served(record):
             record.unserved.hear(now_s)
         elif record.unserved.tick(now_s) > (self._stall_s if record.admitted else ADMISSION_LIMIT_S):
             return self.fail(record, Reason.STALLED if record.admitted else Reason.UNAVAILABLE)
         return []
+
+    def _is_served(self, record: Record) -> bool:
+        if record.ticket is None or record.ring is None:
+            return False
+        return self.outlooks[record.ring].serves(record.ticket)
 
     def _place_waiting(self, now_s: float) -> list[Effect]:
         due = [record for record in self._waiting if record.retry_s <= now_s]
@@ -204,19 +184,17 @@ class Dispatcher:
             and (outlook.can_resume if record.admitted else outlook.admitting)
         ]
         if not usable:
-            return self._find_no_ring(record, now_s)
+            return self._refuse_or_wait(record, now_s)
         outlook = self._choose(record, usable)
         record.ring, record.ticket = outlook.plan.ring, next(self._tickets)
         self._waiting.pop(record, None)
         self._placed[record.ticket] = record
         outlook.on_submit(record.ticket, len(record.job.prompt) + len(record.tokens))
-        return [
-            Send(
-                outlook.head, Submit(outlook.plan.generation, record.ticket, record.job, tuple(record.tokens))
-            )
-        ]
+        submit = Submit(outlook.plan.generation, record.ticket, record.job, tuple(record.tokens))
+        return [Send(outlook.head, submit)]
 
-    def _find_no_ring(self, record: Record, now_s: float) -> list[Effect]:
+    def _refuse_or_wait(self, record: Record, now_s: float) -> list[Effect]:
+        """No ring will take it now. A stream that has begun is already waiting, and goes on doing so."""
         if not record.admitted:
             if record.full_rings or not any(outlook.forming for outlook in self.outlooks.values()):
                 return self.fail(record, Reason.FULL if record.full_rings else Reason.UNAVAILABLE)
@@ -233,7 +211,7 @@ class Dispatcher:
         if not record.admitted:
             return self.outlooks[self._router.choose(record.job, candidates)]
         last = next((outlook for outlook in usable if outlook.plan.ring == record.ring), None)
-        if last and last.kept_pages:
+        if last and last.holds_pages:
             return last
         # It must be prefilled again wherever it goes, so it goes where that will be done soonest.
         soonest = min(candidates, key=lambda each: (not each.has_room(record.job), each.wait_s(0)))

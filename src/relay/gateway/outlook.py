@@ -16,7 +16,8 @@ class Outlook:
     def __init__(self, plan: Plan, before: "Outlook | None", suspect_after_s: float, now_s: float) -> None:
         self.plan, self.head = plan, plan.seats[0].worker
         self.status: RingStatus | None = None
-        self.kept_pages = before is not None and _inherits_pages(plan, before.plan)
+        # Whether its stages still have the rows of the streams that we placed there.
+        self.holds_pages = before is not None and _inherits_pages(plan, before.plan)
         self._suspect_after_s = suspect_after_s
         same_head = before is not None and before.head == self.head
         self._silence: Silence = before._silence if before and same_head else Silence(now_s, FIRST_CONTACT_S)
@@ -36,6 +37,7 @@ class Outlook:
 
     @property
     def working(self) -> bool:
+        """Its head has lately told us that batches come back."""
         fresh = not self.silent and self._status_age.seconds < STATUS_LIFE_S
         return fresh and self.status is not None and self.status.closed
 
@@ -45,7 +47,8 @@ class Outlook:
 
     @property
     def forming(self) -> bool:
-        return self._down.seconds < 0 and not self.silent
+        """It is too new to have shown that it works."""
+        return self._down.is_in_grace and not self.silent
 
     @property
     def can_resume(self) -> bool:
@@ -71,7 +74,7 @@ class Outlook:
         if status.generation == self.plan.generation:
             self.status, self._unreported = status, []
             self._status_age.hear(now_s)
-            self.kept_pages |= status.closed and not self._unanswered
+            self.holds_pages |= status.closed and not self._unanswered
 
     def on_link_lost(self) -> None:
         if self.status:

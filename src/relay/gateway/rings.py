@@ -20,8 +20,9 @@ from relay.cluster.plan import Member, Peer, View
 from relay.cluster.planner import Planner, Settings
 from relay.cluster.silence import BEAT_S
 from relay.errors import UserError
-from relay.gateway.dispatch import Dispatcher, Effect, Record, Send
+from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Progress, Reason, StreamError
+from relay.gateway.record import Record
 from relay.link.tls import Credentials
 from relay.model.checkpoint import Checkpoint, cell_bytes
 from relay.ring.checks import check_commits

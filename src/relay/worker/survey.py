@@ -14,7 +14,7 @@ from relay.link.backoff import Backoff
 from relay.link.tls import Credentials
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
-_LEAST_PINGS, _MOST_PINGS, _ENOUGH_MS = 3, 50, 200.0
+_MIN_PINGS, _MAX_PINGS, _ENOUGH_MS = 3, 50, 200.0
 _WAIT_S = 3.0
 # Each look reads every member's record, so etcd's load from looks grows with the square of the cluster.
 # Few are needed: of any two workers, the later to join finds the other at its first.
@@ -53,10 +53,10 @@ async def _round_trip_ms(me: Member, peer: Peer, credentials: Credentials, proxy
     try:
         with suppress(TimeoutError):
             async with asyncio.timeout(_WAIT_S):
-                for _ in range(_MOST_PINGS):  # The first also pays for connecting.
+                for _ in range(_MAX_PINGS):  # The first also pays for connecting.
                     links.send(peer, wire.Ping(time.monotonic()))
                     timings.append(await echoes.get())
-                    if len(timings) >= _LEAST_PINGS and sum(timings[1:]) >= _ENOUGH_MS:
+                    if len(timings) >= _MIN_PINGS and sum(timings[1:]) >= _ENOUGH_MS:
                         break
     finally:
         links.keep({})

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from relay.gateway.dispatch import Record
 from relay.gateway.interface import Reason
+from relay.gateway.record import Record
 from relay.ring.messages import Job
 from relay.testbed.simulator.gateway import Gateway
 from relay.testbed.simulator.world import Clock

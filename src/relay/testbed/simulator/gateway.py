@@ -8,8 +8,9 @@ from relay.cluster.election import TICK_S, Candidacy
 from relay.cluster.plan import Member, Peer, View
 from relay.cluster.planner import Planner
 from relay.cluster.silence import BEAT_S
-from relay.gateway.dispatch import Dispatcher, Effect, Record, Send
+from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Reason
+from relay.gateway.record import Record
 from relay.ring.messages import Admission, Commits, Job, RingStatus
 from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Links
