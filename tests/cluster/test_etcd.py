@@ -148,6 +148,19 @@ async def test_a_node_outlasts_an_etcd_that_is_there_but_does_not_answer(etcd, c
         await node.membership.leave()
 
 
+@pytest.mark.parametrize("turns", range(16))
+async def test_a_cancellation_that_meets_an_answer_is_not_lost(credentials, turns):
+    """An endpoint that is no URL fails without any I/O, so these turns of the loop span the whole call."""
+    node = Node(["nonsense://"], credentials, Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours"))
+    writing = asyncio.create_task(node.membership.etcd.transact([], [], keys.ROOT, urgent=True))
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    was_running = writing.cancel()
+    await asyncio.gather(writing, return_exceptions=True)
+    assert writing.cancelled() == was_running
+    await node.membership.etcd.close()
+
+
 async def test_an_earlier_life_neither_overwrites_nor_deletes_a_later_one(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         earlier, later = await start("a1"), await start("a1")

@@ -114,7 +114,8 @@ class Etcd:
         for wait_s in URGENT_WAITS_S if urgent else (None,):
             calls |= self._send(path, request, reply)
             with suppress(TimeoutError):
-                return await asyncio.wait_for(_first_answer(calls), wait_s)
+                async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
+                    return await _first_answer(calls)
         raise EtcdError("no answer")
 
     def _send(self, path: str, request: Json, reply: type[Reply]) -> set[asyncio.Task[Reply]]:
