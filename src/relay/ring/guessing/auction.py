@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.model.interface import Ints
-from relay.model.kernels.jit import inner, kernel
+from relay.model.kernels.jit import inline, kernel
 from relay.ring.guessing.tree import Node, Tree, can_grow, grow, node_at, revalue, speed
 
 # An attempt that has a root, as the auction needs it. Cells from `window_start` on have not left yet.
@@ -88,7 +88,7 @@ def _gather(trees: dict[int, Tree], bidders: NDArray[np.void], terms: Terms) -> 
     return heaps
 
 
-@inner
+@inline
 def _weight(parent: Node, own_speed: float, terms: Terms) -> float:
     """The worth of a guess after `parent`, over its survival."""
     # A token matters more to a slow stream. This is what holds up the slowest 1% when rows are dear.
@@ -114,7 +114,7 @@ def _bid_after(
             heapq.heappush(heap, bid)
 
 
-@inner
+@inline
 def _has_room(tree: Tree, bidder: Bidder, parent: Node, rules: Rules) -> bool:
     return bool(
         parent.position - node_at(tree, bidder.root).position < rules.most_depth

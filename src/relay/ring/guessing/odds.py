@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.model.interface import Sampling
-from relay.model.kernels.jit import inner
+from relay.model.kernels.jit import inline
 
 _LEAST, _MOST = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a kind of match.
@@ -49,31 +49,31 @@ def prior_of_match(length: int) -> float:
 _PRIORS = tuple(map(prior_of_match, _MATCH_STEPS))
 
 
-@inner
+@inline
 def chance_of_match(odds: Odds, length: int) -> float:
     kind = _kind_of(length)
     return max(_correct(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind])), _LEAST)
 
 
-@inner
+@inline
 def observe_match(odds: Odds, length: int, hit: bool) -> None:
     kind = _kind_of(length)
     _observe(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind]), hit, _REQUEST_FADE)
     _observe(odds.by_kind[kind], _PRIORS[kind], hit, _RING_FADE)
 
 
-@inner
+@inline
 def chance_of_claim(odds: Odds, claim: float) -> float:
     """Guess heads state their own chances, from their margin under the noise."""
     return _correct(odds.by_source[_HEADS], claim)
 
 
-@inner
+@inline
 def observe_claim(odds: Odds, claim: float, hit: bool) -> None:
     _observe(odds.by_source[_HEADS], claim, hit, _REQUEST_FADE)
 
 
-@inner
+@inline
 def _kind_of(length: int) -> int:
     kind = len(_MATCH_STEPS) - 1
     while kind and length < _MATCH_STEPS[kind]:
@@ -81,7 +81,7 @@ def _kind_of(length: int) -> int:
     return kind
 
 
-@inner
+@inline
 def _correct(seen: Evidence, claim: float) -> float:
     """Scale the odds by observed over expected hits, and by expected over observed misses."""
     more_hits = (seen.hits + _TRUST) / (seen.expected_hits + _TRUST)
@@ -89,7 +89,7 @@ def _correct(seen: Evidence, claim: float) -> float:
     return min(scaled / (scaled + 1 - claim), _MOST)
 
 
-@inner
+@inline
 def _observe(seen: Evidence, claim: float, hit: bool, fade: float) -> None:
     seen.hits = seen.hits * fade + hit
     seen.misses = seen.misses * fade + (not hit)

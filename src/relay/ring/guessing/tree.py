@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from relay.guess.interface import CHOICES
 from relay.guess.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
 from relay.model.interface import Floats, Ints
-from relay.model.kernels.jit import inner
+from relay.model.kernels.jit import inline, inner
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
 
@@ -62,19 +62,19 @@ def make_tree(attempt: Attempt, odds: Odds) -> Tree:
     return Tree(np.zeros(TREE_CELLS, _NODE), stream, ngrams, odds)
 
 
-@inner
+@inline
 def node_at(tree: Tree, cell: int) -> Node:
     return tree.nodes[cell % TREE_CELLS]
 
 
-@inner
+@inline
 def speed(tree: Tree, now_s: float) -> float:
     """In tokens a second."""
     stream = tree.stream[0]
     return float(stream.speed * math.exp(min(stream.speed_at_s - now_s, 0) / _SPEED_SPAN_S))
 
 
-@inner
+@inline
 def can_grow(tree: Tree, node: Node, root: int, cells: int) -> bool:
     """The last token needs no row: nothing is sampled after it."""
     stream = tree.stream[0]
@@ -125,7 +125,7 @@ def _take_hint(tree: Tree, node: Node) -> None:
         _add_choice(node, node.hint, chance_of_match(tree.odds, node.matched))
 
 
-@inner
+@inline
 def _add_choice(node: Node, token: int, chance: float) -> None:
     for choice in range(node.choices):
         if node.tokens[choice] == token:
@@ -137,7 +137,7 @@ def _add_choice(node: Node, token: int, chance: float) -> None:
         node.choices += 1
 
 
-@inner
+@inline
 def _attach(parent: Node, node: Node) -> None:
     parent.children += 1
     node.survival = 0
@@ -162,7 +162,7 @@ def revalue(tree: Tree, root: int, cells: int) -> None:
             _attach(node_at(tree, node.parent), node)
 
 
-@inner
+@inline
 def doubt(node: Node) -> float:
     """The chance that the likeliest next token is wrong."""
     best = 0.0
