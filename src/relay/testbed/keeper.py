@@ -34,8 +34,10 @@ class Keeper:
         return replace(self.node, pid=process.pid if process and process.poll() is None else None)
 
     @property
-    def has_exited(self) -> bool:
-        return self._process is not None and self._process.poll() is not None
+    def ending(self) -> str | None:
+        """How its process ended, if it has."""
+        code = self._process.poll() if self._process else None
+        return None if code is None else _ending(code)
 
     def start(self) -> None:
         with self._lock:

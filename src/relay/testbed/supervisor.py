@@ -73,9 +73,9 @@ class Supervisor:
 
     def _is_healthy(self) -> bool:
         for name, keeper in self.keepers.items():
-            if keeper.has_exited:
+            if ending := keeper.ending:
                 reason = last_line(keeper.log).removeprefix("relay: ")
-                raise UserError(f"{name} did not start: {reason} (see {keeper.log})")
+                raise UserError(f"{name} {ending} as it started: {reason} (see {keeper.log})")
         return probes.is_healthy(self.url)
 
     def _log(self, name: str) -> Path:
