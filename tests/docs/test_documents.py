@@ -1,0 +1,51 @@
+"""The documents name only files, commands and options that exist."""
+
+import re
+from pathlib import Path
+
+import pytest
+import typer
+
+from relay.cli import app
+
+ROOT = Path(__file__).parents[2]
+# The journal is left out: it tells of the code as it was.
+DOCUMENTS = [ROOT / "README.md", ROOT / "experiments/README.md", *sorted(ROOT.glob("docs/*.md"))]
+
+
+def missing_files(text: str, folder: Path) -> list[str]:
+    links = re.findall(r"\]\((?!http)([^)#]+)", text)
+    sources = re.findall(r"`(\w+/[\w/]*\.py)`", text)
+    homes = (ROOT, ROOT / "src/relay", *ROOT.glob("src/relay/*/"))
+    return [link for link in links if not (folder / link).exists()] + [
+        source for source in sources if not any((home / source).exists() for home in homes)
+    ]
+
+
+def unknown_options(text: str) -> list[str]:
+    commands = typer.main.get_command(app).commands
+    unknown = []
+    for name, arguments in re.findall(r"\brelay ([a-z]+)\b([^`#\n]*)", text.replace("\\\n", " ")):
+        if name not in commands:
+            unknown.append(name)
+            continue
+        # `relay fault` has commands of its own.
+        parts = [commands[name], *getattr(commands[name], "commands", {}).values()]
+        known = {flag for part in parts for each in part.params for flag in each.opts + each.secondary_opts}
+        unknown += [flag for flag in re.findall(r"--[a-z-]+", arguments) if flag not in {*known, "--help"}]
+    return unknown
+
+
+@pytest.mark.parametrize("document", DOCUMENTS, ids=lambda path: str(path.relative_to(ROOT)))
+def test_a_document_names_only_what_exists(document):
+    text = document.read_text()
+
+    assert missing_files(text, document.parent) == []
+    assert unknown_options(text) == []
+
+
+def test_stale_names_are_noticed():
+    text = "[Gone](gone.md), `ring/head.py`, `ring/gone.py`, `relay leave` and `relay up --port 1 --gone`."
+
+    assert missing_files(text, ROOT) == ["gone.md", "ring/gone.py"]
+    assert unknown_options(text) == ["leave", "--gone"]
