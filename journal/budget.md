@@ -24,7 +24,7 @@ A depth that reacts quickly is worse than a fixed one: rejects at depth zero are
 The late head is worth nothing on a full ring once there is an early one, so it is asked only when rows are cheap or the early head is idle.
 
 A guess's chance comes from the head that made it, or from a table of match length and heat, and is corrected by how that
-source has fared for this request (`ring/odds.py`). Its worth is its chance of surviving, with two adjustments:
+source has fared for this request (`ring/guessing/odds.py`). Its worth is its chance of surviving, with two adjustments:
 
 - **Late guesses are worth less**, because the parent's verdict would soon bring the token anyway. Without this, 2.37 at 3.8 rows
   a token; with it, 2.42 at 3.2.

@@ -38,5 +38,17 @@ Mbit/s inside the city. Its effect on speed is in [benchmarks](../docs/benchmark
   hold after a new generation, the same drills gave 1.9 and 2.0 s.
 - A standby lags by about a trip. A resumed stream therefore starts one page before the head's own hit.
 
+**The last stream was sometimes twice as late.** Two of 36 drills took 24 and 32 s instead of 11, with output strangely level.
+We first blamed a stale bucket in the cost meter, but 300 closed-loop runs of the meter and the pace, with cold first steps, all
+took 11.1 s. The clue was that a lost *head* always took 10 s. Holding a cluster to four cores and printing each stage's cost showed why:
+
+| killing Perth, four cores of a busy machine, one run each | the head's cost of a row | its busy share at first | the last prompt leaves |
+|---|---|---|---|
+| before | 93 to 121 µs | 0.2 to 0.4 | 24 s |
+| with the cost capped by the time that rows lately took (`ring/gauge.py`) | 41 to 52 µs | 0.3 to 0.5 | 11.5 s |
+
+Replay was to blame. While another stage is refilled the head only recalls prompt rows, so its meter saw nothing but streams' newest tokens,
+a window each, which on a slow processor cost three times a prompt row. It then paced the whole ring by that.
+
 **Left undone.** An unchanged standby is sent pages that it already has. A second failure before the new
 standby has caught up falls back to replay. Draining a stage with no standby stalls its streams like a crash would, less the detection.
