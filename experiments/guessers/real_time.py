@@ -37,7 +37,9 @@ def main(threads: int = 1, context: int = 1500, heads: Path | None = None) -> No
     set_threads(threads)
     checkpoint, rng = open_checkpoint(), np.random.default_rng(0)
     fitted, prompts = load_heads(checkpoint, heads), Prompts(read_corpus([]), checkpoint.tokenizer(), None)
-    layers = LayerRange(checkpoint, range(2), STREAMS * (context + 2 * PAGE_CELLS), extra_planes=1)
+    layers = LayerRange(
+        checkpoint, range(2), STREAMS * (context + 2 * PAGE_CELLS), extra_planes=fitted.planes
+    )
     early, late, ends = fitted.early(layers), fitted.late(layers), []
     for _ in range(STREAMS):
         tokens = np.resize(np.array(prompts.draw(rng, context), np.int32), context)

@@ -18,7 +18,7 @@ from relay.worker.loading import Loaded
 from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment
 
-ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 128, 40
+ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 256, 40
 HOP_OVERHEAD_S = 0.0005
 
 

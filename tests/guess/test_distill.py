@@ -9,9 +9,10 @@ from typer.testing import CliRunner
 
 from relay.cli import app
 from relay.errors import UserError
+from relay.guess.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.guess.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.guess.distill.recipe import choose_shape
-from relay.guess.distill.teacher import CROSS_ENTROPY, LESSON_VOCABULARY, VARIATION, replace_by_gradient
+from relay.guess.distill.teacher import LESSON_VOCABULARY
 from relay.guess.heads import load_heads
 from relay.guess.shape import WEIGHT_LIMIT
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
@@ -20,15 +21,31 @@ from relay.model.layers import LayerRange
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 
 
-def test_the_gradient_is_that_of_the_loss() -> None:
-    logits, wanted = torch.randn(2, 5, 100, generator=torch.Generator().manual_seed(0)) * 2
-    traced = logits.clone().requires_grad_()
-    overlaps = torch.minimum(traced.softmax(1), wanted.softmax(1)).sum(1)
-    cross_entropy = -(wanted.softmax(1) * traced.log_softmax(1)).sum()
-    (VARIATION * (1 - overlaps).sum() + CROSS_ENTROPY * cross_entropy).backward()
+def like_logits() -> tuple[torch.Tensor, torch.Tensor]:
+    wanted, errors = torch.randn(2, 5, 100, generator=torch.Generator().manual_seed(0))
+    return 2 * wanted + errors, 2 * wanted
 
-    torch.testing.assert_close(replace_by_gradient(logits, wanted), overlaps.detach())
-    torch.testing.assert_close(logits, traced.grad)
+
+def test_the_agreement_is_how_often_the_same_noise_draws_the_same_token() -> None:
+    logits, wanted = like_logits()
+    noise = np.random.default_rng(0).gumbel(size=(20_000, 1, 100))
+    same = (logits.numpy() + noise).argmax(2) == (wanted.numpy() + noise).argmax(2)
+
+    agreements = replace_by_gradient(logits.softmax(1).numpy(), wanted.softmax(1).numpy())
+
+    np.testing.assert_allclose(agreements, same.mean(0), atol=0.012)
+
+
+def test_the_gradient_is_that_of_the_loss() -> None:
+    logits, wanted = like_logits()
+    q, p = logits.requires_grad_().softmax(1), wanted.softmax(1)
+    agreement = (p / torch.maximum(p[:, None], q[:, None] * (p / q)[..., None]).sum(2)).sum()
+    (-AGREEMENT * agreement - CROSS_ENTROPY * (p * q.log()).sum()).backward()
+
+    gradient = q.detach().clone()
+    replace_by_gradient(gradient.numpy(), p.numpy())
+
+    assert (gradient - logits.grad).norm() < 0.05 * logits.grad.norm(), "tokens in one bin share a slope"
 
 
 def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:

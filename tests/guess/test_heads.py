@@ -128,10 +128,12 @@ def test_the_served_heads_guess_what_the_trained_ones_do(bench: Bench) -> None:
     assert_served_as_trained(bench)
 
 
-@pytest.mark.parametrize("width", [32, 192])
-def test_so_do_heads_of_other_shapes(tmp_path: Path, width: int) -> None:
+@pytest.mark.parametrize(("width", "hindsight"), [(32, True), (192, True), (64, False)])
+def test_so_do_heads_of_other_shapes(tmp_path: Path, width: int, hindsight: bool) -> None:
     model, sampling = open_checkpoint(write_random_checkpoint(tmp_path, width=width)), Sampling(seed=1)
-    shape = Shape(early_layers=1, early_mlps=(16, 48), joined_heads=1, table_width=3, late_mlp=16)
+    shape = Shape(
+        early_layers=1, early_mlps=(16, 48), joined_heads=1, table_width=3, late_mlp=16, hindsight=hindsight
+    )
     rng, blank = np.random.default_rng(0), Network(model.config, shape).state_dict()
     tensors = {
         name: rng.standard_normal(x.shape, np.float32) / x.shape[-1] ** 0.5 for name, x in blank.items()
@@ -142,6 +144,8 @@ def test_so_do_heads_of_other_shapes(tmp_path: Path, width: int) -> None:
 
 
 def test_a_guess_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
+    bench.guess(bench.all[:100])
+    bench.absorb(bench.all[:100])
     path = bench.all[100:103]
     straight = bench.guess(path)
     bench.layers.rewind(bench.sequence, 100, [])
@@ -156,13 +160,28 @@ def test_a_guess_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
 
 
 def test_feedback_counts_once_however_often_it_arrives(bench: Bench) -> None:
-    never = bench.guess(bench.all[200:])
+    never = bench.guess(bench.all)
     bench.absorb(bench.all[:200])
     once = bench.guess(bench.all[200:])
     bench.absorb(bench.all[:200])
 
-    assert not np.array_equal(once.chances, never.chances)
+    assert not np.array_equal(once.chances, never.chances[200:])
     assert np.array_equal(once.chances, bench.guess(bench.all[200:]).chances)
+
+
+def test_a_head_learns_from_its_own_errors(bench: Bench) -> None:
+    bench.guess(bench.all[:300])
+    bench.absorb(bench.all[:300])
+    wiser = bench.guess(bench.all[300:-1])
+    bench.layers.rewind(bench.sequence, 0, [])
+    bench.note(bench.rows(bench.all), bench.tokens)
+    bench.absorb(bench.all[:300])
+    naive = bench.guess(bench.all[300:-1])
+
+    def chance_given_to_the_truth(choices: Choices) -> float:
+        return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
+
+    assert chance_given_to_the_truth(wiser) > chance_given_to_the_truth(naive)
 
 
 def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:

@@ -27,6 +27,7 @@ def distill(
         list[Path] | None,
         typer.Option(exists=True, help="Text to take prompts from. By default, Python code."),
     ] = None,
+    resume: Annotated[Path | None, typer.Option(help="Heads to train further, on fresh samples.")] = None,
     processes: options.Processes = None,
 ) -> None:
     """Fit guess heads to a model, on text that it writes itself. Needs gigabytes of temporary files."""
@@ -39,7 +40,7 @@ def distill(
 
     from relay.guess.distill.corpus import read_corpus
     from relay.guess.distill.recipe import Job, choose_shape
-    from relay.guess.heads import default_path
+    from relay.guess.heads import default_path, load_heads
     from relay.model.checkpoint import open_checkpoint
     from relay.model.cores import cores
 
@@ -48,9 +49,10 @@ def distill(
     if stages > config.layers:
         raise UserError(f"{config.layers} layers cannot fill {stages} stages")
     _check_writable(out)
-    shape = choose_shape(config, early_layers=math.ceil(config.layers / stages))
+    resumed = load_heads(checkpoint, resume) if resume else None
+    shape = resumed.shape if resumed else choose_shape(config, early_layers=math.ceil(config.layers / stages))
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder:
-        job = Job(checkpoint.path, shape, Path(folder), 60 * minutes, processes or cores())
+        job = Job(checkpoint.path, shape, Path(folder), 60 * minutes, processes or cores(), resumed)
         fit = _run(job, read_corpus(corpus or []), _chat_turn(checkpoint))
     fit.heads.save(checkpoint, out)
     typer.echo(

@@ -11,6 +11,7 @@ import numpy as np
 
 from relay.guess.interface import CHOICES, Choices
 from relay.guess.parts import Linear, Tensors, project
+from relay.guess.shape import MOST_LOG_SHARPNESS
 from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT, shortlist
 from relay.model.interface import Draw, Floats, Ints
 from relay.model.kernels.crew import threads
@@ -20,7 +21,6 @@ from relay.model.sampler import BATCH_LOGITS, Sampler, padded
 
 # The network gives log-odds for each token, then for none of them, then how much their margins count.
 NONE, SHARPNESS = SHORTLIST, SHORTLIST + 1
-MOST_LOG_SHARPNESS = 4.0
 
 
 class Weights(NamedTuple):

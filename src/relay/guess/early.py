@@ -2,7 +2,8 @@
 
 A row's state, its token and the n-gram index's *hint* go through MLPs, with attention over the head's
 `memory` between each and the next. What comes out are *features*, which stand in for the model's own
-final state, and a *boost* for the hinted token's logit. The `Chooser` makes guesses of them.
+final state, and a *boost* for the hinted token's logit. `hindsight` corrects the features, and the
+`Chooser` makes guesses of them.
 """
 
 from collections.abc import Sequence
@@ -10,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.guess import memory
 from relay.guess.attention import Attention, add_attention
 from relay.guess.chooser import Chooser
+from relay.guess.hindsight import Hindsight, correct, learn
 from relay.guess.interface import Choices, Hints
-from relay.guess.memory import Memory
+from relay.guess.memory import Memory, absorb, note
 from relay.guess.parts import (
     Linear,
     Mlp,
@@ -26,6 +27,7 @@ from relay.guess.parts import (
     project,
     under,
 )
+from relay.guess.plane import clear
 from relay.guess.shape import MATCH_CLASS, Shape
 from relay.model.interface import Draw, Floats, Ints, Rows
 from relay.model.kernels.cells import Cells
@@ -70,7 +72,7 @@ class Inputs(NamedTuple):
     """A row of each for every guess."""
 
     states: Floats
-    token_entries: Floats  # From the head's token table.
+    token_codes: Floats  # From the head's token table.
     token_embeddings: Floats  # From the model's.
     hint_embeddings: Floats
     match: Ints
@@ -81,7 +83,10 @@ class Early:
 
     def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
         self._layers, self._weights = layers, Weights.load(tensors, shape)
-        self._memory = Memory.load(under(tensors, "memory"), shape, layers)
+        self._memory = Memory.load(under(tensors, "memory"), shape, layers, plane=layers.count)
+        self._hindsight: Hindsight | None = None
+        if shape.hindsight:
+            self._hindsight = Hindsight.load(under(tensors, "hindsight"), layers, plane=layers.count + 1)
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
         layer_weights = layers.checkpoint.config.layer_weights
         noting, looked_up = count_weights(under(tensors, "memory")), count_weights(under(tensors, "tables"))
@@ -90,43 +95,50 @@ class Early:
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         assert states.shape == (len(rows.cells), self._layers.width), states.shape
-        memory.note(
-            self._memory, self._layers.cache.cells, kernel_rows(rows), kernel_floats(states), threads()
-        )
+        cache, rows = self._layers.cache.cells, kernel_rows(rows)
+        note(self._memory, cache, rows, kernel_floats(states), threads())
+        if self._hindsight:
+            clear(self._hindsight.plane, cache, rows)
 
     def skip(self, rows: Rows) -> None:
-        memory.skip(self._memory.plane, self._layers.cache.cells, kernel_rows(rows))
+        cache, rows = self._layers.cache.cells, kernel_rows(rows)
+        clear(self._memory.plane, cache, rows)
+        if self._hindsight:
+            clear(self._hindsight.plane, cache, rows)
 
     def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
-        row_bytes = len(self._memory.feedback_gain)
+        memory_bytes = len(self._memory.feedback_gain)
+        row_bytes = memory_bytes + (len(self._hindsight.error_gain) if self._hindsight else 0)
         if len(feedback) != len(cells) * row_bytes:
             raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(cells)} rows")
-        rows = kernel_rows(Rows(sequences, cells, np.ones_like(cells)))
+        cache, rows = self._layers.cache.cells, kernel_rows(Rows(sequences, cells, np.ones_like(cells)))
         levels = np.frombuffer(feedback, np.int8).reshape(-1, row_bytes)
-        memory.absorb(self._memory, self._layers.cache.cells, rows, levels)
+        absorb(self._memory, cache, rows, levels[:, :memory_bytes].copy())
+        if self._hindsight:
+            learn(self._hindsight, cache, rows, levels[:, memory_bytes:].copy())
 
     def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        layers, weights = self._layers, self._weights
-        assert states.shape == (len(rows.cells), layers.width), states.shape
+        assert states.shape == (len(rows.cells), self._layers.width), states.shape
+        cache, rows, embed = self._layers.cache.cells, kernel_rows(rows), self._layers.embed
         match = MATCH_CLASS.take(hints.lengths, mode="clip")
         hinted = hints.tokens * (match > 0)
-        entries = weights.tables.token.take(tokens, axis=0)
-        inputs = Inputs(kernel_floats(states), entries, layers.embed(tokens), layers.embed(hinted), match)
-        features, boosts = _run(
-            weights, self._memory, layers.cache.cells, kernel_rows(rows), inputs, threads()
-        )
+        codes = self._weights.tables.token.take(tokens, axis=0)
+        inputs = Inputs(kernel_floats(states), codes, embed(tokens), embed(hinted), match)
+        features, boosts = _run(self._weights, self._memory, cache, rows, inputs, threads())
+        if self._hindsight:
+            correct(self._hindsight, cache, rows, features, threads())
         return self._chooser.choose(features, hinted, boosts, draws)
 
 
 @kernel
 def _run(
-    weights: Weights, remembered: Memory, cache: Cells, rows: Rows, inputs: Inputs, threads: int
+    weights: Weights, memory: Memory, cache: Cells, rows: Rows, inputs: Inputs, threads: int
 ) -> tuple[Floats, Floats]:
     """Each row's features and boost."""
     x = _blend(weights, inputs, threads)
     add_mlp(weights.mlps[0], x, threads)
     for block, attention in enumerate(weights.attentions):
-        add_attention(attention, remembered, cache, rows, x, threads)
+        add_attention(attention, memory, cache, rows, x, threads)
         add_mlp(weights.mlps[block + 1], x, threads)
     features = normed(x)
     return features, _boosts(weights, features, inputs.match)
@@ -134,7 +146,7 @@ def _run(
 
 @kernel
 def _blend(weights: Weights, inputs: Inputs, threads: int) -> Floats:
-    x, tables = project(weights.widen, inputs.token_entries, threads), weights.tables
+    x, tables = project(weights.widen, inputs.token_codes, threads), weights.tables
     states, tokens = normed(inputs.states), normed(inputs.token_embeddings)
     hints = normed(inputs.hint_embeddings)
     for row, match in enumerate(inputs.match):

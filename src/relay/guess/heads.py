@@ -37,8 +37,8 @@ class Heads:
 
     @property
     def planes(self) -> int:
-        """The `extra_planes` that the early head's layers need."""
-        return 1
+        """The `extra_planes` that the early head's layers need: its memory's, and one for hindsight."""
+        return 2 if self.shape.hindsight else 1
 
     @property
     def weights(self) -> int:
@@ -62,7 +62,7 @@ class Heads:
 
     def late(self, layers: LayerRange) -> LateHead:
         """Its kernels are loaded by the time it returns."""
-        head = Late(under(self.tensors, "late"), layers)
+        head = Late(under(self.tensors, "late"), self.shape, layers)
         states = np.zeros((1, layers.width), np.float32)
         head.guess(states, np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)])
         return head

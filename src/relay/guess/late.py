@@ -17,7 +17,7 @@ from relay.guess.parts import (
     project,
     under,
 )
-from relay.guess.shape import FEEDBACK_STEPS
+from relay.guess.shape import FEEDBACK_STEPS, TRUTH_RANGE, Shape, truth_bytes
 from relay.model.interface import Draw, Floats, Ints
 from relay.model.kernels.crew import threads
 from relay.model.layers import LayerRange
@@ -26,18 +26,21 @@ from relay.model.layers import LayerRange
 class Late:
     """See `LateHead` for what each method promises."""
 
-    def __init__(self, tensors: Tensors, layers: LayerRange) -> None:
+    def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
         layer_weights = layers.checkpoint.config.layer_weights
         self._tensors, self._embedding = tensors, layers.embedding
         self._feedback = Linear.load(tensors, "feedback")
+        self._truth_bytes = truth_bytes(layers.checkpoint.config) if shape.hindsight else 0
         self._mlp = Mlp.load(under(tensors, "mlp"))
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
         self.feedback_share = count_weights(under(tensors, "feedback")) / layer_weights
         self.guess_share = count_weights(tensors) / layer_weights - self.feedback_share
 
     def feedback(self, states: Floats) -> bytes:
-        levels = np.tanh(project(self._feedback, normed(kernel_floats(states)), threads()))
-        levels = np.fmax(levels, -1)  # A NaN has no byte.
+        final = normed(kernel_floats(states))
+        for_memory = np.tanh(project(self._feedback, final, threads()))
+        levels = np.hstack([for_memory, final[:, : self._truth_bytes] / TRUTH_RANGE])
+        levels = np.fmin(np.fmax(levels, -1), 1)  # Unlike `clip`, this leaves no NaN.
         return bytes(np.rint(levels * FEEDBACK_STEPS).astype(np.int8))
 
     def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:

@@ -9,6 +9,9 @@ from relay.model.config import Config
 WEIGHT_LIMIT = 0.15  # Of the model's weights, for both heads together.
 MOST_FEEDBACK_BYTES = 256
 FEEDBACK_STEPS = 127  # Feedback is from -1 to 1, and travels as signed bytes.
+TRUTH_RANGE = 5.0  # A normed state is cut to within this of zero, to travel likewise.
+HINDSIGHT_CELLS = 512  # How far back hindsight looks, give or take a page.
+MOST_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.
 EPSILON = 1e-5
 
 # Matches of like length share their weights. Class zero is no match.
@@ -23,8 +26,14 @@ class Shape(Struct, frozen=True):
     joined_heads: int  # How many of the model's key heads make one of the early head's.
     table_width: int
     late_mlp: int
+    hindsight: bool = False  # Whether the early head corrects itself by its past errors.
 
 
 def feedback_bytes(config: Config) -> int:
-    """For each row. It reaches this many of the last floats of a cell's keys and values."""
+    """For each row, to add to this many of the last columns of its keys and values in the memory."""
     return min(2 * config.key_width, MOST_FEEDBACK_BYTES)
+
+
+def truth_bytes(config: Config) -> int:
+    """For hindsight, a row's feedback ends with this many of the first columns of its final state."""
+    return min(2 * config.key_width, config.width)

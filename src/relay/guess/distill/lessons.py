@@ -1,7 +1,7 @@
 """Lessons: a sample as the early head would have met it on a ring.
 
 There, feedback is a trip behind the guesses, and under load the head goes without feedback, or
-without noting rows at all.
+without guessing after some rows, or without noting rows at all.
 """
 
 from typing import NamedTuple
@@ -17,7 +17,9 @@ from relay.guess.shape import MATCH_CLASS
 ROWS = OUTPUT_TOKENS
 MOST_LAG = 32
 HIT_RATES = (0.6, 0.72, 0.72, 0.8, 0.8, 0.95)
-PROMPT_SHARE = 0.1  # Of lessons, that start in the prompt.
+GUESSED_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.5)
+LENGTH_STEP = 64  # PyTorch compiles a product for each new length, which would take half of the time.
+PROMPT_SHARE = 0.05  # Of lessons, that start in the prompt.
 UNFED_SHARE, SKIPPED_SHARE = 0.1, 0.05  # Of lessons, with a stretch that lacks feedback; that lacks notes.
 
 
@@ -29,6 +31,7 @@ class Lesson(NamedTuple):
     final: Tensor
     noted: Tensor  # Whether each row was.
     fed: Tensor  # Whether each row gets feedback in the end.
+    guessed: Tensor  # For each guess, whether the ring asked for it, so that hindsight has it.
     lags: Tensor  # For each guess, how many rows before its own still await their feedback.
     hinted: Tensor
     match: Tensor  # The class of the hint's match.
@@ -45,9 +48,8 @@ def plain_lesson(sample: Sample, lags: Tensor, stop: int | None = None) -> Lesso
     early, final = torch.from_numpy(sample.early[:stop]), torch.from_numpy(sample.final[:stop])
     noted, fed = torch.ones(2, len(tokens), dtype=torch.bool)
     match = torch.from_numpy(MATCH_CLASS[lengths])
-    return Lesson(
-        torch.tensor(tokens).long(), early, final, noted, fed, lags, torch.tensor(hinted).long(), match
-    )
+    guessed, hints = torch.ones(len(lags), dtype=torch.bool), torch.tensor(hinted).long()
+    return Lesson(torch.tensor(tokens).long(), early, final, noted, fed, guessed, lags, hints, match)
 
 
 def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
@@ -60,7 +62,8 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
 def random_lesson(sample: Sample, rng: np.random.Generator) -> Lesson:
     length = len(sample.tokens)
     stop = int(rng.integers(ROWS, length)) + 1 if rng.random() < PROMPT_SHARE else length
-    lesson = plain_lesson(sample, random_lags(rng, rng.choice(HIT_RATES)), stop)
+    lesson = plain_lesson(sample, random_lags(rng, rng.choice(HIT_RATES)), stop - stop % LENGTH_STEP)
+    lesson.guessed.bernoulli_(rng.choice(GUESSED_SHARES))
     if rng.random() < UNFED_SHARE:
         lesson.fed[_stretch(rng, lesson.start, stop)] = False
     if rng.random() < SKIPPED_SHARE:

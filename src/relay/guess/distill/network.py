@@ -6,9 +6,19 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from relay.guess.chooser import MOST_LOG_SHARPNESS, NONE, SHARPNESS
+from relay.guess.chooser import NONE, SHARPNESS
 from relay.guess.distill.lessons import MOST_LAG, Lesson
-from relay.guess.shape import EPSILON, FEEDBACK_STEPS, MATCH_CLASSES, Shape, feedback_bytes
+from relay.guess.hindsight import GATE, KNOBS, NOTHING, RECENCY, SHARPEN
+from relay.guess.shape import (
+    EPSILON,
+    FEEDBACK_STEPS,
+    MATCH_CLASSES,
+    MOST_LOG_SHARPNESS,
+    TRUTH_RANGE,
+    Shape,
+    feedback_bytes,
+    truth_bytes,
+)
 from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT
 from relay.model.config import Config
 from relay.model.rotary import rotary_table
@@ -16,6 +26,7 @@ from relay.model.rotary import rotary_table
 DOUBTS, CHOOSER_WIDTH = 8, 48
 CHUNK_ROWS = 128  # Rows attend this many at a time, which spares most of the masked scores.
 MASKED = -1e4
+KNOBS_AT_FIRST = 0.0, 2.8, 0.45, 0.55  # In the order of `GATE`, `SHARPEN`, `NOTHING` and `RECENCY`.
 
 
 def normed(x: Tensor) -> Tensor:
@@ -143,6 +154,33 @@ def _attend(queries: Tensor, view: View) -> Tensor:
     return torch.bmm(scores.softmax(-1), view.values).view(queries.shape)
 
 
+class Hindsight(nn.Module):
+    def __init__(self, config: Config) -> None:
+        super().__init__()
+        self.key = _linear(config.width, 2 * config.head_width - 1)
+        self.knobs = _linear(config.width, KNOBS, 0.1)
+        self.knobs.bias = nn.Parameter(torch.tensor(KNOBS_AT_FIRST))
+        self.guess_gain, self.error_gain = (_filled(value, truth_bytes(config)) for value in (1.0, 0.6))
+
+    def forward(self, lesson: Lesson, features: Tensor) -> Tensor:
+        """`features`, corrected."""
+        keys, knobs = functional.normalize(self.key(features).float()), self.knobs(features).float()
+        rows, columns = torch.arange(len(features)), len(self.error_gain)
+        ages = rows[:, None] - rows
+        known = (ages > lesson.lags[:, None]) & lesson.guessed & lesson.fed[lesson.start :]
+        sharpness = knobs[:, SHARPEN, None].clamp(max=MOST_LOG_SHARPNESS).exp()
+        scores = (keys * sharpness) @ _as_stored(keys).T - knobs[:, RECENCY, None] * ages.clamp(min=1).log()
+        nothing = knobs[:, NOTHING, None] * sharpness
+        weights = torch.cat([scores + ~known * MASKED, nothing], 1).softmax(1)[:, :-1]
+        truth = TRUTH_RANGE * _as_sent(
+            (lesson.final[lesson.start :, :columns].float() / TRUTH_RANGE).clamp(-1, 1)
+        )
+        guesses = (features[:, :columns] * self.guess_gain).clamp(-TRUTH_RANGE, TRUTH_RANGE)
+        change = weights @ _as_stored(truth - _as_stored(guesses))
+        change = change * self.error_gain * 2 * knobs[:, GATE, None].sigmoid()
+        return features + functional.pad(change, (0, features.shape[1] - columns))
+
+
 class Tables(nn.Module):
     """Weights that are looked up, not run."""
 
@@ -163,6 +201,7 @@ class Early(nn.Module):
         self.state_gain, self.token_gain, self.boost = (_filled(value, width) for value in (1.0, 0.0, 0.0))
         self.mlps = nn.ModuleList(Mlp(width, hidden) for hidden in shape.early_mlps)
         self.attentions = nn.ModuleList(Attention(config, shape) for _ in shape.early_mlps[1:])
+        self.hindsight = Hindsight(config) if shape.hindsight else None
         self.chooser = Chooser(width)
 
     def forward(self, lesson: Lesson, feedback: Tensor, embedding: Tensor) -> tuple[Tensor, Tensor]:
@@ -179,7 +218,8 @@ class Early(nn.Module):
             x = x + attention(x, self.memory, views, lesson.start)
             x = x + self.mlps[index](x)
         features = normed(x)
-        return features, ((features * self.boost).sum(1) + tables.boost[match]) * (match > 0)
+        boosts = ((features * self.boost).sum(1) + tables.boost[match]) * (match > 0)
+        return self.hindsight(lesson, features) if self.hindsight else features, boosts
 
 
 class Late(nn.Module):

@@ -19,7 +19,7 @@ from relay.guess.distill.calibration import Examiner, Trials, calibrate
 from relay.guess.distill.corpus import Prompts
 from relay.guess.distill.network import Network
 from relay.guess.distill.samples import OUTPUT_TOKENS, Sample, Writer, studied_and_held_out
-from relay.guess.distill.training import train
+from relay.guess.distill.training import Course, train
 from relay.guess.heads import Heads
 from relay.guess.shape import WEIGHT_LIMIT, Shape
 from relay.model.checkpoint import Config, open_checkpoint
@@ -29,10 +29,11 @@ from relay.model.layers import warm
 Result = TypeVar("Result")
 
 WRITING_SHARE, TRAINING_SHARE, EXAMINING_SHARE = 0.3, 0.66, 0.04  # Of the time.
+RESUMED_RATE = 0.3  # Of the usual learning rates, which would undo what the heads know.
 TICK_S = 1.0
 MOST_EXAMINED = 1500
 WIDEST_JOINED_HEAD, WIDEST_TABLE = 64, 32
-EARLY_MLPS, LATE_MLP = (0.75, 2.0), 1.0  # In widths of the model.
+EARLY_MLPS, LATE_MLP = (0.75, 2.0), 0.75  # In widths of the model.
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +43,7 @@ class Job:
     folder: Path  # For the samples.
     seconds: float
     processes: int
+    resumed: Heads | None = None  # To go on from, in place of random weights. They have the job's shape.
 
 
 class Fit(NamedTuple):
@@ -59,7 +61,9 @@ def choose_shape(config: Config, early_layers: int) -> Shape:
         return max(1, round(widths * config.width / LANES)) * LANES
 
     pair = config.key_heads % 2 == 0 and 2 * config.head_width <= WIDEST_JOINED_HEAD
-    shape = Shape(early_layers, tuple(map(mlp, EARLY_MLPS)), 2 if pair else 1, 1, mlp(LATE_MLP))
+    shape = Shape(
+        early_layers, tuple(map(mlp, EARLY_MLPS)), 2 if pair else 1, 1, mlp(LATE_MLP), hindsight=True
+    )
     spare = WEIGHT_LIMIT * config.weights - sum(p.numel() for p in Network(config, shape).parameters())
     if spare < 0:
         raise UserError(f"this model is too small for guess heads within {WEIGHT_LIMIT:.0%} of its weights")
@@ -78,11 +82,16 @@ def fit(job: Job, report: Callable[[str], None]) -> Fit:
     torch.set_num_threads(1)
     checkpoint, (studied, held_out) = open_checkpoint(job.model), studied_and_held_out(job.folder)
     network = Network(checkpoint.config, job.shape)
+    if job.resumed:
+        network.load_state_dict({name: torch.tensor(x) for name, x in job.resumed.tensors.items()})
+    course = Course(
+        job.folder, job.seconds * TRAINING_SHARE, job.processes, RESUMED_RATE if job.resumed else 1.0
+    )
 
-    def on_step(overlap: float) -> None:
-        report(f"training on {len(studied)} samples: overlap {overlap:.3f}")
+    def on_step(agreement: float) -> None:
+        report(f"training on {len(studied)} samples: agreement {agreement:.3f}")
 
-    train(checkpoint, network, job.shape, job.folder, job.seconds * TRAINING_SHARE, job.processes, on_step)
+    train(checkpoint, network, job.shape, course, on_step)
     parts = _in_parallel(job, partial(_examine, job, network, held_out), partial(report, "calibrating"))
     pairs = [pair for part in parts for pair in part]
     early, late = map(Trials.join, zip(*pairs, strict=True))

@@ -1,21 +1,17 @@
-"""What the frozen model has to say about a lesson, as gradients on the heads.
-
-A guess that shares the model's noise is right about as often as the two distributions overlap. So
-the loss is mostly their total variation, with a little cross-entropy for the tokens it cannot see.
-"""
+"""What the frozen model has to say about a lesson, as gradients on the heads."""
 
 import torch
 from torch import Tensor
 
+from relay.guess.distill.agreement import replace_by_gradient
 from relay.guess.distill.lessons import ROWS, Lesson
 from relay.guess.distill.network import Network, normed
 from relay.model.checkpoint import Checkpoint
 
-VARIATION, CROSS_ENTROPY = 2.0, 0.2
 TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
 LESSON_VOCABULARY = 4096
 LATE_ROWS = 64  # The late head is small, and needs no more of a lesson.
-BLOCK_ROWS = 64  # Their logits stay in the processor's cache.
+BLOCK_ROWS = 32  # Their logits stay in the processor's cache.
 
 
 def training_dtype() -> torch.dtype:
@@ -30,7 +26,7 @@ class Teacher:
         self._matrix = torch.tensor(checkpoint.output_matrix() * checkpoint.output_gains()).to(self._dtype)
 
     def teach(self, network: Network, lesson: Lesson, temperature: float) -> float:
-        """Add to the network's gradients, and return the early head's mean overlap with the model."""
+        """Add to the network's gradients, and return the early head's mean agreement with the model."""
         sharpness = 1 / min(max(temperature, TEMPERATURES[0]), TEMPERATURES[1])
         late_rows = torch.randint(ROWS, (LATE_ROWS,))
         with torch.autocast("cpu", torch.bfloat16, enabled=self._dtype == torch.bfloat16):
@@ -39,19 +35,18 @@ class Teacher:
         guessed, boosts = (guessed * sharpness).to(self._dtype), (boosts * sharpness).to(self._dtype)
         with torch.no_grad():
             true = (lesson.final[lesson.start :] * sharpness).to(self._dtype)
-            *gradients, overlap = self._compare(lesson, torch.cat([true, true[late_rows]]), guessed, boosts)
+            *gradients, agreement = self._compare(lesson, torch.cat([true, true[late_rows]]), guessed, boosts)
         torch.autograd.backward([guessed, boosts], gradients)
-        return float(overlap)
+        return float(agreement)
 
     def _compare(self, lesson: Lesson, true: Tensor, guessed: Tensor, boosts: Tensor) -> tuple[Tensor, ...]:
-        """The gradients of `guessed` and `boosts`, and the overlap."""
+        """The gradients of `guessed` and `boosts`, and the agreement."""
         matrix, hinted = self._vocabulary(lesson)
         wanted, logits, rows = true @ matrix.T, guessed @ matrix.T, torch.arange(ROWS)
         logits[rows, hinted] += boosts
-        overlaps = list(
-            map(replace_by_gradient, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
-        )
-        return logits @ matrix, logits[rows, hinted], torch.cat(overlaps)[:ROWS].float().mean()
+        blocks = map(_compare_block, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
+        agreement = torch.cat(list(blocks))[:ROWS].mean()
+        return logits @ matrix, logits[rows, hinted], agreement
 
     def _vocabulary(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
         """The matrix's rows for the lesson's tokens and a draw of the others; the hints' places in them."""
@@ -63,11 +58,9 @@ class Teacher:
         return self._matrix[tokens], torch.searchsorted(tokens, lesson.hinted)
 
 
-def replace_by_gradient(logits: Tensor, wanted: Tensor) -> Tensor:
-    """Overwrite `logits` with the loss's gradient, sparing autograd the work. Returns the overlaps."""
-    guessed, true = logits.softmax(1), wanted.softmax(1)
-    excess = guessed - true
-    short = excess.sign().clamp_(max=0).mul_(guessed)  # Minus the guessed chances that are too low.
-    torch.addcmul(short, guessed, short.sum(1, keepdim=True), value=-1, out=logits)
-    logits.mul_(VARIATION).add_(excess, alpha=CROSS_ENTROPY)
-    return 1 - excess.abs_().sum(1) / 2
+def _compare_block(logits: Tensor, wanted: Tensor) -> Tensor:
+    """Overwrite `logits` with the loss's gradient, sparing autograd the work. Returns the agreements."""
+    guessed, true = logits.softmax(1, torch.float32), wanted.softmax(1, torch.float32)
+    agreements = replace_by_gradient(guessed.numpy(), true.numpy())
+    logits.copy_(guessed)
+    return torch.from_numpy(agreements)

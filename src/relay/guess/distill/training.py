@@ -32,12 +32,19 @@ COUNTED_SAMPLES = 2000
 PATIENCE_S = 1.0
 
 
+class Course(NamedTuple):
+    folder: Path  # Of samples.
+    seconds: float
+    pupils: int
+    rate_share: float  # Of the usual learning rates.
+
+
 class _Board(NamedTuple):
     """Shared by all the processes."""
 
     weights: Tensor
     gradient: Tensor
-    overlap: Tensor  # A running mean.
+    agreement: Tensor  # A running mean.
     lock: Lock
     lessons: Semaphore  # Released for each lesson in the gradient.
 
@@ -46,16 +53,13 @@ def train(
     checkpoint: Checkpoint,
     network: Network,
     shape: Shape,
-    folder: Path,
-    seconds: float,
-    pupils: int,
+    course: Course,
     report: Callable[[float], None],
 ) -> None:
-    """After each step, `report` hears the early head's overlap with the model."""
-    context, weights = (
-        torch.multiprocessing.get_context("spawn"),
-        parameters_to_vector(network.parameters()).detach(),
-    )
+    """After each step, `report` hears the early head's agreement with the model."""
+    folder, seconds, pupils, rate_share = course
+    context = torch.multiprocessing.get_context("spawn")
+    weights = parameters_to_vector(network.parameters()).detach()
     # PyTorch moves a tensor to shared memory when it is sent to another process.
     board = _Board(weights, torch.zeros_like(weights), torch.zeros(()), context.Lock(), context.Semaphore(0))
     samples, _ = studied_and_held_out(folder)
@@ -63,7 +67,7 @@ def train(
     counts = torch.tensor(np.bincount(tokens, minlength=checkpoint.config.vocabulary)).float()
     arguments = (checkpoint.path, shape, folder, counts, board)
     team = start_processes(_study, arguments, pupils, join=False, daemon=True)  # type: ignore[no-untyped-call]
-    optimizer, started_s = Optimizer(network, checkpoint.config.width), None
+    optimizer, started_s = Optimizer(network, checkpoint.config.width, rate_share), None
     try:
         while started_s is None or time.monotonic() < started_s + seconds:
             for _ in range(max(4, round(LESSONS_A_PUPIL * pupils))):
@@ -72,7 +76,7 @@ def train(
             started_s = started_s or time.monotonic()
             optimizer.step(_take_gradient(board), (time.monotonic() - started_s) / seconds)
             board.weights.copy_(parameters_to_vector(network.parameters()).detach())
-            report(float(board.overlap))
+            report(float(board.agreement))
     finally:
         for process in team.processes:
             process.kill()
@@ -90,6 +94,7 @@ def _take_gradient(board: _Board) -> Tensor:
 
 def _study(seed: int, model: Path, shape: Shape, folder: Path, counts: Tensor, board: _Board) -> None:
     torch.set_num_threads(1)
+    torch.set_flush_denormal(True)  # Sharp softmaxes make many, and they are slow.
     torch.manual_seed(seed)
     checkpoint, rng = open_checkpoint(model), np.random.default_rng(seed)
     network, teacher = Network(checkpoint.config, shape), Teacher(checkpoint, counts)
@@ -102,10 +107,10 @@ def _study(seed: int, model: Path, shape: Shape, folder: Path, counts: Tensor, b
         lesson = random_lesson(sample, rng)
         weights.copy_(board.weights)
         gradient.zero_()
-        overlap = teacher.teach(network, lesson, float(sample.temperature))
+        agreement = teacher.teach(network, lesson, float(sample.temperature))
         with board.lock:
             board.gradient.add_(gradient)
-            board.overlap.lerp_(torch.tensor(overlap), 0.002 if board.overlap else 1.0)
+            board.agreement.lerp_(torch.tensor(agreement), 0.002 if board.agreement else 1.0)
             board.lessons.release()
 
 
@@ -121,7 +126,7 @@ def _point_gradients(network: Network, gradient: Tensor) -> None:
 class Optimizer:
     """Muon for the matrices and Adam for the rest, warmed up by the step and cooled by the clock."""
 
-    def __init__(self, network: Network, width: int) -> None:
+    def __init__(self, network: Network, width: int, rate_share: float = 1.0) -> None:
         linears = (module.weight for module in network.modules() if isinstance(module, nn.Linear))
         matrices = [weight for weight in linears if min(weight.shape) >= NARROWEST_MATRIX]
         table = network.early.tables.token
@@ -132,7 +137,8 @@ class Optimizer:
             muon,
             torch.optim.Adam(groups, betas=(0.9, 0.99), fused=True),
         ]
-        self._rates = MATRIX_RATE * (RATE_WIDTH / width) ** 0.5, VECTOR_RATE, TABLE_RATE
+        rates = MATRIX_RATE * (RATE_WIDTH / width) ** 0.5, VECTOR_RATE, TABLE_RATE
+        self._rates = [rate * rate_share for rate in rates]
         self._network, self._steps = network, 0
 
     def step(self, gradient: Tensor, done: float) -> None:

@@ -1,0 +1,176 @@
+"""Hindsight: the early head corrects a guess by the errors that it made in like places in the same request.
+
+Each guess leaves its features, and a key made from them, in a plane of their own. When the row is
+verified, the feedback brings the model's true final state, and the features give way to their *error*.
+A later guess attends over those keys, and adds the errors that it finds to its own features. So the
+head adapts to each request as it goes, though no weight changes (journal/hindsight.md).
+
+The last column of a key is its cell's status. It starts at zero, which is to say never guessed after.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.guess.parts import Linear, Tensors, project
+from relay.guess.plane import Plane, blank_entries, read_entry, write_entry
+from relay.guess.scan import (
+    Scratch,
+    exponentiate,
+    list_heavy,
+    look_up,
+    mark_path,
+    mix,
+    new_scratch,
+    score,
+)
+from relay.guess.shape import FEEDBACK_STEPS, HINDSIGHT_CELLS, MOST_LOG_SHARPNESS, TRUTH_RANGE
+from relay.model.interface import PAGE_CELLS, Floats, Rows
+from relay.model.kernels.cells import Cells, locate
+from relay.model.kernels.crew import Tickets, take_ticket, together
+from relay.model.kernels.jit import inner, kernel
+from relay.model.kernels.maths import largest, log
+from relay.model.kernels.simd import LANES, if_above, lane_numbers, load, maximum, splat, store, to_float
+from relay.model.layers import LayerRange
+
+GUESSED, VERIFIED = 1.0, 2.0
+
+# The *knobs*, which each guess sets from its own features.
+GATE = 0  # The log-odds of how much of the correction to take.
+SHARPEN = 1  # The logarithm of the score of a key that is just like its own.
+NOTHING = 2  # How alike a key must be to weigh as much as making no correction.
+RECENCY = 3  # A key's weight falls as its age to this power.
+KNOBS = 4
+
+THREADED_ROWS = 16
+
+
+class Hindsight(NamedTuple):
+    plane: Plane  # Keys take its first head only, and values as many as they need.
+    key: Linear
+    knobs: Linear
+    knob_bias: Floats
+    guess_gain: Floats  # From features to the final state that they stand for.
+    error_gain: Floats
+
+    @staticmethod
+    def load(tensors: Tensors, layers: LayerRange, plane: int) -> "Hindsight":
+        config = layers.checkpoint.config
+        return Hindsight(
+            Plane(plane, config.key_heads, 1, config.head_width),
+            Linear.load(tensors, "key"),
+            Linear.load(tensors, "knobs"),
+            *(tensors[name] for name in ("knobs.bias", "guess_gain", "error_gain")),
+        )
+
+
+@kernel
+def correct(hindsight: Hindsight, cache: Cells, rows: Rows, features: Floats, threads: int) -> None:
+    """Correct the rows' features in place, and keep them as they were, to be judged by their feedback."""
+    entries = _entries(hindsight, features, threads)
+    knobs, tickets = project(hindsight.knobs, features, threads), np.zeros(1, np.int64)
+    for row, knob in np.ndindex(knobs.shape):
+        knobs[row, knob] += hindsight.knob_bias[knob]
+    worthwhile = len(features) >= THREADED_ROWS
+    _correct_tasks(threads if worthwhile else 1, (hindsight, cache, rows, entries, knobs, features, tickets))
+    old = np.empty(entries.shape[1], np.float32)
+    for row in range(len(entries)):
+        read_entry(hindsight.plane, cache, rows, row, old)
+        if old[hindsight.key.outputs] != VERIFIED:  # As it may be in a page that another request wrote.
+            write_entry(hindsight.plane, cache, rows, row, entries[row])
+
+
+@kernel
+def learn(hindsight: Hindsight, cache: Cells, rows: Rows, truths: NDArray[np.int8]) -> None:
+    """Turn the guesses made after these rows into errors."""
+    entry, status = blank_entries(hindsight.plane, 1)[0], hindsight.key.outputs
+    values = entry[len(entry) // 2 :]
+    for row in range(len(truths)):
+        read_entry(hindsight.plane, cache, rows, row, entry)
+        if entry[status] == GUESSED:
+            entry[status] = VERIFIED
+            for at in range(truths.shape[1]):
+                values[at] = truths[row, at] * (TRUTH_RANGE / FEEDBACK_STEPS) - values[at]
+            write_entry(hindsight.plane, cache, rows, row, entry)
+
+
+@kernel
+def _entries(hindsight: Hindsight, features: Floats, threads: int) -> Floats:
+    keys, entries = project(hindsight.key, features, threads), blank_entries(hindsight.plane, len(features))
+    for row in range(len(entries)):
+        squares = 0.0
+        for at in range(keys.shape[1]):
+            squares += keys[row, at] ** 2
+        for at in range(keys.shape[1]):
+            entries[row, at] = keys[row, at] * squares**-0.5
+        entries[row, keys.shape[1]] = GUESSED
+        for at, gain in enumerate(hindsight.guess_gain):
+            guess = min(max(features[row, at] * gain, -TRUTH_RANGE), TRUTH_RANGE)
+            entries[row, entries.shape[1] // 2 + at] = guess
+    return entries
+
+
+@together
+def _correct_tasks(
+    hindsight: Hindsight,
+    cache: Cells,
+    rows: Rows,
+    entries: Floats,
+    knobs: Floats,
+    features: Floats,
+    tickets: Tickets,
+) -> None:
+    plane, status = hindsight.plane, hindsight.key.outputs
+    scratch = new_scratch(plane, HINDSIGHT_CELLS + PAGE_CELLS)
+    # Queries come in twos. The second reads each cell's status.
+    query, status_query = np.zeros(status + 1, np.float32), np.zeros(status + 1, np.float32)
+    status_query[status] = 1
+    row = take_ticket(tickets)
+    while row < len(features):
+        sequence, cell = rows.sequences[row], rows.cells[row]
+        first_page = max(cell - HINDSIGHT_CELLS + 1, 0) // PAGE_CELLS
+        pages = mark_path(cache, sequence, first_page, cell, scratch)
+        for at in range(status):
+            query[at] = entries[row, at]
+        score(look_up(plane, cache, sequence, 0, first_page), query, status_query, 1.0, pages, scratch)
+        age = cell - cache.lags[locate(cache.tables, sequence, cell)] - first_page * PAGE_CELLS
+        share = _weigh(knobs[row], age, pages, scratch)
+        _add_errors(
+            hindsight, cache, sequence, first_page, list_heavy(scratch, pages), share, scratch, features[row]
+        )
+        row = take_ticket(tickets)
+
+
+@inner
+def _weigh(knobs: Floats, first_age: int, pages: int, scratch: Scratch) -> float:
+    """Turn likenesses into weights. Returns the share of their weighted sum of errors to take."""
+    scores, statuses = scratch.weights[0], scratch.weights[1]
+    sharpness = np.exp(min(knobs[SHARPEN], MOST_LOG_SHARPNESS))
+    for at in range(0, pages * LANES, LANES):
+        ages = maximum((first_age - at) - to_float(lane_numbers()), 1.0)
+        likeness = load(scores, at, LANES) - knobs[NOTHING]
+        wanted = likeness * sharpness - log(ages) * knobs[RECENCY]
+        store(scores, at, if_above(load(statuses, at, LANES), GUESSED, wanted, -np.inf))
+        store(statuses, at, splat(0.0, LANES))
+    top = max(largest(scores, 0, pages * LANES), 0.0)  # Making no correction scores zero.
+    share: float = 2 / (1 + np.exp(-knobs[GATE])) / (exponentiate(scores, pages, top) + np.exp(-top))
+    return share
+
+
+@kernel
+def _add_errors(
+    hindsight: Hindsight,
+    cache: Cells,
+    sequence: int,
+    first_page: int,
+    heavy: int,
+    share: float,
+    scratch: Scratch,
+    features: Floats,
+) -> None:
+    plane, gains = hindsight.plane, hindsight.error_gain
+    for head, first in enumerate(range(0, len(gains), 2 * plane.words)):
+        mix(look_up(plane, cache, sequence, head, first_page), heavy, scratch)
+        for at in range(min(2 * plane.words, len(gains) - first)):
+            features[first + at] += scratch.sums[0, at] * gains[first + at] * share
