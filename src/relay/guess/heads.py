@@ -65,6 +65,7 @@ class Heads:
         head = Late(under(self.tensors, "late"), self.shape, layers)
         states = np.zeros((1, layers.width), np.float32)
         head.guess(states, np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)])
+        head.feedback(states)
         return head
 
     def save(self, checkpoint: Checkpoint, path: Path) -> None:
