@@ -3,7 +3,8 @@
     python experiments/guessers/hit_rates.py WORKLOAD [--model PATH] [--heads FILE] [--trace FILE]
 
 The model writes 512 tokens for each request. The heads then guess each in turn, as on a ring: feedback
-catches up only after a wrong guess, or when it is 32 rows behind.
+catches up only after a wrong guess, or when it is 32 rows behind. With `--rehearsed N` the early head
+first guesses after the last N rows of the prompt, which a ring does not do, to have them for hindsight.
 """
 
 import gzip
@@ -33,7 +34,12 @@ def straight(sequences: np.ndarray, cells: np.ndarray) -> Rows:
 
 
 def replay(
-    checkpoint: Checkpoint, heads: Heads, samples: list[Sample], samplings: list[Sampling], feedback: bool
+    checkpoint: Checkpoint,
+    heads: Heads,
+    samples: list[Sample],
+    samplings: list[Sampling],
+    feedback: bool,
+    rehearsed: int,
 ) -> Trace:
     lengths = np.array([len(sample.tokens) for sample in samples])
     capacity = int((lengths + PAGE_CELLS).sum())
@@ -46,6 +52,11 @@ def replay(
     hinted, matched = np.concatenate([hints_along(sample.tokens) for sample in samples], axis=1)
     states = layers.run(rows, layers.embed(tokens))
     early.note(rows, tokens, states)
+
+    for end, length, sampling in zip(lengths.cumsum(), lengths, samplings, strict=True):
+        at = np.arange(max(end - length, end - OUTPUT_TOKENS - rehearsed), end - OUTPUT_TOKENS)
+        asked, hints = straight(rows.sequences[at], rows.cells[at]), Hints(hinted[at], matched[at])
+        early.guess(asked, tokens[at], states[at], hints, [Draw(sampling, 0)] * len(at))
 
     fed, missed, steps = lengths.cumsum() - lengths, np.ones(len(samples), bool), []
     for left in range(OUTPUT_TOKENS, 1, -1):
@@ -92,6 +103,7 @@ def main(
     trace: Path | None = None,
     requests: int = 300,
     feedback: bool = True,
+    rehearsed: int = 0,
 ) -> None:
     checkpoint = open_checkpoint(model)
     fitted, tokenizer, parts = load_heads(checkpoint, heads), checkpoint.tokenizer(), []
@@ -102,7 +114,7 @@ def main(
     while batch := list(islice(lines, AT_ONCE)):
         samplings = [Sampling(line["seed"] % 2**64, line["temperature"], line["top_p"]) for line in batch]
         samples = writer.write([tokenizer.encode(line["prompt"]).ids for line in batch], samplings)
-        parts.append(replay(checkpoint, fitted, samples, samplings, feedback))
+        parts.append(replay(checkpoint, fitted, samples, samplings, feedback, rehearsed))
     whole = {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
     summarise(whole)
     if trace:

@@ -19,7 +19,8 @@ from torch.nn.utils import parameters_to_vector
 from relay.guess.distill import recipe
 from relay.guess.distill.corpus import read_corpus
 from relay.guess.distill.lessons import ROWS, Lesson, plain_lesson, random_lags
-from relay.guess.distill.network import Network, normed
+from relay.guess.distill.network import Network
+from relay.guess.distill.parts import normed
 from relay.guess.distill.samples import Sample, studied_and_held_out
 from relay.guess.distill.training import Optimizer
 from relay.guess.shape import Shape

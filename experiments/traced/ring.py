@@ -67,14 +67,19 @@ class Ring:
         layer = Cost(profile.layer_step_ms / 1e3, profile.layer_row_us / 1e6)
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
         seats = tuple(Seat(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
-        early = shares.early_guess and PlayedHead(traces, "early", shares.early_guess, shares.early_note)
-        late = PlayedHead(traces, "late", shares.late_guess, shares.late_feedback)
-        loaded = Loaded(Played(traces), early or None, late)
-        self._stages = [Occupant(lambda *_: loaded, speculation, layer) for _ in seats]
+        loader = self._loader(shares)
+        self._stages = [Occupant(loader, speculation, layer) for _ in seats]
         for number, stage in enumerate(self._stages):
             assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number, False)
             stage.prepare(assignment)
             stage.assign(assignment, 0)
+
+    def _loader(self, shares: Shares):
+        traces = self._traces
+        early = shares.early_guess and PlayedHead(traces, "early", shares.early_guess, shares.early_note)
+        late = PlayedHead(traces, "late", shares.late_guess, shares.late_feedback)
+        loaded = Loaded(Played(traces), early or None, late)
+        return lambda *_: loaded
 
     def run(self, concurrency: int | None = None) -> Outcome:
         """Send each request at its time, or keep `concurrency` in flight."""
@@ -118,12 +123,15 @@ class Ring:
                     for commit in commits:
                         self._commit(commit, now_s)
 
-    def _arrival_s(self, index, message, now_s) -> float:
+    def _payload_bytes(self, message) -> int:
+        """What the real model's would be."""
         if isinstance(message, Batch):
-            size = len(message.states) // 4 * ROW_BYTES + len(message.windows) * WINDOW_BYTES
-        else:
-            size = len(message.feedback) * FEEDBACK_BYTES + len(message.verdicts) * WINDOW_BYTES
-        profile = self._profile
+            return len(message.states) // 4 * ROW_BYTES
+        return len(message.feedback) * FEEDBACK_BYTES
+
+    def _arrival_s(self, index, message, now_s) -> float:
+        windows = message.windows if isinstance(message, Batch) else message.verdicts
+        size, profile = self._payload_bytes(message) + len(windows) * WINDOW_BYTES, self._profile
         self._link_free_s[index] = max(now_s, self._link_free_s[index]) + size * 8 / profile.link_mbit_s / 1e6
         delay_s = (profile.hops_ms[index] + self._random.random() * profile.jitter_ms) / 1e3 + HOP_OVERHEAD_S
         self._link_last_s[index] = max(self._link_last_s[index], self._link_free_s[index] + delay_s)

@@ -10,7 +10,8 @@ import torch
 
 from relay.guess.chooser import consider
 from relay.guess.distill.lessons import ROWS, Lesson, plain_lesson
-from relay.guess.distill.network import Chooser, Network, normed
+from relay.guess.distill.network import Network
+from relay.guess.distill.parts import Chooser, normed
 from relay.guess.distill.samples import Sample, Writer
 from relay.guess.heads import Heads, default_path, load_heads
 from relay.guess.interface import CHOICES, Choices, Hints

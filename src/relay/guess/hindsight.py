@@ -97,6 +97,7 @@ def learn(hindsight: Hindsight, cache: Cells, rows: Rows, truths: NDArray[np.int
 
 @kernel
 def _entries(hindsight: Hindsight, features: Floats, threads: int) -> Floats:
+    """For each row: a key of unit length, its status, and the final state that it has guessed."""
     keys, entries = project(hindsight.key, features, threads), blank_entries(hindsight.plane, len(features))
     for row in range(len(entries)):
         squares = 0.0
@@ -121,7 +122,7 @@ def _correct_tasks(
     features: Floats,
     tickets: Tickets,
 ) -> None:
-    plane, status = hindsight.plane, hindsight.key.outputs
+    plane, status, gains = hindsight.plane, hindsight.key.outputs, hindsight.error_gain
     scratch = new_scratch(plane, HINDSIGHT_CELLS + PAGE_CELLS)
     # Queries come in twos. The second reads each cell's status.
     query, status_query = np.zeros(status + 1, np.float32), np.zeros(status + 1, np.float32)
@@ -134,11 +135,13 @@ def _correct_tasks(
         for at in range(status):
             query[at] = entries[row, at]
         score(look_up(plane, cache, sequence, 0, first_page), query, status_query, 1.0, pages, scratch)
-        age = cell - cache.lags[locate(cache.tables, sequence, cell)] - first_page * PAGE_CELLS
-        share = _weigh(knobs[row], age, pages, scratch)
-        _add_errors(
-            hindsight, cache, sequence, first_page, list_heavy(scratch, pages), share, scratch, features[row]
-        )
+        first_age = cell - cache.lags[locate(cache.tables, sequence, cell)] - first_page * PAGE_CELLS
+        share = _weigh(knobs[row], first_age, pages, scratch)
+        heavy = list_heavy(scratch, pages)
+        for head, first in enumerate(range(0, len(gains), 2 * plane.words)):
+            mix(look_up(plane, cache, sequence, head, first_page), heavy, scratch)
+            for at in range(min(2 * plane.words, len(gains) - first)):
+                features[row, first + at] += scratch.sums[0, at] * gains[first + at] * share
         row = take_ticket(tickets)
 
 
@@ -156,21 +159,3 @@ def _weigh(knobs: Floats, first_age: int, pages: int, scratch: Scratch) -> float
     top = max(largest(scores, 0, pages * LANES), 0.0)  # Making no correction scores zero.
     share: float = 2 / (1 + np.exp(-knobs[GATE])) / (exponentiate(scores, pages, top) + np.exp(-top))
     return share
-
-
-@kernel
-def _add_errors(
-    hindsight: Hindsight,
-    cache: Cells,
-    sequence: int,
-    first_page: int,
-    heavy: int,
-    share: float,
-    scratch: Scratch,
-    features: Floats,
-) -> None:
-    plane, gains = hindsight.plane, hindsight.error_gain
-    for head, first in enumerate(range(0, len(gains), 2 * plane.words)):
-        mix(look_up(plane, cache, sequence, head, first_page), heavy, scratch)
-        for at in range(min(2 * plane.words, len(gains) - first)):
-            features[first + at] += scratch.sums[0, at] * gains[first + at] * share

@@ -1,4 +1,4 @@
-"""The pieces that both heads are built from, on the model's kernels. `distill.network` holds their twins."""
+"""The pieces that both heads are built from, on the model's kernels. `distill.parts` holds their twins."""
 
 from collections.abc import Mapping
 from typing import NamedTuple

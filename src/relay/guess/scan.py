@@ -2,7 +2,7 @@
 
 Their time goes on reading, so queries share each read in twos, and values of negligible weight are
 not read at all (journal/guess-time.md). Nothing here need be exact, so sums run in the order of the
-cells, not of the path. `distill.network` holds the plain version, which is the test oracle.
+cells, not of the path. `distill.recall` holds the plain version, which is the test oracle.
 """
 
 from typing import NamedTuple

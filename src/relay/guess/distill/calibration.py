@@ -10,7 +10,8 @@ from torch.nn import functional
 
 from relay.guess.chooser import NONE, consider
 from relay.guess.distill.lessons import ROWS, random_lesson
-from relay.guess.distill.network import Chooser, Network, normed
+from relay.guess.distill.network import Network
+from relay.guess.distill.parts import Chooser, normed
 from relay.guess.distill.samples import Sample, random_sampling, random_temperature
 from relay.model.checkpoint import Checkpoint
 from relay.model.interface import Draw, Floats, Ints

@@ -60,10 +60,9 @@ def choose_shape(config: Config, early_layers: int) -> Shape:
     def mlp(widths: float) -> int:
         return max(1, round(widths * config.width / LANES)) * LANES
 
-    pair = config.key_heads % 2 == 0 and 2 * config.head_width <= WIDEST_JOINED_HEAD
-    shape = Shape(
-        early_layers, tuple(map(mlp, EARLY_MLPS)), 2 if pair else 1, 1, mlp(LATE_MLP), hindsight=True
-    )
+    joined = 2 if config.key_heads % 2 == 0 and 2 * config.head_width <= WIDEST_JOINED_HEAD else 1
+    mlps = tuple(map(mlp, EARLY_MLPS))
+    shape = Shape(early_layers, mlps, joined, table_width=1, late_mlp=mlp(LATE_MLP), hindsight=True)
     spare = WEIGHT_LIMIT * config.weights - sum(p.numel() for p in Network(config, shape).parameters())
     if spare < 0:
         raise UserError(f"this model is too small for guess heads within {WEIGHT_LIMIT:.0%} of its weights")
@@ -84,9 +83,8 @@ def fit(job: Job, report: Callable[[str], None]) -> Fit:
     network = Network(checkpoint.config, job.shape)
     if job.resumed:
         network.load_state_dict({name: torch.tensor(x) for name, x in job.resumed.tensors.items()})
-    course = Course(
-        job.folder, job.seconds * TRAINING_SHARE, job.processes, RESUMED_RATE if job.resumed else 1.0
-    )
+    rate_share = RESUMED_RATE if job.resumed else 1.0
+    course = Course(job.folder, job.seconds * TRAINING_SHARE, job.processes, rate_share)
 
     def on_step(agreement: float) -> None:
         report(f"training on {len(studied)} samples: agreement {agreement:.3f}")

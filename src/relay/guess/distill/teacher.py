@@ -5,7 +5,8 @@ from torch import Tensor
 
 from relay.guess.distill.agreement import replace_by_gradient
 from relay.guess.distill.lessons import ROWS, Lesson
-from relay.guess.distill.network import Network, normed
+from relay.guess.distill.network import Network
+from relay.guess.distill.parts import normed
 from relay.model.checkpoint import Checkpoint
 
 TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
