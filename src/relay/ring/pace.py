@@ -29,7 +29,7 @@ _PRICE_SCALE = 2.0
 _LEAST_PRICE = 0.002
 _MOST_LOAD = 0.98
 _PROMPT_PATIENCE_S = 0.2  # With this much of prompts waiting, no guess is worth its delay.
-_GUESS_RIDE = 0.3  # Guesses may lengthen a step that prompts have filled by this share.
+_GUESS_RIDE = 0.6  # Guesses may lengthen a step that prompts have filled by this share.
 _CLEARLY_SLOWER = 1.5
 _RATE_SPAN_S = 1.0
 
