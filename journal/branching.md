@@ -23,7 +23,7 @@ cache or a standby only once a rollback has made it straight.
 7713070; one run each, since a run is deterministic. The median's ratio to speculation off, then rows a token:
 
     python -m experiments.traced.sweep results/traces steady,steady:lan,steady:thin,steady:harbourline:30,steady:harbourline:1 \
-        budget.MOST_CHOICES=1 budget.MOST_CHOICES=2 ''
+        rules.most_choices=1 rules.most_choices=2 ''
 
 | choices after a row | `harbourline`, 300 | 30 streams | a lone stream | `thin` | `lan` |
 |---|---|---|---|---|---|
@@ -37,7 +37,7 @@ At 300 streams, four choices against one also took the slowest 1% from 1.98 to 2
 to 2.12, and rejects from 121 to 69 a request. The first token's p99 stayed at 0.57 to 0.59 s.
 
 The first row is unfair to chains: an n-gram guess that leaves early takes the only place, and the early head
-cannot then overrule it. The second row (`budget._HASTE=0`) mends most of that. Part of what branching buys is
+cannot then overrule it. The second row (`rules.haste=0.0`) mends most of that. Part of what branching buys is
 just this freedom to send a cheap guess now and a better one a step later.
 
 The lone stream was held back here by the floor under the price, which kept the early head from looking deep.

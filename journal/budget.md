@@ -41,6 +41,17 @@ Every term is measured, and the row time is that of the slowest stage or link. T
 `harbourline`, 0.4 on `lan`, 0.3 on `busy` and `thin`, and 1 on `saturated`, where nothing is guessed and no head runs. The
 optimum is flat: scaling it by 0.6, 1 and 1.5 gave 2.34, 2.39 and 2.38.
 
+**A rebate for right guesses lost.** A right guess takes a row that its token needed anyway, so we tried charging only wrong ones:
+`price / (1 + price)`, at a higher scale (`67acfe0`). It looked better on every cell of the first sweep, and we landed it. A sweep of the fullest rings took it out again:
+
+| median, slowest 1% | `steady` | `steady` on `lan` | `storm` on `saturated` | 600 of `steady` on `lan` |
+|---|---|---|---|---|
+| **scale 1.4, no rebate** | 2.72, 2.17 | 1.21, 1.11 | 1.02, 1.01 | 0.99, 0.98 |
+| scale 2, half the rebate | 2.73, 2.18 | 1.20, 1.12 | 1.04, 1.02 | 1.03, 0.97 |
+| scale 2, all of it | 2.73, 2.17 | 1.24, 1.13 | 1.16, **0.95** | 1.00, **0.93** |
+
+The row is free over the whole run, but not to the hard stream that waits behind it now.
+
 ## Guesses and prompts
 
 We expected a large gain from letting guesses ride beside prompts, since streams ran at 7 to 10 tokens a second while prompts
@@ -57,8 +68,11 @@ Two mistakes of ours broke the floor, or nearly:
 
 | | tried | chosen |
 |---|---|---|
-| Sending an n-gram guess before the early head has looked (`_HASTE`) | 0.6: 2.36; 0.25: 2.39; 0.1: 2.40; 0: 2.42 | 0.02, so that only near-certain runs go. Theory said 0.25. |
-| The least price, for a lone stream (shipped heads) | 0.01: 3.7; 0.004: 4.7; 0.001: 5.2, at 48 rows a token | 0.004, at 25 rows a token |
+| Sending an n-gram guess before the early head has looked (`haste`) | Quick heads: 0.6: 2.36; 0.25: 2.39; 0.1: 2.40; 0: 2.42. Shipped: 0.1: 2.70; 0.02: 2.68 | 0.1. Theory said 0.25. |
+| How fast a late guess loses its worth (`lateness`) | 0.25: 2.66; 1: 2.68; 2: 2.69 | 2 |
+| Guesses beside a full step of prompts, on `repetitive` | 0.3 of a step: 27.9; 0.6: 30.6. No change elsewhere. | 0.6 |
+| Longer steps | Rows for 3.2 times the fixed cost, not 2.4: off loses 3% on `lan`, and `storm` 3% | 2.4 |
+| The least price, for a lone stream (shipped heads) | 0.01: 3.7; 0.004: 4.7; 0.002: 5.0; 0.001: 5.2, at 48 rows a token | 0.002, at 42 rows a token |
 | Holding a batch for the early head to stop doomed rows, on `thin` | `steady` 2.16 either way; `repetitive`'s first-token p99 6.7 s against 7.2 | Only when the bottleneck is past the head. Otherwise the batch leaves first. |
 
 Stopping rows brought a bug that we found by reading: a stopped row stayed among those that guesses grow from, though its cell had gone to another.

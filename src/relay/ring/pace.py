@@ -24,8 +24,7 @@ _PATIENCE_TRIPS = 3
 _MOST_UNANSWERED = 4096
 _EVENNESS = 1.4  # Times a step's share of the streams.
 _BLEND = 0.1
-# A row also costs the early head's look at it, and delays each next guess as well as each trip.
-_PRICE_SCALE = 2.0
+_PRICE_SCALE = 1.4  # A guess also costs the early head's look at it, which `row_s` leaves out.
 _LEAST_PRICE = 0.002
 _MOST_LOAD = 0.98
 _PROMPT_PATIENCE_S = 0.2  # With this much of prompts waiting, no guess is worth its delay.
@@ -87,12 +86,11 @@ class Pace:
 
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
-        But a right guess takes a row that its token would have taken anyway, so only a wrong one costs
-        that. Waiting prompts add to the price. At one or more, no guess can pay.
+        Waiting prompts add to it. At one or more, no guess can pay.
         """
         load = min(self.rows.per_s(now_s) * self.row_s, _MOST_LOAD)
-        cost = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        return max(cost / (1 + cost) + waiting_rows * self.row_s / _PROMPT_PATIENCE_S, _LEAST_PRICE)
+        price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
+        return max(price + waiting_rows * self.row_s / _PROMPT_PATIENCE_S, _LEAST_PRICE)
 
     def on_step(self, rows: int, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
