@@ -21,6 +21,7 @@ from relay.model.interface import PAGE_CELLS, Draw, Rows, Sampling
 from relay.model.layers import LayerRange, set_threads
 
 STREAMS, STEP_STREAMS, WINDOW_ROWS, STEPS = 300, 90, 2, 60
+WRITTEN_ROWS = 256  # Of each stream, that have been guessed after and verified.
 
 
 def straight(sequences: np.ndarray, cells: np.ndarray) -> Rows:
@@ -46,7 +47,13 @@ def main(threads: int = 1, context: int = 1500, heads: Path | None = None) -> No
         rows = straight(np.array(layers.open(context, [])[0]), np.arange(context))
         states = layers.run(rows, layers.embed(tokens))
         early.note(rows, tokens, states)
-        ends.append([part[-WINDOW_ROWS:] for part in (*rows[:2], tokens, states, *hints_along(tokens))])
+        columns = *rows[:2], tokens, states, *hints_along(tokens)
+        sequences, cells, tokens, states, *hints = (part[-WRITTEN_ROWS:-WINDOW_ROWS] for part in columns)
+        early.guess(
+            straight(sequences, cells), tokens, states, Hints(*hints), [Draw(Sampling(0), 0)] * len(cells)
+        )
+        early.absorb(sequences, cells, late.feedback(states))
+        ends.append([part[-WINDOW_ROWS:] for part in columns])
     times = []
     for step in range(STEPS):
         streams = [ends[(step * STEP_STREAMS + index) % STREAMS] for index in range(STEP_STREAMS)]

@@ -27,7 +27,7 @@ from relay.guess.parts import (
     project,
     under,
 )
-from relay.guess.plane import clear
+from relay.guess.plane import clear, clear_flags
 from relay.guess.shape import MATCH_CLASS, Shape
 from relay.model.interface import Draw, Floats, Ints, Rows
 from relay.model.kernels.cells import Cells
@@ -98,13 +98,13 @@ class Early:
         cache, rows = self._layers.cache.cells, kernel_rows(rows)
         note(self._memory, cache, rows, kernel_floats(states), threads())
         if self._hindsight:
-            clear(self._hindsight.plane, cache, rows)
+            clear_flags(self._hindsight.plane, cache, rows)
 
     def skip(self, rows: Rows) -> None:
         cache, rows = self._layers.cache.cells, kernel_rows(rows)
         clear(self._memory.plane, cache, rows)
         if self._hindsight:
-            clear(self._hindsight.plane, cache, rows)
+            clear_flags(self._hindsight.plane, cache, rows)
 
     def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
         memory_bytes = len(self._memory.feedback_gain)

@@ -5,7 +5,7 @@ verified, the feedback brings the model's true final state, and the features giv
 A later guess attends over those keys, and adds the errors that it finds to its own features. So the
 head adapts to each request as it goes, though no weight changes (journal/hindsight.md).
 
-The last column of a key is its cell's status. It starts at zero, which is to say never guessed after.
+A cell's *flag*, in the last column of its key, says how far it has come. It starts at zero.
 """
 
 from typing import NamedTuple
@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.guess.parts import Linear, Tensors, project
-from relay.guess.plane import Plane, blank_entries, read_entry, write_entry
+from relay.guess.plane import Plane, blank_entries, read_entry, read_flag, write_entry
 from relay.guess.scan import (
     Scratch,
     exponentiate,
@@ -74,22 +74,17 @@ def correct(hindsight: Hindsight, cache: Cells, rows: Rows, features: Floats, th
         knobs[row, knob] += hindsight.knob_bias[knob]
     worthwhile = len(features) >= THREADED_ROWS
     _correct_tasks(threads if worthwhile else 1, (hindsight, cache, rows, entries, knobs, features, tickets))
-    old = np.empty(entries.shape[1], np.float32)
-    for row in range(len(entries)):
-        read_entry(hindsight.plane, cache, rows, row, old)
-        if old[hindsight.key.outputs] != VERIFIED:  # As it may be in a page that another request wrote.
-            write_entry(hindsight.plane, cache, rows, row, entries[row])
 
 
 @kernel
 def learn(hindsight: Hindsight, cache: Cells, rows: Rows, truths: NDArray[np.int8]) -> None:
     """Turn the guesses made after these rows into errors."""
-    entry, status = blank_entries(hindsight.plane, 1)[0], hindsight.key.outputs
+    entry, flag = blank_entries(hindsight.plane, 1)[0], hindsight.key.outputs
     values = entry[len(entry) // 2 :]
     for row in range(len(truths)):
-        read_entry(hindsight.plane, cache, rows, row, entry)
-        if entry[status] == GUESSED:
-            entry[status] = VERIFIED
+        if read_flag(hindsight.plane, cache, rows.sequences[row], rows.cells[row]) == GUESSED:
+            read_entry(hindsight.plane, cache, rows, row, entry)
+            entry[flag] = VERIFIED
             for at in range(truths.shape[1]):
                 values[at] = truths[row, at] * (TRUTH_RANGE / FEEDBACK_STEPS) - values[at]
             write_entry(hindsight.plane, cache, rows, row, entry)
@@ -97,7 +92,7 @@ def learn(hindsight: Hindsight, cache: Cells, rows: Rows, truths: NDArray[np.int
 
 @kernel
 def _entries(hindsight: Hindsight, features: Floats, threads: int) -> Floats:
-    """For each row: a key of unit length, its status, and the final state that it has guessed."""
+    """For each row: a key of unit length, its flag, and the final state that it has guessed."""
     keys, entries = project(hindsight.key, features, threads), blank_entries(hindsight.plane, len(features))
     for row in range(len(entries)):
         squares = 0.0
@@ -122,19 +117,19 @@ def _correct_tasks(
     features: Floats,
     tickets: Tickets,
 ) -> None:
-    plane, status, gains = hindsight.plane, hindsight.key.outputs, hindsight.error_gain
+    plane, flag, gains = hindsight.plane, hindsight.key.outputs, hindsight.error_gain
     scratch = new_scratch(plane, HINDSIGHT_CELLS + PAGE_CELLS)
-    # Queries come in twos. The second reads each cell's status.
-    query, status_query = np.zeros(status + 1, np.float32), np.zeros(status + 1, np.float32)
-    status_query[status] = 1
+    # Queries come in twos. The second reads each cell's flag.
+    query, flag_query = np.zeros(flag + 1, np.float32), np.zeros(flag + 1, np.float32)
+    flag_query[flag] = 1
     row = take_ticket(tickets)
     while row < len(features):
         sequence, cell = rows.sequences[row], rows.cells[row]
-        first_page = max(cell - HINDSIGHT_CELLS + 1, 0) // PAGE_CELLS
+        first_page = _first_page(plane, cache, sequence, cell)
         pages = mark_path(cache, sequence, first_page, cell, scratch)
-        for at in range(status):
+        for at in range(flag):
             query[at] = entries[row, at]
-        score(look_up(plane, cache, sequence, 0, first_page), query, status_query, 1.0, pages, scratch)
+        score(look_up(plane, cache, sequence, 0, first_page), query, flag_query, 1.0, pages, scratch)
         first_age = cell - cache.lags[locate(cache.tables, sequence, cell)] - first_page * PAGE_CELLS
         share = _weigh(knobs[row], first_age, pages, scratch)
         heavy = list_heavy(scratch, pages)
@@ -142,20 +137,32 @@ def _correct_tasks(
             mix(look_up(plane, cache, sequence, head, first_page), heavy, scratch)
             for at in range(min(2 * plane.words, len(gains) - first)):
                 features[row, first + at] += scratch.sums[0, at] * gains[first + at] * share
+        # Other threads give it no weight, before or after. It may be verified if its page is a shared one.
+        if read_flag(plane, cache, sequence, cell) != VERIFIED:
+            write_entry(plane, cache, rows, row, entries[row])
         row = take_ticket(tickets)
+
+
+@inner
+def _first_page(plane: Plane, cache: Cells, sequence: int, cell: int) -> int:
+    """Of those worth scanning. Nothing is guessed in a prompt, so its pages are not."""
+    first = max(cell - HINDSIGHT_CELLS + 1, 0)
+    while first < cell and read_flag(plane, cache, sequence, first) != VERIFIED:
+        first += 1
+    return first // PAGE_CELLS
 
 
 @inner
 def _weigh(knobs: Floats, first_age: int, pages: int, scratch: Scratch) -> float:
     """Turn likenesses into weights. Returns the share of their weighted sum of errors to take."""
-    scores, statuses = scratch.weights[0], scratch.weights[1]
+    scores, flags = scratch.weights[0], scratch.weights[1]
     sharpness = np.exp(min(knobs[SHARPEN], MOST_LOG_SHARPNESS))
     for at in range(0, pages * LANES, LANES):
         ages = maximum((first_age - at) - to_float(lane_numbers()), 1.0)
         likeness = load(scores, at, LANES) - knobs[NOTHING]
         wanted = likeness * sharpness - log(ages) * knobs[RECENCY]
-        store(scores, at, if_above(load(statuses, at, LANES), GUESSED, wanted, -np.inf))
-        store(statuses, at, splat(0.0, LANES))
+        store(scores, at, if_above(load(flags, at, LANES), GUESSED, wanted, -np.inf))
+        store(flags, at, splat(0.0, LANES))
     top = max(largest(scores, 0, pages * LANES), 0.0)  # Making no correction scores zero.
     share: float = 2 / (1 + np.exp(-knobs[GATE])) / (exponentiate(scores, pages, top) + np.exp(-top))
     return share

@@ -63,6 +63,23 @@ def read_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats) 
 
 
 @inline
+def read_flag(plane: Plane, cache: Cells, sequence: int, cell: int) -> float:
+    """The last column of the first head's key, without the cost of reading the whole entry."""
+    page, slot = locate(cache.tables, sequence, cell)
+    return float(
+        _from_word(cache.planes[page, plane.number, 0, KEYS, (plane.words - 1) * PAGE_CELLS + slot])[1]
+    )
+
+
+@kernel
+def clear_flags(plane: Plane, cache: Cells, rows: Rows) -> None:
+    """The rest of these entries then means nothing."""
+    for row in range(len(rows.cells)):
+        page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
+        cache.planes[page, plane.number, 0, KEYS, (plane.words - 1) * PAGE_CELLS + slot] = 0
+
+
+@inline
 def unpack(words: Vector) -> tuple[Vector, Vector]:
     """Columns from the first half of a head, and from the second."""
     bits = to_bits(words)
