@@ -15,7 +15,6 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
-from relay.ring.drafter import Drafter
 
 from experiments.correction import record as middles
 from experiments.correction.machines import Correct, CorrectedBudget, CorrectedHead, CorrectingStage
@@ -25,6 +24,7 @@ from experiments.traced.record import Trace, read
 from experiments.traced.ring import HOP_OVERHEAD_S, Ring, Shares
 from experiments.traced.sweep import shipped_shares
 from experiments.traced.synthetic import shifted
+from relay.ring.drafter import Drafter
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
 from relay.testbed.profile import Profile, load_profile
