@@ -159,6 +159,16 @@ def test_a_repair_does_not_wait_for_a_planner_that_died_with_the_stage(stage):
     assert max(b - a for stream in sim.streams for a, b in pairwise(stream.arrivals_s)) < 2
 
 
+@pytest.mark.parametrize("stage", range(4))
+def test_the_link_to_a_replacement_is_open_before_it_is_needed(stage):
+    sim = Simulation(spares=3)
+    under_way(sim)
+    linked = {end.other.process.name for end in sim.network.ends_of(sim.node(sim.stage(stage - 1)).process)}
+    sim.crash(name := sim.stage(stage))
+    sim.run_until(lambda: sim.stage(stage) != name)
+    assert sim.stage(stage) in linked
+
+
 def test_a_deaf_stage_is_replaced_in_the_end():
     sim = Simulation()
     under_way(sim)

@@ -4,10 +4,13 @@ Plans name one life of a process, so a worker that restarts has no place until i
 that wakes from a pause still believes in its old seat, but the others' generation has moved on.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from relay.cluster.plan import Peer, Plan, Seat
 from relay.worker.sentry import Sentry
+
+MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last looked.
 
 
 class Assignment(NamedTuple):
@@ -28,6 +31,7 @@ class Post:
     def __init__(self, me: Peer, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
         self.sentry = Sentry(suspect_after_s)
+        self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
         self._me = me
         self._plans: dict[int, Plan] = {}
 
@@ -66,9 +70,19 @@ class Post:
 
     @property
     def downstream(self) -> set[Peer]:
-        """Who takes our windows, or would after a failover: a standby's links are opened early."""
+        """Who takes our windows, or probably would after a failover, which then need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)
-        return {peer for peer in (following.worker, following.standby) if peer} if following else set()
+        if not following:
+            return set()
+        heirs = [following.standby] if following.standby else self._spares(following.worker.site)
+        return {following.worker, *heirs}
+
+    def _spares(self, site: str) -> list[Peer]:
+        """The first few, in the order that the planner takes them."""
+        seats = [seat for plan in self._plans.values() for seat in plan.seats]
+        placed = {peer for seat in seats for peer in (seat.worker, seat.standby)}
+        spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
+        return sorted(spares, key=lambda peer: peer.name)[:MAX_EARLY_SPARES]
 
     @property
     def peers(self) -> set[Peer]:

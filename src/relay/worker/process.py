@@ -134,7 +134,13 @@ class Worker:
         await self._membership.join()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._stopping.set)
         log.info("joined", site=settings.site, address=settings.advertise)
-        surveying = survey(self._membership, self._credentials, settings.proxy, self._report_round_trips)
+        surveying = survey(
+            self._membership,
+            self._credentials,
+            settings.proxy,
+            self._switchboard.on_workers,
+            self._report_round_trips,
+        )
         async with asyncio.TaskGroup() as group:
             chores = (self.engine.run(), self._membership.run(), self._beat(), surveying)
             tasks = [group.create_task(chore) for chore in chores]

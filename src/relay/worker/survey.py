@@ -1,4 +1,4 @@
-"""Measures the round trip from this worker to every other site, for the planner to order cities by."""
+"""Finds the other workers, and measures the round trip to each site, for the planner to order cities by."""
 
 import asyncio
 import random
@@ -25,6 +25,7 @@ async def survey(
     membership: Membership,
     credentials: Credentials,
     proxy: str | None,
+    on_workers: Callable[[list[Peer]], None],
     report: Callable[[dict[str, float]], None],
 ) -> None:
     """Look for new sites, ever more seldom. Never returns."""
@@ -33,6 +34,8 @@ async def survey(
     while True:
         workers = [member.peer for member in (await membership.members()).values() if member.role == "worker"]
         random.shuffle(workers)
+        if workers:  # Or else etcd did not answer, since we are one.
+            on_workers(workers)
         new = {peer.site: peer for peer in workers if peer.site not in (me.peer.site, *round_trips_ms)}
         found = await asyncio.gather(*(_round_trip_ms(me, peer, credentials, proxy) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}

@@ -4,7 +4,7 @@ No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of wh
 `relay.worker.process`, and the simulator's.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import Protocol
 
 from relay.cluster import wire
@@ -66,6 +66,10 @@ class Switchboard:
         for plan in view.plans.values():
             self._learn(plan, now_s)
 
+    def on_workers(self, workers: Sequence[Peer]) -> None:
+        self._post.workers = workers
+        self._keep_links()
+
     def on_message(self, peer: Peer, caller: int, message: wire.Message, now_s: float) -> None:
         """Raises ProtocolError."""
         self._post.sentry.hear_caller(peer, now_s)
@@ -111,11 +115,13 @@ class Switchboard:
 
     def _learn(self, plan: Plan, now_s: float) -> None:
         if self._post.learn(plan, now_s):
-            ours = self._post.assignment
-            peers, warm = self._post.peers, self._post.downstream
-            self._shell.links.keep(dict.fromkeys(peers, ours.plan) if ours else {}, warm)
-            self._shell.engine.assign(ours)
-            self._shell.on_assigned(ours)
+            self._keep_links()
+            self._shell.engine.assign(self._post.assignment)
+            self._shell.on_assigned(self._post.assignment)
+
+    def _keep_links(self) -> None:
+        post, ours = self._post, self._post.assignment
+        self._shell.links.keep(dict.fromkeys(post.peers, ours.plan) if ours else {}, warm=post.downstream)
 
     def _pace_mirror(self) -> None:
         unsent_bytes = self._shell.links.backlog_bytes(self._post.standby)

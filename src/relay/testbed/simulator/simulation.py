@@ -157,8 +157,8 @@ class Simulation:
         )
         delays_s = {other: self.network.delay_s(site, other) for other in self.profile.sites}
         round_trips_ms = {other: 2000 * delay_s for other, delay_s in delays_s.items()}
-        surveyed = partial(worker.session.publish, round_trips_ms=round_trips_ms)
-        worker.process.after(SURVEY_DELAYS * max(delays_s.values()), surveyed)
+        surveyed_s = SURVEY_DELAYS * max(delays_s.values())
+        worker.process.after(surveyed_s, lambda: worker.survey(self.etcd.state.view, round_trips_ms))
 
     def start_gateway(self, name: str, site: str) -> None:
         settings = Settings(

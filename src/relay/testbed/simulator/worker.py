@@ -45,6 +45,10 @@ class Worker:
     def used_pages(self) -> int:
         return self.occupant.loaded.layers.used_pages if self.occupant.loaded else 0
 
+    def survey(self, view: View, round_trips_ms: dict[str, float]) -> None:
+        self._switchboard.on_workers([each.peer for each in view.members.values() if each.role == "worker"])
+        self.session.publish(round_trips_ms=round_trips_ms)
+
     def on_assigned(self, ours: Assignment | None) -> None:
         """A simulated worker keeps no log."""
 
