@@ -22,6 +22,23 @@ without a standby costs 300 streams up to 12 s.
 - **Plans travel on the links too**, ahead of any window of their generation. We first meant to buffer windows until
   the watch on etcd caught up. A plan is a fact once etcd has it, so anyone may pass it on, and there is nothing to buffer.
 
-**What we have seen go wrong.** After a network-wide outage of about 1.5 s, suspicions that arrive late replaced a healthy stage
-in four of six trials. On separate machines one live tail went unheard for 0.8 s, once, and we do not know why. Both cost
-time and no token. The 0.8 s was not swept: it is the longest that leaves the 2.5 s any slack. `--suspect-after-s` changes it.
+## False alarms
+
+After a network-wide outage of about 1.5 s, suspicions that arrived late replaced a healthy stage in four of six trials. On
+separate machines a live stage twice went unheard for 0.8 s. We never learned why, but two losses of one packet would do it: across
+120 ms, TCP waits about 0.3 s and then 0.6 s. Both cost time and no token.
+
+| option | verdict |
+|---|---|
+| Wait longer | Slows every real failover, and the 2.5 s has no such slack. `--suspect-after-s` changes it. |
+| Let the suspect answer, or have the accuser write twice | Adds a round trip to every failover, and it would come after an election in etcd. Not built. |
+| **Beats on a second connection** | Chosen. A stage dials the one before it too, and that link carries nothing else. If only the link with the windows is silent, the wait is 2.4 s. |
+| **The next stage is a witness** | Chosen. A stage that hears neither neighbour marks its suspicion *doubtful*, and the planner lets that stand for a second first. When the witness is heard again, the count starts afresh. |
+
+Our first version left gateways' suspicions as they were, and the head was still replaced after most outages. A gateway has no witness,
+so its word is now doubtful too, unless the ring has one stage.
+
+In the simulator (`tests/simulator/test_stories.py`), a connection that stalls for 1.5 s replaced a stage in 4 of 4 runs without the
+second link, and outages of 0.9 to 8 s did in 12 of 12 without the second's wait. Now none does. One dead stage is noticed as soon as before.
+**The price is a second more** when a stage loses both its neighbours at once, or is deaf, or when only gateways can tell that a head is gone.
+A stall of the whole path between two stages still looks like a death, and in a ring of two nobody is a witness.

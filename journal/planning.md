@@ -11,7 +11,7 @@ etcd is in trouble, and "I cannot hear him" may be the speaker's fault.
 These were settled by argument, and each has a story in `tests/cluster/test_planner.py`. Only the table was measured.
 
 - **A seated worker's suspicion is enough.** Waiting for a second opinion would add a round of detection to every
-  failover, and a cut between two live stages has only one witness. Gateways must all agree: there are many, and
+  failover, and a cut between two live stages has only one witness. Only a [doubtful](failure-detection.md#false-alarms) one waits. Gateways must all agree: there are many, and
   any one may be badly connected.
 - **A lapsed lease alone waits five seconds more.** Heartbeats find real deaths sooner, so a lapse without a
   suspicion more likely means that etcd has just regained its quorum. Counting how many lapse together cannot

@@ -45,8 +45,21 @@ From a worker's word in Brisbane, through the planner in Sydney, to that worker 
 | a follower paused | 0.09 and 0.19 s | 0.09 and 0.20 s |
 | the leader paused just before | 1.48 and 1.49 s | 0.08 and 0.09 s |
 
-Only clients' links were delayed. With members really in three cities, each of the two writes also waits for a
+That was with etcd's default election time, which we have since [halved](failover-time.md). Only clients' links were delayed. With members really in three cities, each of the two writes also waits for a
 quorum: 40 ms or more each on `harbourline`.
+
+## Many nodes at once
+
+`relay up --rings 33` failed, because etcd did not answer a joining worker within 15 s. We were swamping it in two ways. Every
+slow call was repeated three times, each on three new TLS connections. And each new worker read every member's
+record from all three members, five times a second at first, to find new cities: a load that grows with the square of the cluster.
+
+Now only suspicions and plans are repeated, a worker's second look comes after 2 to 4 s, and retries back off at random. We
+changed these together, so cannot say which mattered more. In the one try since, 136 workers formed 33 rings 24 s after they were
+started, and none had to try again or was replaced (32 cores under `nice`, at a load of 26 to 53).
+
+A node also waits 300 s for an etcd that has shown itself, by answering or by taking a connection and then being slow.
+With no such sign it still gives up after 15 s, since the address is probably wrong.
 
 ## A mistake that the tests found
 
@@ -57,5 +70,5 @@ which never lapses. Each reply now has a field that must be there.
 ## The election is not what keeps plans safe
 
 A commit holds only if no plan has changed since the planner looked, so two planners can do no harm. That lets
-a gateway depose a planner that has left a repair undone for a second, without waiting out its lease. In the
+a gateway depose a planner that has left a repair undone for a tenth of a second, without waiting out its lease. In the
 simulator, losing the planner's own city had all 33 rings replanned in 2.1 s.
