@@ -64,6 +64,11 @@ Two mistakes of ours broke the floor, or nearly:
 - We let the early head remember prompts through any queue, as that costs only 4% of a stage. On `busy`, near capacity, that and its feedback took the first token's p99
   on `starve` from 3.2 to 5.1 s. It now stops remembering at a price of 0.9.
 
+On `thin`, a fresh ring then broke the bound in another way (`storm`, 30 streams: 1.10 s against off's 0.81). The head filled the first trips
+with guesses before any link had been measured, and prompts queued behind them. Now no guess leaves until rows have been round once,
+and a queue adds to the price as waiting prompts do: 0.88 s. Near a link's capacity the first token's p99 still swings by 20%
+from run to run, with speculation on or off, since a 5% error in the link's cost decides whether the backlog grows. Sending 8% faster while there is no queue did not steady it.
+
 ## Smaller choices
 
 | | tried | chosen |
@@ -71,6 +76,7 @@ Two mistakes of ours broke the floor, or nearly:
 | Sending an n-gram guess before the early head has looked (`haste`) | Quick heads: 0.6: 2.36; 0.25: 2.39; 0.1: 2.40; 0: 2.42. Shipped: 0.1: 2.70; 0.02: 2.68 | 0.1. Theory said 0.25. |
 | How fast a late guess loses its worth (`lateness`) | 0.25: 2.66; 1: 2.68; 2: 2.69 | 2 |
 | Guesses beside a full step of prompts, on `repetitive` | 0.3 of a step: 27.9; 0.6: 30.6. No change elsewhere. | 0.6 |
+| What a look by the early head must gain, over its cost | `storm`: 2.5: 3.9; 1: 4.7; 0.3: 5.3; 0.1: 5.3. `steady` moves by 1%. | 0.3: averting a reject saves a trip, not a token |
 | Longer steps | Rows for 3.2 times the fixed cost, not 2.4: off loses 3% on `lan`, and `storm` 3% | 2.4 |
 | The least price, for a lone stream (shipped heads) | 0.01: 3.7; 0.004: 4.7; 0.002: 5.0; 0.001: 5.2, at 48 rows a token | 0.002, at 42 rows a token |
 | Holding a batch for the early head to stop doomed rows, on `thin` | `steady` 2.16 either way; `repetitive`'s first-token p99 6.7 s against 7.2 | Only when the bottleneck is past the head. Otherwise the batch leaves first. |

@@ -28,7 +28,9 @@ _PRICE_SCALE = 1.4  # A guess also costs the early head's look at it, which `row
 _LEAST_PRICE = 0.002
 _MOST_LOAD = 0.98
 _PROMPT_PATIENCE_S = 0.2  # With this much of prompts waiting, no guess is worth its delay.
-_GUESS_RIDE = 0.6  # Guesses may lengthen a step that prompts have filled by this share.
+# Guesses may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
+# when the bottleneck is further on: a link has no fixed cost to share.
+_GUESS_RIDE = 0.6
 _CLEARLY_SLOWER = 1.5
 _RATE_SPAN_S = 1.0
 
@@ -47,10 +49,15 @@ class Pace:
         self._last_rows = 0
         self._held_share = 1.0  # Of a trip: spent in stages and queues.
         self.head_is_slowest = True
+        self._has_carried_rows = False
 
     @property
     def last_step_s(self) -> float:
         return self.step_s + self._last_rows * self.row_s
+
+    @property
+    def _excess_queue_s(self) -> float:
+        return max(self._queue_s - _QUEUE_ALLOWANCE_S, 0)
 
     def flowing(self, now_s: float) -> bool:
         """False when nothing has come back for so long that more rows would only pile up."""
@@ -69,10 +76,11 @@ class Pace:
         """A step's rows, less what the slowest stage or link has yet to get through."""
         return step_rows - int(max(self._clear_s - now_s, 0) / self.row_s)
 
-    @staticmethod
-    def guess_room(room: int, left: int) -> int:
+    def guess_room(self, room: int, left: int) -> int:
         """Of a step's `room`, committed rows have `left` this much."""
-        return max(left, int(_GUESS_RIDE * room))
+        if not self._has_carried_rows:
+            return 0  # Nothing is known of the links yet, and guesses would flood a thin one.
+        return max(left, int(_GUESS_RIDE * room)) if self.head_is_slowest else left
 
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
@@ -86,15 +94,16 @@ class Pace:
 
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
-        Waiting prompts add to it. At one or more, no guess can pay.
+        Waiting prompts and queues add to it. At one or more, no guess can pay.
         """
         load = min(self.rows.per_s(now_s) * self.row_s, _MOST_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        return max(price + waiting_rows * self.row_s / _PROMPT_PATIENCE_S, _LEAST_PRICE)
+        wait_s = waiting_rows * self.row_s + self._excess_queue_s
+        return max(price + wait_s / _PROMPT_PATIENCE_S, _LEAST_PRICE)
 
     def on_step(self, rows: int, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
-        excess_s = max(self._queue_s - _QUEUE_ALLOWANCE_S, 0)
+        excess_s = self._excess_queue_s
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
         self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
         self.rows.add(rows, now_s)
@@ -120,6 +129,7 @@ class Pace:
 
     def _learn(self, loads: tuple[Load, ...]) -> None:
         self.loads = loads
+        self._has_carried_rows |= loads[-1].busy_share > 0
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_LEAST_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         self.head_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s

@@ -19,6 +19,8 @@ from relay.ring.pace import Pace
 
 LOOK_PRICE = 0.6  # Above this, hardly any of its guesses could be afforded.
 _NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for guesses long after its queue has gone.
+# A look that averts a reject gains a whole trip, which is worth several of the tokens that `doubt` counts.
+_LOOK_DISCOUNT = 0.3
 _BLEND = 0.2
 
 
@@ -49,7 +51,7 @@ class Drafter:
     def _guess(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
         # In tokens: a row of this stage is worth the price, and the head is a share of such a row.
         row_cost = price * self._head.guess_share / self._cache.layers.count
-        looks = self._forest.choose_looks(windows, row_cost)
+        looks = self._forest.choose_looks(windows, _LOOK_DISCOUNT * row_cost)
         surplus = looks.gain - row_cost * self._pace.step_s / self._pace.row_s
         if looks.offered:
             self._surplus += _BLEND * (surplus - self._surplus)
