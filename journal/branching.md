@@ -23,7 +23,7 @@ cache or a standby only once a rollback has made it straight.
 7713070; one run each, since a run is deterministic. The median's ratio to speculation off, then rows a token:
 
     python -m experiments.traced.sweep results/traces steady,steady:lan,steady:thin,steady:harbourline:30,steady:harbourline:1 \
-        rules.most_choices=1 rules.most_choices=2 ''
+        rules.max_choices=1 rules.max_choices=2 ''
 
 | choices after a row | `harbourline`, 300 | 30 streams | a lone stream | `thin` | `lan` |
 |---|---|---|---|---|---|

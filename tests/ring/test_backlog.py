@@ -11,7 +11,7 @@ def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
         submit = Submit(1, number, Job("tenant", prompt, 50, Sampling(0)), committed if number == 200 else ())
         attempt = Attempt(number, 0, submit, Tally(), now_s=0)
         backlog.add(attempt, now_s=0)
-    backlog.take(room=100, most_tokens=200, taken={})
+    backlog.take(room=100, max_tokens=200, taken={})
     return attempt.cells
 
 

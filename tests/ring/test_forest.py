@@ -34,7 +34,7 @@ def advise(forest: Forest, window: Window, *rows: dict[int, float]) -> None:
     """As the early head would, after each of the window's rows from the root on."""
     tokens, chances = np.array([list(row) for row in rows]), np.array([list(row.values()) for row in rows])
     looks = forest.choose_looks([window], row_cost=-1.0)
-    assert len(looks.indices) == len(rows)
+    assert len(looks.rows) == len(rows)
     forest.take_choices(looks, Choices(tokens, chances))
 
 
@@ -86,7 +86,7 @@ def test_a_run_that_the_early_head_contradicts_is_doomed_from_there_on():
     window = next_window(forest, attempt, room=3)
     assert window.tokens[-3:] == (1, 2, 3)
     advise(forest, window, {1: 0.9}, {9: 0.9}, {3: 0.9}, {1: 0.9})
-    assert forest.count_doomed([window], least_survival=0.1) == [2]
+    assert forest.count_doomed([window], min_survival=0.1) == [2]
 
 
 def test_guesses_follow_a_prediction_from_its_first_token():

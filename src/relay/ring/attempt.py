@@ -159,13 +159,17 @@ class Attempt:
             self._tally.rejects += bool(guesses)
             self._tally.abandoned_rows += wrong
             self._note("rejected", position, 1, now_s)
-            self._note("fenced", position, wrong, now_s)
+            self._note("abandoned", position, wrong, now_s)
             self._open_epoch(position, tuple(self._moved))
         else:
             self.root = None
 
     def _note(
-        self, kind: Literal["sent", "accepted", "rejected", "fenced"], position: int, rows: int, now_s: float
+        self,
+        kind: Literal["sent", "accepted", "rejected", "abandoned"],
+        position: int,
+        rows: int,
+        now_s: float,
     ) -> None:
         if self.job.trace:
             self.trace.append(TraceEvent((now_s - self._began_s) * 1000, kind, self.epoch, position, rows))

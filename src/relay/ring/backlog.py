@@ -47,11 +47,11 @@ class Backlog:
         self._tokens.pop(attempt, None)
         self._prompts.pop(attempt, None)
 
-    def take(self, room: int, most_tokens: int, taken: dict[Attempt, None]) -> int:
+    def take(self, room: int, max_tokens: int, taken: dict[Attempt, None]) -> int:
         """Put up to `room` rows into their attempts' next windows. Returns the room that is left."""
         if any(attempt.has_begun for attempt in self._prompts):
-            most_tokens = min(most_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
-        for _ in range(min(len(self._tokens), most_tokens, room)):
+            max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
+        for _ in range(min(len(self._tokens), max_tokens, room)):
             attempt = next(iter(self._tokens))
             del self._tokens[attempt]
             attempt.take_committed(1)

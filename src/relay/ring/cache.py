@@ -14,7 +14,7 @@ from relay.model.interface import PAGE_CELLS, Floats, Ints, Layers, Rows
 from relay.ring.messages import Gap, Roster, Window
 from relay.ring.track import Fit, Track
 
-MOST_ATTEMPTS = 4096
+MAX_ATTEMPTS = 4096
 MIRRORED_PAGES_A_STEP = 128
 
 
@@ -85,7 +85,7 @@ class Cache:
 
     def has_room(self, limit_cells: int, capacity_pages: int) -> bool:
         fits = self.reserved_pages + pages_for(limit_cells) <= min(capacity_pages, self.layers.capacity_pages)
-        return fits and len(self.tracks) < MOST_ATTEMPTS
+        return fits and len(self.tracks) < MAX_ATTEMPTS
 
     def open(self, attempt: int, epoch: int, limit_cells: int, keys: Sequence[bytes]) -> Track:
         sequence, held = self.layers.open(limit_cells, keys[: limit_cells // PAGE_CELLS])

@@ -2,11 +2,11 @@
 
 import math
 
-from relay.model.interface import Layers, Sampling
+from relay.model.interface import Layers, Logprobs, Sampling
 from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Tokens, Verdicts, Window
 
 SPARE_CELLS = 128  # Beyond its positions, for the branches of an attempt's guesses.
-MOST_LOGPROBS = 20
+MAX_LOGPROBS = 20
 
 
 def check_submit(submit: Submit, layers: Layers) -> None:
@@ -31,13 +31,18 @@ def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
     for verdict in verdicts.verdicts:
         _check_tokens(verdict.tokens, layers)
         _require(all(token < layers.vocabulary for token, _ in verdict.guesses), "no such token")
+        _check_logprobs(verdict.logprobs, layers.vocabulary)
 
 
 def check_commits(commits: Commits, vocabulary: int) -> None:
     for commit in commits.commits:
         _require(max(commit.tokens, default=0) < vocabulary, "no such token")
-        for logprobs in commit.logprobs:
-            _require(all(0 <= token < vocabulary for token, _ in logprobs.likeliest), "no such token")
+        _check_logprobs(commit.logprobs, vocabulary)
+
+
+def _check_logprobs(reports: tuple[Logprobs, ...], vocabulary: int) -> None:
+    for report in reports:
+        _require(all(0 <= token < vocabulary for token, _ in report.likeliest), "no such token")
 
 
 def _check_window(window: Window, layers: Layers) -> None:
@@ -71,7 +76,7 @@ def _check_sampling(sampling: Sampling, layers: Layers) -> None:
         and 0 < sampling.repetition_penalty < math.inf
         and math.isfinite(sampling.presence_penalty + sampling.frequency_penalty)
         and all(0 <= token < layers.vocabulary and math.isfinite(b) for token, b in sampling.logit_bias)
-        and 0 <= (sampling.logprobs or 0) <= MOST_LOGPROBS,
+        and 0 <= (sampling.logprobs or 0) <= MAX_LOGPROBS,
         "a sampling setting is out of range",
     )
 

@@ -221,20 +221,18 @@ class Head:
             roster, self._roster_s = Roster(self._next_attempt, frozenset(self._attempts)), now_s
         ended, self._ended, self._sent_s = tuple(self._ended), [], now_s
         serial, load = self._pace.on_send(began_s), self._gauge.load(self._cache, now_s)
-        return Forward(
-            Batch(
-                self._generation,
-                serial,
-                now_s,
-                self._step_rows,
-                tuple(windows),
-                states,
-                ended,
-                roster,
-                (),
-                (load,),
-            )
+        batch = Batch(
+            self._generation,
+            serial,
+            sent_s=now_s,
+            step_rows=self._step_rows,
+            windows=tuple(windows),
+            states=states,
+            ended=ended,
+            roster=roster,
+            loads=(load,),
         )
+        return Forward(batch)
 
     def tick(self, now_s: float) -> list[Effect]:
         self._retry_s = math.inf

@@ -12,8 +12,8 @@ from relay.ring.gauge import Gauge
 from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts, Window
 from relay.ring.track import Track
 
-MOST_QUEUED_BYTES = 256 * 2**20  # Past either of these a batch is dropped, which the head sees as a gap.
-MOST_QUEUED_BATCHES = 4096
+MAX_QUEUED_BYTES = 256 * 2**20  # Past either of these a batch is dropped, which the head sees as a gap.
+MAX_QUEUED_BATCHES = 4096
 
 
 @dataclass(slots=True)
@@ -55,7 +55,7 @@ class Intake:
             self._cache.end(attempt)
         if batch.roster:
             self._cache.take_roster(batch.roster)
-        if self._queued_bytes < MOST_QUEUED_BYTES and len(self._queue) < MOST_QUEUED_BATCHES:
+        if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
             self._queue.append((batch, rows, now_s))
             self._queued_bytes += len(batch.states)
 

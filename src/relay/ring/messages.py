@@ -176,10 +176,10 @@ class Admission(Struct, frozen=True, tag=True):
 
 
 class TraceEvent(Struct, frozen=True):
-    """What became of some rows of a traced request. `fenced` rows were in flight when their epoch ended."""
+    """What became of some rows of a traced request. The `abandoned` were in flight as their epoch ended."""
 
     at_ms: float  # Since the attempt began.
-    kind: Literal["sent", "accepted", "rejected", "fenced"]
+    kind: Literal["sent", "accepted", "rejected", "abandoned"]
     epoch: Count
     position: Count
     rows: Count

@@ -6,12 +6,12 @@ from relay.ring.messages import Cost
 
 _BLEND = 0.15  # The weight of one observation among those of its size.
 _FADE = 0.995  # Sizes not seen lately count for less, but never for nothing.
-_LEAST_WEIGHT = 0.02
+_MIN_WEIGHT = 0.02
 _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more about the slope than the prior.
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
 _CLOCK_DRIFT = 1e-3  # Also lets a link's least delay rise, after a change of route.
 _RECENT_BLEND = 0.03
-_MOST_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
+_MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
 
 
 class CostMeter:
@@ -28,7 +28,7 @@ class CostMeter:
     def observe(self, rows: int, seconds: float) -> None:
         seconds = min(seconds, 3 * self.cost.of(rows) + _OUTLIER_S)
         for mean in self._means.values():
-            mean[0] = max(mean[0] * _FADE, _LEAST_WEIGHT)
+            mean[0] = max(mean[0] * _FADE, _MIN_WEIGHT)
         mean = self._means.setdefault(rows.bit_length(), [0, rows, seconds])
         mean[0] = min(mean[0] + _BLEND, 1)
         blend = _BLEND / mean[0]
@@ -80,7 +80,7 @@ class LinkMeter:
         TCP holds up the first large batches while its window opens. The head then sends only small
         ones, so the fit alone would never learn that large ones have become quick.
         """
-        return min(self._service.cost.row_s, _MOST_OVER_RECENT * self._recent.row_s)
+        return min(self._service.cost.row_s, _MAX_OVER_RECENT * self._recent.row_s)
 
     def observe(self, rows: int, sent_s: float, now_s: float) -> None:
         transit_s = now_s - sent_s

@@ -10,7 +10,7 @@ from relay.ring.guessing.fixed import Fixed
 from relay.ring.guessing.guesser import Guesser
 from relay.ring.pace import Pace
 
-MOST_FIXED_DEPTH = 64
+MAX_FIXED_DEPTH = 64
 
 
 class Speculation(NamedTuple):
@@ -28,8 +28,8 @@ class Speculation(NamedTuple):
             return cls("adaptive")
         if text in ("off", "fixed:0"):
             return cls("off")
-        if (fixed := re.fullmatch(r"fixed:([0-9]+)", text)) and 0 < int(fixed[1]) <= MOST_FIXED_DEPTH:
+        if (fixed := re.fullmatch(r"fixed:([0-9]+)", text)) and 0 < int(fixed[1]) <= MAX_FIXED_DEPTH:
             return cls("fixed", int(fixed[1]))
         raise ValueError(
-            f"speculation is adaptive, off or fixed:N with N up to {MOST_FIXED_DEPTH}, not {text!r}"
+            f"speculation is adaptive, off or fixed:N with N up to {MAX_FIXED_DEPTH}, not {text!r}"
         )

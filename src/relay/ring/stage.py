@@ -1,13 +1,13 @@
 """A stage between the head and the tail: runs the windows that pass its fence, and hands them on."""
 
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.follower import Follower
+from relay.ring.later_stage import LaterStage
 from relay.ring.intake import Taken
 from relay.ring.machine import Effect, Forward, Step, Work
 from relay.ring.messages import Batch, Cost
 
 
-class Stage(Follower):
+class Stage(LaterStage):
     def __init__(self, generation: int, cache: Cache, cost: Cost) -> None:
         super().__init__(generation, cache, cost)
         self._running: tuple[Taken, Ran, float] | None = None

@@ -2,14 +2,14 @@
 
 from relay.guess.interface import LateHead
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.follower import Follower
+from relay.ring.later_stage import LaterStage
 from relay.ring.intake import Taken
 from relay.ring.judge import Judge, Judgement
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Cost, Verdicts
 
 
-class Tail(Follower):
+class Tail(LaterStage):
     def __init__(self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None) -> None:
         super().__init__(generation, cache, cost)
         self._judge = Judge(cache.layers, late_head)

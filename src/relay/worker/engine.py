@@ -12,9 +12,9 @@ from relay.ring.messages import ProtocolError
 from relay.worker.occupant import Occupant
 from relay.worker.post import Assignment
 
-MOST_WAITING = 65536  # Past this, a peer that sends more loses its connection.
+MAX_WAITING = 65536  # Past this, a peer that sends more loses its connection.
 _LONGEST_WAIT_S = 1.0
-_MOST_BETWEEN_STEPS = 512
+_MAX_BETWEEN_STEPS = 512
 
 
 class Engine:
@@ -56,7 +56,7 @@ class Engine:
             except ProtocolError as error:
                 self._loop.call_soon_threadsafe(self._reject, source, str(error))
 
-        if self._inbox.qsize() < MOST_WAITING:
+        if self._inbox.qsize() < MAX_WAITING:
             self._inbox.put(receive)
         else:
             self._reject(source, "too many messages are waiting")
@@ -78,7 +78,7 @@ class Engine:
 
     def _read_inbox(self) -> None:
         """Until it is empty and the occupant has something to do."""
-        for _ in range(_MOST_BETWEEN_STEPS):
+        for _ in range(_MAX_BETWEEN_STEPS):
             wait_s = min(max(self._occupant.wake_s - time.monotonic(), 0), _LONGEST_WAIT_S)
             try:
                 task = self._inbox.get(timeout=wait_s)

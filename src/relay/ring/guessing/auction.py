@@ -24,10 +24,10 @@ Bid = tuple[float, int, int, int]  # Minus its worth, so that the best sorts fir
 class Rules(NamedTuple):
     """From the sweeps in journal/budget.md. Passed in, since a kernel fixes constants as it is compiled."""
 
-    most_depth: int = 192
-    most_in_window: int = 48
-    most_choices: int = 4  # After one row.
-    most_favour: float = 2.0
+    max_depth: int = 192
+    max_in_window: int = 48
+    max_choices: int = 4  # After one row.
+    max_favour: float = 2.0
     haste: float = 0.1  # What leaving a step sooner gains, in tokens.
     lateness: float = 2.0  # The share of its worth that a guess loses for each token's time that it is late.
 
@@ -92,7 +92,7 @@ def _gather(trees: dict[int, Tree], bidders: NDArray[np.void], terms: Terms) -> 
 def _weight(parent: Node, own_speed: float, terms: Terms) -> float:
     """The worth of a guess after `parent`, over its survival."""
     # A token matters more to a slow stream. This is what holds up the slowest 1% when rows are dear.
-    favour = min(max(terms.mean_speed / own_speed, 1), terms.rules.most_favour) if own_speed else 1.0
+    favour = min(max(terms.mean_speed / own_speed, 1), terms.rules.max_favour) if own_speed else 1.0
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     least = terms.step_s * max(own_speed, terms.mean_speed)
     return favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1)
@@ -117,8 +117,8 @@ def _bid_after(
 @inline
 def _has_room(tree: Tree, bidder: Bidder, parent: Node, rules: Rules) -> bool:
     return bool(
-        parent.position - node_at(tree, bidder.root).position < rules.most_depth
-        and parent.children < rules.most_choices
-        and bidder.cells - max(bidder.window_start, bidder.root + 1) < rules.most_in_window
+        parent.position - node_at(tree, bidder.root).position < rules.max_depth
+        and parent.children < rules.max_choices
+        and bidder.cells - max(bidder.window_start, bidder.root + 1) < rules.max_in_window
         and can_grow(tree, parent, bidder.root, bidder.cells)
     )

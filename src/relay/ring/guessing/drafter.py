@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from relay.guess.interface import EarlyHead
-from relay.model.interface import Draw, Ints
+from relay.model.interface import Ints
 from relay.ring.cache import Cache, Ran, pick
 from relay.ring.guessing.forest import Forest
 from relay.ring.guessing.guesser import Review
@@ -57,8 +57,7 @@ class Drafter:
             self._surplus += _BLEND * (surplus - self._surplus)
         if surplus <= 0:
             return Work()
-        samplings = [self._forest.attempts[number].job.sampling for number in looks.attempts.tolist()]
-        draws, at = list(map(Draw, samplings, (looks.positions + 1).tolist())), looks.indices
+        at, draws = looks.rows, self._forest.draws(looks)
         choices = self._head.guess(pick(ran.rows, at), tokens[at], ran.outputs[at], looks.hints, draws)
         self._forest.take_choices(looks, choices)
         return Work().plus(self._head.guess_share, len(at))

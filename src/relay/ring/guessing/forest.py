@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from relay.guess.interface import CHOICES, Choices, Hints
 from relay.guess.ngram import LONGEST_MATCH
-from relay.model.interface import Floats, Ints
+from relay.model.interface import Draw, Floats, Ints
 from relay.model.kernels.jit import kernel
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.auction import BIDDER, Terms, sell
@@ -21,32 +21,44 @@ from relay.ring.guessing.tree import (
     Tree,
     can_grow,
     doubt,
-    learn,
+    commit_token,
     make_tree,
     node_at,
     plant,
     pool_late_choices,
     revalue,
-    score,
+    observe_outcome,
     take_early_choices,
 )
 from relay.ring.messages import Window
 
 Trees = dict[int, Tree]  # By attempt. Numba's own kind of dictionary, which only kernels may touch.
 Table = NDArray[np.int64]
+Records = Any  # An array of one of the types below.
 LateGuesses = Sequence[tuple[int, float]]
 
 
-class Looks(NamedTuple):
-    """The rows of a step that the early head should guess after, a column each."""
+# A window of the step, whose attempt has a root. `window` and `first_row` are its indices in the step.
+_SPAN = np.dtype([(name, "i8") for name in ("attempt", "root", "start", "stop", "window", "first_row")])
+_LOOK = np.dtype(
+    [("attempt", "i8"), *((name, "i4") for name in ("row", "cell", "position", "hint", "matched"))]
+)
 
-    indices: Ints  # In the step.
-    attempts: Table
-    cells: Ints
-    positions: Ints
-    hints: Hints
+
+class Looks(NamedTuple):
+    """The rows of a step that the early head should guess after."""
+
+    records: Records
     gain: float  # In tokens, beyond the cost of these rows.
     offered: int  # How many rows it could have looked at.
+
+    @property
+    def rows(self) -> Ints:
+        return np.array(self.records["row"])
+
+    @property
+    def hints(self) -> Hints:
+        return Hints(np.array(self.records["hint"]), np.array(self.records["matched"]))
 
 
 class Forest:
@@ -96,7 +108,9 @@ class Forest:
             guesses = [_padded(self._late_guesses.pop(attempt)) for attempt in rooted]
             tokens, chances = np.array(guesses).transpose(2, 0, 1)
             cells = _table([(attempt.number, attempt.root) for attempt in rooted], 2)
-            _pool(self._trees, cells, tokens.astype(np.int32, "C"), chances.astype(np.float32, "C"))
+            _pool_late_guesses(
+                self._trees, cells, tokens.astype(np.int32, "C"), chances.astype(np.float32, "C")
+            )
 
     def grow(self, terms: Terms, taken: dict[Attempt, None]) -> None:
         """Put the guesses that are worth the price into the next windows, and their attempts into `taken`."""
@@ -113,23 +127,27 @@ class Forest:
 
     def choose_looks(self, windows: Sequence[Window], row_cost: float) -> Looks:
         """Of the rows of the windows just cut, those whose doubt is worth `row_cost` tokens to settle."""
-        found, gain, offered = _choose_looks(self._trees, self._spans(windows), row_cost)
-        indices, cells, positions, hinted, matched = found[1:].astype(np.int32)
-        return Looks(indices, found[0].copy(), cells, positions, Hints(hinted, matched), gain, offered)
+        records = np.empty(sum(len(window.tokens) for window in windows), _LOOK)
+        count, gain, offered = _choose_looks(self._trees, self._spans(windows), row_cost, records)
+        return Looks(records[:count], gain, offered)
+
+    def draws(self, looks: Looks) -> list[Draw]:
+        """Of the tokens after those rows."""
+        samplings = [self.attempts[number].job.sampling for number in looks.records["attempt"].tolist()]
+        return list(map(Draw, samplings, (looks.records["position"] + 1).tolist()))
 
     def take_choices(self, looks: Looks, choices: Choices) -> None:
         # A peer's broken states must not put a NaN in the auction's order.
         chances = np.ascontiguousarray(np.fmin(np.fmax(choices.chances, 0), 1), np.float32)
-        _take_choices(self._trees, looks.attempts, looks.cells, np.array(choices.tokens, np.int32), chances)
+        _take_choices(self._trees, looks.records, np.array(choices.tokens, np.int32), chances)
 
-    def count_doomed(self, windows: Sequence[Window], least_survival: float) -> list[int]:
-        """For each of the windows just cut, how many guesses at its end fall short of `least_survival`."""
+    def count_doomed(self, windows: Sequence[Window], min_survival: float) -> list[int]:
+        """For each of the windows just cut, how many guesses at its end fall short of `min_survival`."""
         counts = np.zeros(len(windows), np.int64)
-        _count_doomed(self._trees, self._spans(windows), least_survival, counts)
+        _count_doomed(self._trees, self._spans(windows), min_survival, counts)
         return list(counts.tolist())
 
-    def _spans(self, windows: Sequence[Window]) -> Table:
-        """For each window with a tree: its attempt, root, start and stop; its index, and its first row's."""
+    def _spans(self, windows: Sequence[Window]) -> Records:
         spans: list[int] = []
         first = 0
         for index, window in enumerate(windows):
@@ -137,7 +155,7 @@ class Forest:
             if attempt and attempt.root is not None:
                 spans += window.attempt, attempt.root, window.start, attempt.cells, index, first
             first += len(window.tokens)
-        return _table(spans, 6)
+        return np.array(spans, np.int64).view(_SPAN)
 
 
 def _table(values: Sequence[Any], columns: int) -> Table:
@@ -167,52 +185,54 @@ def _remove(trees: Trees, attempt: int) -> None:
 def _catch_up(trees: Trees, tokens: Table, outcomes: Table, roots: Table, now_s: float) -> None:
     for attempt, token in tokens:
         if attempt in trees:
-            learn(trees[attempt], token, now_s)
+            commit_token(trees[attempt], token, now_s)
     for attempt, cell, token in outcomes:
         if attempt in trees:
             tree = trees[attempt]
-            score(tree, node_at(tree, cell), token)
+            observe_outcome(tree, node_at(tree, cell), token)
     for attempt, root in roots:
         plant(trees[attempt], root, now_s)
 
 
 @kernel
-def _pool(trees: Trees, roots: Table, tokens: Ints, chances: Floats) -> None:
+def _pool_late_guesses(trees: Trees, roots: Table, tokens: Ints, chances: Floats) -> None:
     for number, (attempt, root) in enumerate(roots):
         pool_late_choices(node_at(trees[attempt], root), tokens[number], chances[number])
 
 
 @kernel
-def _choose_looks(trees: Trees, spans: Table, row_cost: float) -> tuple[Table, float, int]:
-    found = np.empty((6, (spans[:, 3] - spans[:, 2]).sum()), np.int64)
+def _choose_looks(trees: Trees, spans: Records, row_cost: float, looks: Records) -> tuple[int, float, int]:
+    """Returns how many `looks` it has filled, their gain, and how many rows it had to choose from."""
     count, whole_gain, offered = 0, 0.0, 0
-    for attempt, root, start, stop, _, first in spans:
-        tree = trees[attempt]
-        for cell in range(max(root, start), stop):
+    for span in spans:
+        tree = trees[span.attempt]
+        for cell in range(max(span.root, span.start), span.stop):
             node = node_at(tree, cell)
-            if not can_grow(tree, node, root, stop):
+            if not can_grow(tree, node, span.root, span.stop):
                 continue
             offered += 1
             gain = node.survival * node.weight * doubt(node) - row_cost
             if gain > 0:
-                found[0, count], found[1, count], found[2, count] = attempt, first + cell - start, cell
-                found[3, count], found[4, count] = node.position, node.hint
-                found[5, count] = min(node.matched, LONGEST_MATCH)
+                look = looks[count]
+                look.attempt, look.cell, look.position = span.attempt, cell, node.position
+                look.row = span.first_row + cell - span.start
+                look.hint, look.matched = node.hint, min(node.matched, LONGEST_MATCH)
                 count, whole_gain = count + 1, whole_gain + gain
-    return found[:, :count], whole_gain, offered
+    return count, whole_gain, offered
 
 
 @kernel
-def _take_choices(trees: Trees, attempts: Table, cells: Ints, tokens: Ints, chances: Floats) -> None:
-    for look, attempt in enumerate(attempts):
-        tree = trees[attempt]
-        take_early_choices(tree, node_at(tree, cells[look]), tokens[look], chances[look])
+def _take_choices(trees: Trees, looks: Records, tokens: Ints, chances: Floats) -> None:
+    for number, look in enumerate(looks):
+        tree = trees[look.attempt]
+        take_early_choices(tree, node_at(tree, look.cell), tokens[number], chances[number])
 
 
 @kernel
-def _count_doomed(trees: Trees, spans: Table, least_survival: float, counts: Table) -> None:
-    for attempt, root, start, stop, index, _ in spans:
-        tree = trees[attempt]
-        revalue(tree, root, stop)
-        for cell in range(max(root + 1, start), stop):
-            counts[index] = counts[index] + 1 if node_at(tree, cell).survival < least_survival else 0
+def _count_doomed(trees: Trees, spans: Records, min_survival: float, counts: Table) -> None:
+    for span in spans:
+        tree, count = trees[span.attempt], 0
+        revalue(tree, span.root, span.stop)
+        for cell in range(max(span.root + 1, span.start), span.stop):
+            count = count + 1 if node_at(tree, cell).survival < min_survival else 0
+        counts[span.window] = count

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from relay.model.interface import Sampling
 from relay.model.kernels.jit import inline
 
-_LEAST, _MOST = 1e-4, 0.9995
+_MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a kind of match.
 _EVEN_MATCH = 3.5  # A match this long is right about half the time.
 _HEAT_STEPS = (0.1, 0.35, 0.7, 1.25)
@@ -52,7 +52,7 @@ _PRIORS = tuple(map(prior_of_match, _MATCH_STEPS))
 @inline
 def chance_of_match(odds: Odds, length: int) -> float:
     kind = _kind_of(length)
-    return max(_correct(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind])), _LEAST)
+    return max(_correct(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind])), _MIN_CHANCE)
 
 
 @inline
@@ -86,7 +86,7 @@ def _correct(seen: Evidence, claim: float) -> float:
     """Scale the odds by observed over expected hits, and by expected over observed misses."""
     more_hits = (seen.hits + _TRUST) / (seen.expected_hits + _TRUST)
     scaled: float = claim * more_hits * (seen.expected_misses + _TRUST) / (seen.misses + _TRUST)
-    return min(scaled / (scaled + 1 - claim), _MOST)
+    return min(scaled / (scaled + 1 - claim), _MAX_CHANCE)
 
 
 @inline

@@ -19,7 +19,7 @@ from relay.ring.guessing.odds import Odds, chance_of_claim, chance_of_match, obs
 
 TREE_CELLS = 512  # From the root to the newest guess. Nodes are reused in a circle.
 _SPEED_SPAN_S = 2.0
-_LEAST_DOUBT, _LEAST_CHANCE = 0.01, 0.004
+_MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
 
 _NODE = np.dtype(
     [
@@ -179,7 +179,7 @@ def take_early_choices(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> 
     node.claim, node.choices = claims[0], 0
     _add_choice(node, tokens[0], best)
     for choice in range(1, len(tokens)):
-        if claims[choice] >= _LEAST_CHANCE:
+        if claims[choice] >= _MIN_CHANCE:
             _add_choice(node, tokens[choice], claims[choice] * rest)
 
 
@@ -189,8 +189,8 @@ def pool_late_choices(node: Node, tokens: Ints, chances: Floats) -> None:
     if node.claim:
         return
     for choice in range(node.choices):
-        node.chances[choice] /= max(1 - node.chances[choice], _LEAST_DOUBT)
-    none_of_them = max(1 - chances.sum(), _LEAST_DOUBT)
+        node.chances[choice] /= max(1 - node.chances[choice], _MIN_DOUBT)
+    none_of_them = max(1 - chances.sum(), _MIN_DOUBT)
     for choice in range(len(tokens)):
         if chances[choice]:
             _add_choice(node, tokens[choice], chances[choice] / none_of_them)
@@ -200,7 +200,7 @@ def pool_late_choices(node: Node, tokens: Ints, chances: Floats) -> None:
 
 
 @inner
-def learn(tree: Tree, token: int, now_s: float) -> None:
+def commit_token(tree: Tree, token: int, now_s: float) -> None:
     """A token has been committed."""
     stream = tree.stream[0]
     stream.speed, stream.speed_at_s = speed(tree, now_s) + 1 / _SPEED_SPAN_S, now_s
@@ -208,7 +208,7 @@ def learn(tree: Tree, token: int, now_s: float) -> None:
 
 
 @inner
-def score(tree: Tree, node: Node, token: int) -> None:
+def observe_outcome(tree: Tree, node: Node, token: int) -> None:
     """`token` has proved to be the one after `node`."""
     if node.matched:
         observe_match(tree.odds, node.matched, node.hint == token)

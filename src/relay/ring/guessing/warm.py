@@ -25,7 +25,7 @@ def warm() -> None:
     forest.grow(Terms(0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0, rules=Rules()), {})
     windows = [attempt.cut_window(0.0, wants_guess=False, wants_feedback=False)]
     looks = forest.choose_looks(windows, row_cost=0.0)
-    shape = len(looks.indices), CHOICES
+    shape = len(looks.rows), CHOICES
     forest.take_choices(looks, Choices(np.zeros(shape, np.int32), np.zeros(shape, np.float32)))
-    forest.count_doomed(windows, least_survival=0.0)
+    forest.count_doomed(windows, min_survival=0.0)
     forest.remove(attempt)

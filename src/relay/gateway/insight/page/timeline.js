@@ -1,10 +1,8 @@
 // One request's windows: time runs right and position runs up, so steeper is faster.
 
 const PLOT = { left: 44, right: 1290, top: 10, bottom: 228 };
-const KINDS = ["fenced", "rejected", "accepted", "sent"]; // In the order that they are painted.
-// The trace calls a row `fenced` if it was in flight when its epoch ended. The figures' "windows fenced"
-// are only those that a stage dropped, so the legend uses the word that the metrics do.
-const NOUNS = { sent: "windows sent", accepted: "accepted", rejected: "rejected", fenced: "abandoned" };
+const KINDS = ["abandoned", "rejected", "accepted", "sent"]; // In the order that they are painted.
+const NOUNS = { sent: "windows sent", accepted: "accepted", rejected: "rejected", abandoned: "abandoned" };
 const HEADROOM_ROWS = 10;
 const TICKS = 8;
 
@@ -34,7 +32,7 @@ class Timeline {
       return;
     }
     // The first of the abandoned rows is the rejected one, which has a mark of its own.
-    for (let row = kind === "fenced" ? position + 1 : position; row < position + rows; row++) {
+    for (let row = kind === "abandoned" ? position + 1 : position; row < position + rows; row++) {
       const carrier = this.#windows.find((sent) => row < sent.position + sent.rows) ?? this.#windows.at(-1);
       this.#marks.push({ kind, position: row, rows: 1, fromMs: carrier?.fromMs ?? toMs, toMs });
     }

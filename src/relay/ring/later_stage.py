@@ -9,7 +9,7 @@ from relay.ring.machine import Effect
 from relay.ring.messages import Batch, Cost, Verdicts
 
 
-class Follower:
+class LaterStage:
     wake_s = math.inf
 
     def __init__(self, generation: int, cache: Cache, cost: Cost) -> None:
