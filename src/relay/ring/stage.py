@@ -1,8 +1,8 @@
 """A stage between the head and the tail: runs the windows that pass its fence, and hands them on."""
 
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.later_stage import LaterStage
 from relay.ring.intake import Taken
+from relay.ring.later_stage import LaterStage
 from relay.ring.machine import Effect, Forward, Step, Work
 from relay.ring.messages import Batch, Cost
 

@@ -2,9 +2,9 @@
 
 from relay.guess.interface import LateHead
 from relay.ring.cache import Cache, Ran, StepRows
-from relay.ring.later_stage import LaterStage
 from relay.ring.intake import Taken
 from relay.ring.judge import Judge, Judgement
+from relay.ring.later_stage import LaterStage
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Cost, Verdicts
 

@@ -20,14 +20,14 @@ from relay.ring.guessing.odds import MatchTable
 from relay.ring.guessing.tree import (
     Tree,
     can_grow,
-    doubt,
     commit_token,
+    doubt,
     make_tree,
     node_at,
+    observe_outcome,
     plant,
     pool_late_choices,
     revalue,
-    observe_outcome,
     take_early_choices,
 )
 from relay.ring.messages import Window
