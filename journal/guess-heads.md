@@ -12,34 +12,40 @@ busiest stage. We reckoned that half a layer more must buy 0.03 of hit rate.
 - **The early head** is an MLP, gated attention and a wider MLP, read out through the model's own output
   matrix. It takes the n-gram hint as an input and as a learned boost. Its memory is one plane of the cache;
   half of each key comes from the row's *parent*, and the tail's final state is added on later (128 bytes a row).
+- **[Hindsight](hindsight.md)** corrects each guess by the errors of earlier ones in the same request (a second plane, and 128 bytes more).
+- **The loss** is the chance of drawing the model's token under the same noise, with a little cross-entropy.
 - **The late head** is one MLP on the final state and the token drawn from it.
 - **Chances** come from a network of 3,000 weights, which sees the best six tokens under the request's noise
   and cut-offs, and shares the chance between them and "none". It is fitted last, on held-out samples.
 
 Hit rates of the served heads (`experiments/guessers/hit_rates.py`: 511 tokens a request, with feedback as late
-as on a ring). The workloads were used for this table only, after the design was fixed.
+as on a ring). The workloads were used for this table only, once for each pair of heads, after it had been chosen.
+*Before* is the first pair that we shipped, which had no hindsight.
 
-| text | requests | n-gram | early | it said | its second choice | late |
-|---|---|---|---|---|---|---|
-| `steady` | 300 | 0.441 | **0.771** | 0.770 | 0.110 | 0.386 |
-| `storm` | 80 | 0.674 | 0.877 | 0.883 | 0.067 | 0.731 |
-| `starve` | 80 | 0.463 | 0.803 | 0.804 | 0.095 | 0.422 |
-| `repetitive` (loops) | 80 | 0.966 | 0.983 | 0.981 | 0.010 | 0.383 |
-| held out, temperature 0.9 to 1 | 120 | 0.412 | 0.758 | 0.758 | 0.115 | 0.387 |
-| the same, with no feedback | 120 | 0.412 | 0.742 | 0.750 | 0.117 | 0.387 |
-| held out, prompts of 6,000 to 7,500 | 6 | 0.484 | 0.772 | 0.773 | 0.105 | 0.415 |
-| held out, temperature 2 | 20 | 0.006 | 0.677 | 0.674 | 0.172 | 0.530 |
-| held out, greedy (loops) | 20 | 0.983 | 0.984 | 0.983 | 0.011 | 0.359 |
+| text | requests | n-gram | early, before | early | it said | its second choice | its third | late |
+|---|---|---|---|---|---|---|---|---|
+| `steady` | 300 | 0.441 | 0.771 | **0.790** | 0.786 | 0.104 | 0.039 | 0.374 |
+| `storm` | 80 | 0.674 | 0.877 | 0.907 | 0.915 | 0.055 | 0.016 | 0.746 |
+| `starve` | 80 | 0.463 | 0.803 | 0.809 | 0.812 | 0.094 | 0.037 | 0.421 |
+| `repetitive` (loops) | 80 | 0.966 | 0.983 | 0.984 | 0.984 | 0.010 | 0.002 | 0.371 |
+| held out, temperature 0.9 to 1 | 120 | 0.412 | 0.758 | 0.775 | 0.772 | 0.111 | 0.041 | 0.372 |
+| the same, with no feedback | 120 | 0.412 | 0.742 | 0.742 | 0.761 | 0.116 | 0.047 | 0.372 |
+| held out, prompts of 6,000 to 7,500 | 6 | 0.484 | 0.772 | 0.795 | 0.790 | 0.098 | 0.033 | 0.415 |
+| held out, temperature 2 | 20 | 0.006 | 0.677 | 0.692 | 0.681 | 0.163 | 0.061 | 0.520 |
+| held out, greedy (loops) | 20 | 0.983 | 0.984 | 0.990 | 0.989 | 0.006 | 0.001 | 0.329 |
 
-Requests that fall into loops lift the mean: **the median request of `steady` gets 0.738**. There, within each
-tenth of the range of chances, what the early head says is off by 0.003 on average.
+Requests that fall into loops lift the mean: **the median request of `steady` gets 0.755** (0.738 before). There, within each
+tenth of the range of chances, what the early head says is off by 0.004 on average. The late head gave up a quarter of its MLP,
+and fell from 0.387 to 0.372 on held-out text.
 
-They were trained for 36 minutes by 17 processes on a 32-core machine that others kept overloaded: 11,367 steps
-over 18 million tokens of the model's own writing. Training and calibration were those of `relay distill`. The
-samples came from a throwaway bfloat16 decoder with a like mix of prompts, since the layers were not yet written.
+The first pair was trained for 36 minutes by 17 processes on a 32-core machine that others kept overloaded: 11,367 steps
+over 18 million tokens of the model's own writing, from a throwaway bfloat16 decoder. Hindsight was then added to it by hand, and it was trained
+as by `relay distill --resume`: 2 minutes by 6 processes, then 30 by 12 on a busy machine (17,095 steps), over 10 million fresh tokens.
+We have not run the present recipe from random weights for that long.
 
 ## What was tried
 
+These rounds chose the first pair. Later ones, with optimisers, losses and tables, are under [hindsight](hindsight.md).
 Each run had one core of a busy machine and steps of 2,048 tokens, and was scored on 51,200 held-out tokens at
 temperatures of 0.9 to 1. There is one seed each, so differences under about 0.003 mean nothing. *Share* is the
 part of one layer's weights that a guess runs. The runs used a draft of `experiments/guessers/variants.py`. That
@@ -84,7 +90,7 @@ double that. Two planes double the cost of every prompt row.
 ## Wrong guesses
 
 - We expected feedback to be the large gain, as it is for EAGLE. It is worth 0.007 against a head trained
-  without it, and the shipped head loses 0.016 when it is withheld. The latest rows never have it.
+  without it, and the first head lost 0.016 when it was withheld. The latest rows never have it. (Hindsight has since doubled that.)
 - We expected much of a pointer. The hint and the parent's key had already taken what copying has to give.
 - Joining the key heads looked worth 0.007 after 1,200 steps and was worth nothing after 2,800, except at a
   context of 6,000 (0.760 against 0.752). It stays for that, and halves the softmaxes.
@@ -94,7 +100,7 @@ double that. Two planes double the cost of every prompt row.
 ## A correction from a middle stage
 
 Small heads after layers 4 and 6 had 1,500 steps, with no hint or feedback, and guessed the same held-out tokens
-under the same noise as the shipped early head (0.758). Longer training would raise them.
+under the same noise as the first early head (0.758). Longer training would raise them.
 
 | after layer | share | hit rate | right, when early is wrong | differs, when early is right | when they differ: it is right, early is |
 |---|---|---|---|---|---|
@@ -108,7 +114,7 @@ before the row leaves the first city, and takes no more weights.
 
 ## A real model
 
-SmolLM2-135M-Instruct, with the same recipe: 8 of its 30 layers before the early head, 6.4 million weights (4.8%).
+SmolLM2-135M-Instruct, with the recipe as it was before hindsight: 8 of its 30 layers before the early head, 6.4 million weights (4.8%).
 Six busy cores wrote 0.9 million tokens in 43 minutes and trained for 19. Each line is 16 HumanEval problems in
 the chat template, up to the end of the turn. Nothing was trained on them.
 
@@ -123,6 +129,5 @@ the model on the text that it studied reached 0.79), and overconfident on HumanE
 
 ## What is left
 
-- A guess takes 74 us on one thread at a context of 850 on a half-busy machine (90 on a full one), about as
-  long as the stage's two layers, and a call of one row 0.3 ms. We had aimed for 60. A note takes 1 us.
+- A guess takes 33 us on one thread, half of it for the vocabulary: see [its real time](guess-time.md).
 - The late head gets no hint, so it cannot copy. Taking it or the n-gram index, whichever is surer, gives 0.57.
