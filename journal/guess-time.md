@@ -6,7 +6,7 @@ was dozens of small NumPy calls under the interpreter's lock, and its attention 
 **What we did.**
 - A guess is now a handful of compiled calls that release the lock and share their work between threads.
 - The memory holds two bfloat16s in each float of its plane (`guess/plane.py`), so there is half as much to read. Training
-  rounds in the same places, and served chances are within 0.0004 of trained ones on average.
+  rounds in the same places, and served chances are within 0.001 of trained ones on average.
 - Values whose weight is under 0.0001 of the largest are not read. They are listed first, so that the rest can be prefetched;
   an earlier try without that gained nothing. A cut at 0.001 moved chances by about 0.002 more, and saved little.
 
