@@ -28,7 +28,7 @@ from relay.model.checkpoint import open_checkpoint
 
 TOY = open_checkpoint()
 WIDTH = TOY.config.width
-LESSONS_A_STEP, MOST_HELD_OUT, HIT_RATE, RATE_SHARE = 8, 100, 0.76, 0.2
+LESSONS_A_STEP, MAX_HELD_OUT, HIT_RATE, RATE_SHARE = 8, 100, 0.76, 0.2
 
 
 class Variant(msgspec.Struct, forbid_unknown_fields=True):
@@ -89,7 +89,7 @@ def main(folder: Path, options: str, steps: int = 400) -> None:
         optimizer.step(functional.normalize(gradient.detach(), dim=0), step / steps)
     agreements = [
         teacher.teach(network, plain_lesson(sample, random_lags(rng, HIT_RATE)), float(sample.temperature))
-        for sample in map(Sample.load, held_out[:MOST_HELD_OUT])
+        for sample in map(Sample.load, held_out[:MAX_HELD_OUT])
     ]
     print(f"{options}: agreement {np.mean(agreements):.4f}")
 

@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from relay.guess.distill.lessons import MOST_LAG
+from relay.guess.distill.lessons import MAX_LAG
 from relay.guess.distill.samples import OUTPUT_TOKENS, Sample, Writer
 from relay.guess.heads import Heads, load_heads
 from relay.guess.interface import Hints
@@ -61,7 +61,7 @@ def replay(
     fed, missed, steps = lengths.cumsum() - lengths, np.ones(len(samples), bool), []
     for left in range(OUTPUT_TOKENS, 1, -1):
         at = lengths.cumsum() - left
-        caught_up = np.where(missed, at, np.maximum(fed, at - MOST_LAG))
+        caught_up = np.where(missed, at, np.maximum(fed, at - MAX_LAG))
         due, fed = np.concatenate(list(map(np.arange, fed, caught_up))), caught_up
         if feedback:
             early.absorb(rows.sequences[due], rows.cells[due], late.feedback(final[due]))

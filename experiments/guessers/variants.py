@@ -30,7 +30,7 @@ TOY = open_checkpoint()
 WIDTH, VOCABULARY = TOY.config.width, TOY.config.vocabulary
 EMBEDDING = normed(torch.tensor(TOY.embedding()))
 OUTPUT = torch.tensor(TOY.output_matrix() * TOY.output_gains())
-LESSONS_A_STEP, MOST_HELD_OUT, HIT_RATE = 4, 100, 0.72
+LESSONS_A_STEP, MAX_HELD_OUT, HIT_RATE = 4, 100, 0.72
 app = typer.Typer()
 
 
@@ -129,7 +129,7 @@ def train(folder: Path, options: str, steps: int = 1200) -> None:
         ).detach()
         optimizer.step(gradient / gradient.norm(), step / steps)
     hits = []
-    for path in held_out[:MOST_HELD_OUT]:
+    for path in held_out[:MAX_HELD_OUT]:
         noise = torch.tensor(rng.gumbel(size=(ROWS, VOCABULARY)))
         guessed, true = ((x.detach() + noise).argmax(1) for x in compare(head, path, rng))
         hits.append((guessed == true).float().mean())

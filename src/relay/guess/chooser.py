@@ -11,7 +11,7 @@ import numpy as np
 
 from relay.guess.interface import CHOICES, Choices
 from relay.guess.parts import Linear, Tensors, project
-from relay.guess.shape import MOST_LOG_SHARPNESS
+from relay.guess.shape import MAX_LOG_SHARPNESS
 from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT, shortlist
 from relay.model.interface import Draw, Floats, Ints
 from relay.model.kernels.crew import threads
@@ -93,7 +93,7 @@ def _odds(weights: Weights, features: Floats, evidence: Floats, threads: int) ->
 @inner
 def _share_out(odds: Floats, evidence: Floats) -> None:
     """Turn one row of the network's outputs into a chance for each token, counting its margin too."""
-    sharpness, top = UNIT * np.exp(min(odds[SHARPNESS], MOST_LOG_SHARPNESS)), odds[NONE]
+    sharpness, top = UNIT * np.exp(min(odds[SHARPNESS], MAX_LOG_SHARPNESS)), odds[NONE]
     for place in range(SHORTLIST):
         odds[place] += evidence[MARGIN + place] * sharpness
         top = max(top, odds[place])

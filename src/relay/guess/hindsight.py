@@ -25,7 +25,7 @@ from relay.guess.scan import (
     new_scratch,
     score,
 )
-from relay.guess.shape import FEEDBACK_STEPS, HINDSIGHT_CELLS, MOST_LOG_SHARPNESS, TRUTH_RANGE
+from relay.guess.shape import FEEDBACK_STEPS, HINDSIGHT_CELLS, MAX_LOG_SHARPNESS, TRUTH_RANGE
 from relay.model.interface import PAGE_CELLS, Floats, Rows
 from relay.model.kernels.cells import Cells, locate
 from relay.model.kernels.crew import Tickets, take_ticket, together
@@ -156,7 +156,7 @@ def _first_page(plane: Plane, cache: Cells, sequence: int, cell: int) -> int:
 def _weigh(knobs: Floats, first_age: int, pages: int, scratch: Scratch) -> float:
     """Turn likenesses into weights. Returns the share of their weighted sum of errors to take."""
     scores, flags = scratch.weights[0], scratch.weights[1]
-    sharpness = np.exp(min(knobs[SHARPEN], MOST_LOG_SHARPNESS))
+    sharpness = np.exp(min(knobs[SHARPEN], MAX_LOG_SHARPNESS))
     for at in range(0, pages * LANES, LANES):
         ages = maximum((first_age - at) - to_float(lane_numbers()), 1.0)
         likeness = load(scores, at, LANES) - knobs[NOTHING]

@@ -14,7 +14,7 @@ from relay.model.kernels.jit import inner, kernel
 
 LONGEST_MATCH = 32
 _BUCKETS = 1024
-_MOST_CANDIDATES = 512
+_MAX_CANDIDATES = 512
 
 
 class NgramIndex(NamedTuple):
@@ -69,7 +69,7 @@ def longest_match(index: NgramIndex, end: int) -> tuple[int, int]:
         if matched > best:
             best, source = matched, after
     after = index.latest[text[end - 1] % _BUCKETS]
-    for _ in range(_MOST_CANDIDATES):
+    for _ in range(_MAX_CANDIDATES):
         if after == 0 or best == LONGEST_MATCH:
             break
         matched = _match_length(text, after, end) if after < end else 0

@@ -7,11 +7,11 @@ from relay.guess.ngram import LONGEST_MATCH
 from relay.model.config import Config
 
 WEIGHT_LIMIT = 0.15  # Of the model's weights, for both heads together.
-MOST_FEEDBACK_BYTES = 256
+MAX_FEEDBACK_BYTES = 256
 FEEDBACK_STEPS = 127  # Feedback is from -1 to 1, and travels as signed bytes.
 TRUTH_RANGE = 5.0  # A normed state is cut to within this of zero, to travel likewise.
 HINDSIGHT_CELLS = 512  # How far back hindsight looks, give or take a page.
-MOST_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.
+MAX_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.
 EPSILON = 1e-5
 
 # Matches of like length share their weights. Class zero is no match.
@@ -31,7 +31,7 @@ class Shape(Struct, frozen=True):
 
 def feedback_bytes(config: Config) -> int:
     """For each row, to add to this many of the last columns of its keys and values in the memory."""
-    return min(2 * config.key_width, MOST_FEEDBACK_BYTES)
+    return min(2 * config.key_width, MAX_FEEDBACK_BYTES)
 
 
 def truth_bytes(config: Config) -> int:

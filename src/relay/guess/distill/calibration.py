@@ -19,7 +19,7 @@ from relay.model.sampler import Sampler
 
 OTHER_TEMPERATURE_SHARE = 0.15  # Of samples, tried at another temperature than they were written at.
 LATE_ROWS = 256
-MOST_STEPS, MOST_EPOCHS, STEP_ROWS, RATE = 4000, 20, 1024, 0.01
+MAX_STEPS, MAX_EPOCHS, STEP_ROWS, RATE = 4000, 20, 1024, 0.01
 
 
 class Trials(NamedTuple):
@@ -64,7 +64,7 @@ class Examiner:
 def calibrate(chooser: Chooser, trials: Trials) -> float:
     """Fit `chooser` to the trials, and return how often its first choice is right in them."""
     features, evidence, outcomes = map(torch.from_numpy, trials)
-    steps = min(MOST_STEPS, MOST_EPOCHS * -(-len(outcomes) // STEP_ROWS))
+    steps = min(MAX_STEPS, MAX_EPOCHS * -(-len(outcomes) // STEP_ROWS))
     optimizer = torch.optim.AdamW(chooser.parameters(), RATE)
     schedule = torch.optim.lr_scheduler.LinearLR(optimizer, 1, 0, steps)
     for _ in range(steps):

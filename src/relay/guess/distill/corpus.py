@@ -18,7 +18,7 @@ PACKAGES = ("numpy", "sympy", "networkx", "torch", "scipy", "numba")  # None is 
 SKIPPED_FOLDERS = {"site-packages", "dist-packages", "test", "tests", "encodings", "_vendor", ".git"}
 FILES_EACH = 600
 FILE_CHARACTERS = range(200, 40_000)  # Shorter files are skipped, and longer ones cut.
-MOST_CHARACTERS_A_TOKEN = 8
+MAX_CHARACTERS_A_TOKEN = 8
 
 CHAT_SHARE, TABLE_SHARE = 0.7, 0.04
 REQUEST = "\0"  # Stands for the user's words in a rendered chat template.
@@ -68,7 +68,7 @@ class Prompts:
     def draw(self, rng: np.random.Generator, length: int) -> list[int]:
         """Around about `length` tokens of the corpus."""
         start = int(rng.integers(len(self._corpus)))
-        text = self._corpus[start : start + length * MOST_CHARACTERS_A_TOKEN]
+        text = self._corpus[start : start + length * MAX_CHARACTERS_A_TOKEN]
         excerpt = self._encode(_table(rng, length) if rng.random() < TABLE_SHARE else text)[:length] or [0]
         if self._chat is None or rng.random() > CHAT_SHARE:
             return excerpt

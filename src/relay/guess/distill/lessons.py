@@ -15,7 +15,7 @@ from relay.guess.ngram import hints_along
 from relay.guess.shape import MATCH_CLASS
 
 ROWS = OUTPUT_TOKENS
-MOST_LAG = 32
+MAX_LAG = 32
 HIT_RATES = (0.6, 0.72, 0.72, 0.8, 0.8, 0.95)
 GUESSED_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.5)
 LENGTH_STEP = 64  # PyTorch compiles a product for each new length, which would take half of the time.
@@ -56,7 +56,7 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
     """The lag grows with each right guess, and a wrong one lets the feedback catch up."""
     rows = np.arange(ROWS)
     last_miss = np.maximum.accumulate(np.where(rng.random(ROWS) > hit_rate, rows, 0))
-    return torch.from_numpy(np.minimum(rows - last_miss, MOST_LAG))
+    return torch.from_numpy(np.minimum(rows - last_miss, MAX_LAG))
 
 
 def random_lesson(sample: Sample, rng: np.random.Generator) -> Lesson:

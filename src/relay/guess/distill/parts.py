@@ -8,7 +8,7 @@ from relay.guess.chooser import NONE, SHARPNESS
 from relay.guess.shape import (
     EPSILON,
     FEEDBACK_STEPS,
-    MOST_LOG_SHARPNESS,
+    MAX_LOG_SHARPNESS,
 )
 from relay.guess.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT
 
@@ -63,6 +63,6 @@ class Chooser(nn.Module):
     def forward(self, features: Tensor, evidence: Tensor) -> Tensor:
         """Log-odds for each token on the shortlist, and then for none of them."""
         odds = self.odds(self.hidden(torch.cat([evidence, self.doubts(features)], 1)).relu())
-        sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MOST_LOG_SHARPNESS).exp()
+        sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MAX_LOG_SHARPNESS).exp()
         listed = odds[:, :SHORTLIST] + evidence[:, MARGIN : MARGIN + SHORTLIST] * sharpness
         return torch.cat([listed, odds[:, NONE, None]], 1)

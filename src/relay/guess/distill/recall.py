@@ -9,11 +9,11 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from relay.guess.distill.lessons import MOST_LAG, Lesson
+from relay.guess.distill.lessons import MAX_LAG, Lesson
 from relay.guess.distill.parts import as_sent, as_stored, filled, linear, normed
 from relay.guess.hindsight import GATE, KNOBS, NOTHING, RECENCY, SHARPEN
 from relay.guess.shape import (
-    MOST_LOG_SHARPNESS,
+    MAX_LOG_SHARPNESS,
     TRUTH_RANGE,
     Shape,
     feedback_bytes,
@@ -61,7 +61,7 @@ class Memory(nn.Module):
         fed = as_stored(unfed + self._split(change))
         views = []
         for start in range(lesson.start, len(early), CHUNK_ROWS):
-            first, stop = max(start - MOST_LAG, 0), min(start + CHUNK_ROWS, len(early))
+            first, stop = max(start - MAX_LAG, 0), min(start + CHUNK_ROWS, len(early))
             rows, seen = torch.arange(start, stop)[:, None], torch.arange(first, stop)
             waiting = seen >= rows - lesson.lags[rows - lesson.start]
             mask = torch.cat([waiting, ~waiting | (seen > rows)], 1).to(own.dtype) * MASKED
@@ -114,7 +114,7 @@ class Hindsight(nn.Module):
         rows, columns = torch.arange(len(features)), len(self.error_gain)
         ages = rows[:, None] - rows
         known = (ages > lesson.lags[:, None]) & lesson.guessed & lesson.fed[lesson.start :]
-        sharpness = knobs[:, SHARPEN, None].clamp(max=MOST_LOG_SHARPNESS).exp()
+        sharpness = knobs[:, SHARPEN, None].clamp(max=MAX_LOG_SHARPNESS).exp()
         scores = (keys * sharpness) @ as_stored(keys).T - knobs[:, RECENCY, None] * ages.clamp(min=1).log()
         nothing = knobs[:, NOTHING, None] * sharpness
         weights = torch.cat([scores + ~known * MASKED, nothing], 1).softmax(1)[:, :-1]

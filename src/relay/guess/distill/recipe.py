@@ -31,7 +31,7 @@ Result = TypeVar("Result")
 WRITING_SHARE, TRAINING_SHARE, EXAMINING_SHARE = 0.3, 0.66, 0.04  # Of the time.
 RESUMED_RATE = 0.3  # Of the usual learning rates, which would undo what the heads know.
 TICK_S = 1.0
-MOST_EXAMINED = 1500
+MAX_EXAMINED = 1500
 WIDEST_JOINED_HEAD, WIDEST_TABLE = 64, 32
 EARLY_MLPS, LATE_MLP = (0.75, 2.0), 0.75  # In widths of the model.
 
@@ -115,7 +115,7 @@ def _examine(job: Job, network: Network, samples: Sequence[Path], seed: int) -> 
     torch.set_num_threads(1)
     examiner, rng = Examiner(open_checkpoint(job.model), network), np.random.default_rng(seed)
     deadline_s, pairs = time.monotonic() + job.seconds * EXAMINING_SHARE, []
-    for index in range(seed, MOST_EXAMINED, job.processes):
+    for index in range(seed, MAX_EXAMINED, job.processes):
         pairs.append(examiner.examine(Sample.load(samples[index % len(samples)]), rng))
         if time.monotonic() > deadline_s:
             break

@@ -21,7 +21,7 @@ OUTPUT_TOKENS = 512
 MEDIAN_PROMPT_TOKENS = 300  # Lengths are log-normal, so that a few prompts are very long.
 LONGEST_SAMPLE = 8192
 CACHE_BYTES = 2**30
-MOST_AT_ONCE = 32
+MAX_AT_ONCE = 32
 HELD_OUT_EVERY = 20
 # (share, lowest, highest)
 TEMPERATURES = ((0.74, 0.8, 1.1), (0.07, 0.0, 0.0), (0.10, 0.2, 0.8), (0.09, 1.1, 2.0))
@@ -80,7 +80,7 @@ class Writer:
         """As many as go in the cache together."""
         prompts: list[list[int]] = []
         cells = 0
-        while len(prompts) < MOST_AT_ONCE:
+        while len(prompts) < MAX_AT_ONCE:
             length = min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal()) + 1, self._longest_prompt)
             prompt = source.draw(rng, length)[-self._longest_prompt :]
             if (cells := cells + len(prompt) + OUTPUT_TOKENS + PAGE_CELLS) > self._cells:
