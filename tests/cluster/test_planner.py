@@ -118,6 +118,13 @@ def test_memory_limits_layers_and_capacity():
     assert (cluster.layers(), cluster.plans[0].capacity_pages) == ([1, 3, 2, 2], 1000)
 
 
+def test_capacity_leaves_room_for_the_early_heads_memory():
+    cluster = Cluster(cell_bytes=1000, guess_bytes=500)
+    cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
+    cluster.decide()
+    assert cluster.plans[0].capacity_pages == 1000
+
+
 def test_other_weights_are_never_seated():
     cluster = Cluster(1)
     cluster.join("mel1", fingerprint="theirs")

@@ -13,6 +13,7 @@ class Settings:
     sites: tuple[str, ...] = ()  # The order to visit them in, unless another is clearly shorter.
     layer_bytes: int = 0  # One layer's weights.
     cell_bytes: int = 0  # One cell of one layer's cache.
+    guess_bytes: int = 0  # What the early head adds to a cell. Any worker may become a head.
     capacity_pages: int = 75_000  # Less if memory demands.
 
     def __post_init__(self) -> None:

@@ -18,7 +18,8 @@ def affordable_pages(worker: Member, layers: int, settings: Settings) -> int:
     if not worker.memory_bytes:
         return settings.capacity_pages
     left_bytes = worker.memory_bytes - layers * settings.layer_bytes
-    return min(settings.capacity_pages, left_bytes // max(1, layers * PAGE_CELLS * settings.cell_bytes))
+    page_bytes = PAGE_CELLS * (layers * settings.cell_bytes + settings.guess_bytes)
+    return min(settings.capacity_pages, left_bytes // max(1, page_bytes))
 
 
 def can_hold(worker: Member, layers: int, settings: Settings) -> bool:
