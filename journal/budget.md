@@ -69,6 +69,18 @@ with guesses before any link had been measured, and prompts queued behind them. 
 and a queue adds to the price as waiting prompts do: 0.88 s. Near a link's capacity the first token's p99 still swings by 20%
 from run to run, with speculation on or off, since a 5% error in the link's cost decides whether the backlog grows. Sending 8% faster while there is no queue did not steady it.
 
+On `far`, real processes came within 20 ms of the bound (0.87 s against 0.64). The worst cases were long prompts, which shared every
+step with guesses because the price fell as their own rows left. The price now counts how long the oldest prompt has waited too:
+
+| the eight longest waits, over off's; and the median | `steady` | `repetitive` | `starve` on `far` |
+|---|---|---|---|
+| rows waiting, all guessing stops at 0.2 s | +68 ms; 2.82 | +174 ms; 30.5 | +147 ms; 3.23 |
+| the same, at 0.13 s | +38 ms; 2.80 | +96 ms; 30.0 | +126 ms; 3.23 |
+| rows and the time waited, at 0.2 s | +30 ms; 2.78 | +31 ms; 28.5 | +61 ms; 3.21 |
+| **the same, at 0.3 s** | +44 ms; 2.79 | +59 ms; 29.5 | +83 ms; 3.23 |
+
+We gave up 1 to 3% of the median for that slack.
+
 ## Smaller choices
 
 | | tried | chosen |

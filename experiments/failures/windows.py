@@ -20,7 +20,7 @@ class OneWindow(Fixed):
     def __init__(self) -> None:
         super().__init__(WINDOW)
 
-    def fill(self, room, waiting_rows, taken, now_s) -> None:
+    def fill(self, room, backlog_s, taken, now_s) -> None:
         for attempt in taken:
             if attempt.root is not None:
                 self._extend(attempt, attempt.root, self._short.pop(attempt, []), WINDOW)

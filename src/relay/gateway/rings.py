@@ -23,6 +23,7 @@ from relay.errors import UserError
 from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Progress, Reason, StreamError
 from relay.gateway.record import Record
+from relay.guess.interface import MAX_PLANES
 from relay.link.tls import Credentials
 from relay.model.checkpoint import Checkpoint, cell_bytes
 from relay.ring.checks import check_commits
@@ -210,4 +211,5 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         sites=settings.sites,
         layer_bytes=4 * config.layer_weights,  # Weights are held in 32 bits.
         cell_bytes=cell_bytes(config, layer_count=1),
+        guess_bytes=cell_bytes(config, 1, MAX_PLANES) - cell_bytes(config, 1),
     )

@@ -9,7 +9,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
 from relay.guess.early import Early
-from relay.guess.interface import EarlyHead, Hints, LateHead
+from relay.guess.interface import MAX_PLANES, EarlyHead, Hints, LateHead
 from relay.guess.late import Late
 from relay.guess.parts import Tensors, count_weights, under
 from relay.guess.shape import Shape
@@ -37,8 +37,8 @@ class Heads:
 
     @property
     def planes(self) -> int:
-        """The `extra_planes` that the early head's layers need: its memory's, and one for hindsight."""
-        return 2 if self.shape.hindsight else 1
+        """The `extra_planes` that the early head's layers need."""
+        return MAX_PLANES if self.shape.hindsight else 1
 
     @property
     def weights(self) -> int:

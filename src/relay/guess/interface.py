@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 from relay.model.interface import Draw, Floats, Ints, Rows
 
 CHOICES = 4
+MAX_PLANES = 2  # That the early head adds to its stage's cache: its memory's, and one for hindsight.
 
 
 class Hints(NamedTuple):

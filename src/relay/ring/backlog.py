@@ -20,7 +20,7 @@ _TOKEN_SHARE_IN_RECOVERY = 0.1
 class Backlog:
     def __init__(self) -> None:
         self._tokens: dict[Attempt, None] = {}
-        self._prompts: dict[Attempt, None] = {}
+        self._prompts: dict[Attempt, float] = {}  # Since when each has waited.
         # Entries of attempts that have left `_prompts` are dropped as they surface.
         self._turns: dict[str, list[tuple[float, int, Attempt]]] = {}
 
@@ -32,6 +32,10 @@ class Backlog:
     def rows(self) -> int:
         return len(self._tokens) + sum(attempt.unsent for attempt in self._prompts)
 
+    def longest_wait_s(self, now_s: float) -> float:
+        """Of any prompt."""
+        return now_s - next(iter(self._prompts.values()), now_s)
+
     def add(self, attempt: Attempt, now_s: float) -> None:
         if attempt in self._prompts:
             return
@@ -39,7 +43,7 @@ class Backlog:
             self._tokens[attempt] = None
             return
         self._tokens.pop(attempt, None)
-        self._prompts[attempt] = None
+        self._prompts[attempt] = now_s
         entry = (now_s + attempt.unsent * _ROW_HANDICAP_S, attempt.number, attempt)
         heapq.heappush(self._turns.setdefault(attempt.job.tenant, []), entry)
 

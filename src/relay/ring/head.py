@@ -183,7 +183,8 @@ class Head:
         if room <= 0:
             self._retry_s = now_s + (self._step_rows / 2 - room) * self._pace.row_s
         left = self._backlog.take(room, self._pace.even_share(len(self._attempts)), taken)
-        self._guesser.fill(self._pace.guess_room(room, left), self._backlog.rows, taken, now_s)
+        backlog_s = self._backlog.longest_wait_s(now_s) + self._backlog.rows * self._pace.row_s
+        self._guesser.fill(self._pace.guess_room(room, left), backlog_s, taken, now_s)
         for attempt in taken:
             attempt.last_serial = self._pace.serial + 1
         return list(taken)

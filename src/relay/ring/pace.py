@@ -27,7 +27,7 @@ _BLEND = 0.1
 _PRICE_SCALE = 1.4  # A guess also costs the early head's look at it, which `row_s` leaves out.
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98
-_PROMPT_PATIENCE_S = 0.2  # With this much of prompts waiting, no guess is worth its delay.
+_PROMPT_PATIENCE_S = 0.3  # If a prompt must wait this long, no guess is worth its delay.
 # Guesses may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
 # when the bottleneck is further on: a link has no fixed cost to share.
 _GUESS_RIDE = 0.6
@@ -89,7 +89,7 @@ class Pace:
         """
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
-    def price(self, waiting_rows: int, now_s: float) -> float:
+    def price(self, backlog_s: float, now_s: float) -> float:
         """The worth at which a guess gains as many tokens as its delay costs all other streams.
 
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
@@ -98,8 +98,7 @@ class Pace:
         """
         load = min(self.rows.per_s(now_s) * self.row_s, _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        wait_s = waiting_rows * self.row_s + self._excess_queue_s
-        return max(price + wait_s / _PROMPT_PATIENCE_S, _MIN_PRICE)
+        return max(price + (backlog_s + self._excess_queue_s) / _PROMPT_PATIENCE_S, _MIN_PRICE)
 
     def on_step(self, rows: int, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.

@@ -45,9 +45,9 @@ class Budget(Guesser):
     def on_verdict(self, attempt: Attempt, verdict: Verdict) -> None:
         self._forest.note_late_guesses(attempt, verdict.guesses)
 
-    def fill(self, room: int, waiting_rows: int, taken: dict[Attempt, None], now_s: float) -> None:
+    def fill(self, room: int, backlog_s: float, taken: dict[Attempt, None], now_s: float) -> None:
         now_s = float(now_s)  # Kernels are compiled for one type.
-        self.price = price = min(self._pace.price(waiting_rows, now_s), 1.0)
+        self.price = price = min(self._pace.price(backlog_s, now_s), 1.0)
         may_look = self._drafter is not None and price < LOOK_PRICE
         reviewing = may_look and self._drafter is not None and self._drafter.has_been_paying
         self._wants = Wants(price < (_BOTH_HEADS_PRICE if reviewing else _LATE_HEAD_PRICE), may_look)

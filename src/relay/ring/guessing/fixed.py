@@ -36,7 +36,7 @@ class Fixed(Guesser):
         if attempt in self._indexes:
             self._short[attempt] = verdict.guesses
 
-    def fill(self, room: int, waiting_rows: int, taken: dict[Attempt, None], now_s: float) -> None:
+    def fill(self, room: int, backlog_s: float, taken: dict[Attempt, None], now_s: float) -> None:
         for attempt in list(self._short):
             if attempt.root is not None and room > 0:
                 if added := self._extend(attempt, attempt.root, self._short.pop(attempt), room):

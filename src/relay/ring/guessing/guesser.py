@@ -41,8 +41,11 @@ class Guesser:
     def on_verdict(self, attempt: Attempt, verdict: Verdict) -> None:
         """Its tokens have been committed."""
 
-    def fill(self, room: int, waiting_rows: int, taken: dict[Attempt, None], now_s: float) -> None:
-        """Add up to `room` guesses to the next windows, and their attempts to `taken`."""
+    def fill(self, room: int, backlog_s: float, taken: dict[Attempt, None], now_s: float) -> None:
+        """Add up to `room` guesses to the next windows, and their attempts to `taken`.
+
+        `backlog_s` is how long the oldest prompt may have waited by the time that it has left.
+        """
 
     def wants(self, attempt: Attempt) -> Wants:
         """For the attempt's window in this step."""
