@@ -67,7 +67,7 @@ def test_nothing_grows_from_a_guess_that_was_stopped_before_it_left():
     window = next_window(forest, attempt)
     advise(forest, window, {6: 0.99}, {7: 0.99})
     attempt.shorten(window, 1)
-    assert next_window(forest, attempt, price=0.45).tokens == (6,)
+    assert set(next_window(forest, attempt).tokens) == {5, 6}  # The stopped guess may go again, but not 7.
 
 
 def test_nothing_grows_beside_an_accepted_guess():
