@@ -6,7 +6,7 @@ fixed setting keeps the 0.95 floor on `lan` and `saturated`.
 
 Figures here are the median over speculation off, in virtual time (`experiments/traced`), on workloads made by
 `relay bench` from other code than the measured ones. Each is one deterministic run, and differences under 1% are noise.
-Most date from the first, quickly trained heads (hit rate 0.70), so compare within a table.
+Most date from the first, quickly trained heads (hit rate 0.70), and those of "shipped heads" from before [hindsight](hindsight.md), so compare within a table.
 
 ## What to send
 
@@ -56,7 +56,7 @@ The row is free over the whole run, but not to the hard stream that waits behind
 
 We expected a large gain from letting guesses ride beside prompts, since streams ran at 7 to 10 tokens a second while prompts
 were arriving and 15 afterwards. It gave nothing (2.39 to 2.43 over every setting tried): the head is simply full. What matters is the first
-token. Waiting prompts add to the price, and stop all guessing at 0.2 s; at 0.5 s, `storm` on `thin` broke the bound (p99 1.18 s against off's 0.80).
+token. Waiting prompts add to the price, and at first stopped all guessing at 0.2 s; at 0.5 s, `storm` on `thin` broke the bound (p99 1.18 s against off's 0.80).
 
 Two mistakes of ours broke the floor, or nearly:
 - The step's bound was a multiple of the *largest* fixed cost, which the early head inflates. So with speculation on, a saturated ring
@@ -95,5 +95,6 @@ We gave up 1 to 3% of the median for that slack.
 
 Stopping rows brought a bug that we found by reading: a stopped row stayed among those that guesses grow from, though its cell had gone to another.
 
-**The bound.** With the shipped heads this reaches 2.7 in virtual time, and 3.0 would need a hit rate of about 0.82 rather than 0.76.
-Real processes get less: see [the head's own time](head-time.md).
+**The bound.** With [hindsight](hindsight.md) in the heads this reaches 2.79 in virtual time. Mending misses at random
+(`experiments/traced/synthetic.py`) shows that 3.0 needs a hit rate of 0.82, against their 0.78 on the same text. An early head of half the cost and the same
+hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](head-time.md) are within 3% of virtual time.

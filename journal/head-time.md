@@ -18,8 +18,35 @@ head's answers 0.10, cutting and admitting windows 0.15. The cost goes by the wi
 
 All but the first are single runs on a shared machine, so they show only large effects.
 
-**Where it stands.** On machines of its own the head nearly keeps up: 2.6 times, against 2.7 in virtual time. Sharing 32 cores with the
-rest of the cluster it does not always; see [benchmarks](../docs/benchmarks.md). The meter sees the real time, so the price rises and guesses thin out; nothing breaks.
+That left `steady` at 12.1 tokens a second, and the head at 60 to 78 µs a row. Tuning had run out, so we changed the design.
 
-**What we would do next.** Keep the trees in arrays and grow them in one compiled call a step, or split a step in
-two so that one half's kernels overlap the other's Python. With accelerators the same Python would be the limit, so this is the bottleneck to remove first.
+## Trees in arrays
+
+The cost went by the window because every guess was a Python object that was made, valued, walked and ranked one at a time.
+Now the `Attempt` keeps only what exactness rests on: a dictionary from parent and token to cell. All opinion (chances, survival,
+the n-gram index) lives in arrays in `ring/guessing/`, and a step makes four compiled calls over all attempts together.
+
+Walking *every* tree at every step then took 0.6 ms, so the bookkeeping of which trees had changed, and the rule that only the latest window may
+grow, both went. In virtual time the old and the new agree within 3% on eight cells, which is how we checked the rewrite.
+
+| `steady`, median stream; 32 quiet cores, three runs each | tokens a second | the head's measured step, ms + µs a row |
+|---|---|---|
+| Python trees (`bf9a2dd`) | 11.9, 12.1, 12.3 | 6.0+78, 8.7+60, 6.3+78 |
+| with [a compiled early head](guess-time.md) (`eb33509`) | 12.3, 12.6, 12.7 | 6.4+61, 5.8+76, 6.6+64 |
+| the same, with eight threads for five | 12.1, 12.2, 12.9 | |
+| **with compiled trees too** (`a1b1a40`) | **13.5, 14.0, 14.0** | 7.8+46, 7.9+43, 4.3+58 |
+| the same, with eight threads | 13.8, 14.0, 14.1 | 5.0+64, 5.9+42, 5.9+40 |
+| in virtual time, where Python is free | 14.3 | 5+40 |
+
+The first three rows alternated, and so did the next two. `a1b1a40` also priced rows a little differently, which is worth 1% in virtual time.
+On `repetitive` the head was at its modelled cost already, and nothing changed.
+
+**What it cost.** 15 s more of compiling in `make setup`, and code that is stiffer to change: Numba has no `None` and few containers, and
+it mistyped two assignment expressions. A kernel called with a new type would stall every stream while it compiled, so a test checks that none is.
+
+**Wrong guesses.** We expected to need more: splitting a step so that kernels overlap Python, or sending a batch before the early head has looked.
+With the head within 2 to 5% of virtual time, neither was built. And on a machine with other work the rewrite seemed to gain nothing (11.8 tokens a
+second at a load of 31), because the kernels' threads were starved. Only the quiet machine showed it.
+
+**Where it stands.** The head's real time is now close to its modelled time, but with little to spare at 300 streams on this processor. On a slower
+one the meter sees it, the price rises and guesses thin out; nothing breaks. The bound on `steady` is again [the hit rate](budget.md).
