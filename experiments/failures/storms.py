@@ -81,7 +81,7 @@ def _speeds(axes: Axes, results: dict[Trial, Figures], column: Column, lone: boo
         axes.plot(column.xs, ratios, "o-", color=COLOURS[arm], label=NAMES[arm], markersize=4)
     axes.axhline(1, color=COLOURS["off"], label=NAMES["off"])
     axes.axhline(1 - REPORTED_LOSS, color=COLOURS["off"], linestyle=":", label=f"{REPORTED_LOSS:.0%} slower")
-    axes.set(yscale="log", ylim=(0.2, 14), yticks=(0.25, 0.6, 1, 2, 3, 5, 10))
+    axes.set(yscale="log", ylim=(0.2, 18), yticks=(0.25, 0.6, 1, 2, 3, 5, 10))
     axes.yaxis.set(major_formatter=ScalarFormatter(), minor_formatter=NullFormatter())
     axes.grid(alpha=0.25)
 
