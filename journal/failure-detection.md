@@ -41,4 +41,10 @@ so its word is now doubtful too, unless the ring has one stage.
 In the simulator (`tests/simulator/test_stories.py`), a connection that stalls for 1.5 s replaced a stage in 4 of 4 runs without the
 second link, and outages of 0.9 to 8 s did in 12 of 12 without the second's wait. Now none does. One dead stage is noticed as soon as before.
 **The price is a second more** when a stage loses both its neighbours at once, or is deaf, or when only gateways can tell that a head is gone.
+
+The audit on real machines then found that outages of 1 and 5 s still replaced a live stage. Our story had let each connection back off for 0.6 s at most,
+but TCP doubles its wait, so one may stay silent for as long again as the outage. A story that does so failed in 8 of 18 runs. Now a stage that
+has been hearing nobody excuses its neighbour for that long, which left 2, both a gateway's word. So once two nodes have withdrawn doubtful suspicions, the planner
+believes no doubtful one for 5 s, and none fails. A real death in the seconds after an outage is noticed that much later.
+
 A stall of the whole path between two stages still looks like a death, and in a ring of two nobody is a witness.

@@ -46,6 +46,9 @@ def test_the_gradient_is_that_of_the_loss() -> None:
     replace_by_gradient(gradient.numpy(), p.numpy())
 
     assert (gradient - logits.grad).norm() < 0.05 * logits.grad.norm(), "tokens in one bin share a slope"
+    # The cross-entropy's part is about as small as that error, so it is looked for by itself.
+    part = CROSS_ENTROPY * (q.detach() - p)
+    assert abs(((gradient - logits.grad) * part).sum() / part.square().sum()) < 0.5
 
 
 def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:

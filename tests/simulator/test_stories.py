@@ -140,6 +140,22 @@ def test_an_outage_of_the_whole_network_replaces_nothing(outage_s, seed):
     assert sim.plans == plans
 
 
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("outage_s", [1.5, 3, 4.8])
+def test_nor_does_one_after_which_a_connection_backs_off_for_as_long_again(outage_s, seed):
+    """As TCP does, since it doubles its wait with each loss."""
+    sim = Simulation(seed=seed)
+    under_way(sim)
+    plans = sim.plans
+    sim.network.cut([(None, None)])
+    sim.run_for(outage_s)
+    for end in sim.network.ends.values():
+        end.stall(sim.rng.choice([0, sim.rng.uniform(0, outage_s)]))
+    sim.network.heal()
+    assert_unnoticed(sim, longest_gap_s=2 * outage_s + 3)
+    assert sim.plans == plans
+
+
 @pytest.mark.parametrize("first", range(2))
 def test_two_stages_that_each_hear_nobody_still_get_their_neighbours_replaced(first):
     sim = Simulation()

@@ -14,6 +14,8 @@ SUSPECTED_FOR_S = 10.0
 ABSENT_GRACE_S = 5.0
 # A doubtful suspicion may have been held up by an outage that is now over. If so, it is soon withdrawn.
 DOUBTFUL_GRACE_S = 1.0
+# If several are, there was an outage, after which other nodes' connections may back off for this long.
+SETTLING_S = 5.0
 
 
 class _Accusation(NamedTuple):
@@ -28,6 +30,7 @@ class Evidence:
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
         self._standing = Stopwatch[_Accusation]()
+        self._withdrawn_s: dict[Peer, float] = {}  # When each took back a doubtful suspicion.
         self._accused_s: dict[_Accusation, float] = {}  # When each was last seen standing.
         self._suspected_s: dict[Peer, float] = {}
         self._blamed: set[Peer] = set()
@@ -80,10 +83,21 @@ class Evidence:
         return self._now_s - self._arrived_s[peer]
 
     def _believed(self) -> list[_Accusation]:
-        members = self._view.members.values()
-        self._standing.observe((_Accusation(m.peer, s) for m in members for s in m.suspicions), self._now_s)
+        made = [_Accusation(m.peer, s) for m in self._view.members.values() for s in m.suspicions]
+        self._withdrawn_s = {p: at for p, at in self._withdrawn_s.items() if self._now_s - at < SETTLING_S}
+        self._withdrawn_s |= {
+            a.accuser: self._now_s for a in self._standing.seconds if self._was_false_alarm(a)
+        }
+        self._standing.observe(made, self._now_s)
+        grace_s = math.inf if len(self._withdrawn_s) > 1 else DOUBTFUL_GRACE_S
         standing = self._standing.seconds.items()
-        return [each for each, for_s in standing if not each.suspicion.doubtful or for_s >= DOUBTFUL_GRACE_S]
+        return [each for each, for_s in standing if not each.suspicion.doubtful or for_s >= grace_s]
+
+    def _was_false_alarm(self, accusation: _Accusation) -> bool:
+        """Whether a node that heard nobody has withdrawn its word, though nothing was replaced."""
+        accuser, suspicion = self.member(accusation.accuser), accusation.suspicion
+        current = any(plan.generation == suspicion.generation for plan in self._view.plans.values())
+        return suspicion.doubtful and current and accuser is not None and not accuser.suspicions
 
     def _hear_workers(self, believed: list[_Accusation]) -> None:
         plans = self._view.plans.values()
