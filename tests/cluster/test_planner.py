@@ -248,6 +248,18 @@ def test_a_standby_takes_over_and_is_refilled_in_the_same_generation():
     assert (refilled.generation, cluster.standbys()[2]) == (repaired.generation, "per2")
 
 
+def test_a_stage_that_left_its_city_gets_a_standby_there_when_the_city_returns():
+    cluster = Cluster(2, standby=True)
+    cluster.join("mel2")
+    del cluster.members["per0"], cluster.members["per1"]
+    cluster.accuse(2)
+    cluster.decide()
+    assert (cluster.workers()[2], cluster.standbys()[2]) == ("mel2", None)
+    cluster.join("per2")
+    cluster.decide(after_s=1)
+    assert cluster.standbys() == ["syd1", "mel1", "per2", "bri1"]
+
+
 def test_a_lost_city_is_rebuilt_on_stolen_standbys_before_its_leases_lapse():
     cluster = Cluster(4, rings=2, standby=True)
     for ring in (0, 1):

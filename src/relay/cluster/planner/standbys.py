@@ -1,4 +1,8 @@
-"""Gives each seat a standby in its own city, while there are spares."""
+"""Gives each seat a standby in its own city, while there are spares.
+
+A stage that had to leave its city may find none where it is. It then takes one from a city that its
+ring has no stage in, which is likely to be the one that it left.
+"""
 
 from msgspec.structs import replace
 
@@ -25,9 +29,15 @@ def _standby(draft: Draft, plan: Plan, seat: Seat, spares: list[Member]) -> Peer
         and not draft.evidence.is_draining(seat.standby)
     ):
         return seat.standby
-    for spare in spares:
-        roomy = affordable_pages(spare, len(seat.layers), draft.settings) >= plan.capacity_pages
-        if roomy and spare.peer.site == seat.worker.site:
-            spares.remove(spare)
-            return spare.peer
-    return None
+    home, visited = seat.worker.site, [each.worker.site for each in plan.seats]
+    displaced = visited.count(home) > 1
+    able = (
+        spare
+        for spare in spares
+        if (spare.peer.site == home or (displaced and spare.peer.site not in visited))
+        and affordable_pages(spare, len(seat.layers), draft.settings) >= plan.capacity_pages
+    )
+    if (chosen := min(able, key=lambda spare: spare.peer.site != home, default=None)) is None:
+        return None
+    spares.remove(chosen)
+    return chosen.peer
