@@ -15,7 +15,7 @@ from relay.model.kernels.jit import aligned
 from relay.model.pages import PagePool
 
 # Pages kept only for the prefix cache make the process grow up to the larger of these, and no further.
-IDLE_SHARE = 0.36
+IDLE_SHARE = 0.45
 IDLE_BYTES = 256 * 2**20
 
 
