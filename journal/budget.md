@@ -97,4 +97,4 @@ Stopping rows brought a bug that we found by reading: a stopped row stayed among
 
 **The bound.** With [hindsight](hindsight.md) in the heads this reaches 2.79 in virtual time. Mending misses at random
 (`experiments/traced/synthetic.py`) shows that 3.0 needs a hit rate of 0.82, against their 0.78 on the same text. An early head of half the cost and the same
-hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](head-time.md) are within 3% of virtual time.
+hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](head-time.md) reach 2.72.

@@ -48,5 +48,7 @@ it mistyped two assignment expressions. A kernel called with a new type would st
 With the head within 2 to 5% of virtual time, neither was built. And on a machine with other work the rewrite seemed to gain nothing (11.8 tokens a
 second at a load of 31), because the kernels' threads were starved. Only the quiet machine showed it.
 
-**Where it stands.** The head's real time is now close to its modelled time, but with little to spare at 300 streams on this processor. On a slower
-one the meter sees it, the price rises and guesses thin out; nothing breaks. The bound on `steady` is again [the hit rate](budget.md).
+**Where it stands.** [Hindsight](hindsight.md) and looking at more rows then raised virtual time to 14.8, but the same quiet machine still gave 13.7 to 13.9
+(another gave 14.2 to 14.4). So the head has nothing to spare at 300 streams, and probably spends the better guesses' gain on making them. On a slower
+processor the meter sees it, the price rises and guesses thin out; nothing breaks. What is left of its time is mostly kernels, of which [the shortlist](guess-time.md) is the next to cut.
+The larger bound on `steady` is again [the hit rate](budget.md).
