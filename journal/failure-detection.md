@@ -46,5 +46,7 @@ The audit on real machines then found that outages of 1 and 5 s still replaced a
 but TCP doubles its wait, so one may stay silent for as long again as the outage. A story that does so failed in 8 of 18 runs. Now a stage that
 has been hearing nobody excuses its neighbour for that long, which left 2, both a gateway's word. So once two nodes have withdrawn doubtful suspicions, the planner
 believes no doubtful one for 5 s, and none fails. A real death in the seconds after an outage is noticed that much later.
+**That was not the whole cause.** On real machines, outages of 2, 3 and 8 s still replaced a stage in five of six cases, though every node had withdrawn its
+suspicion by then. The withdrawal probably waits on a backed-off connection to etcd. This is open.
 
 A stall of the whole path between two stages still looks like a death, and in a ring of two nobody is a witness.
