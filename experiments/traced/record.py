@@ -55,7 +55,7 @@ def _record(request: Request) -> dict[str, np.ndarray]:
     rows = Rows(np.full_like(cells, ours), cells, np.ones_like(cells))
     states = first.layers.run(rows, first.layers.embed(text))
     finals = rest.layers.run(rows._replace(sequences=np.full_like(cells, theirs)), states)
-    first.early_head.note(rows, text, states)
+    first.early_head.note(rows, states)
     followers, lengths = hints_along(text)
     early, fed = [], 0
     for last in range(len(prompt) - 1, len(text) - 1):

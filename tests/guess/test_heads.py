@@ -58,7 +58,7 @@ class Bench:
 
     def note(self, rows: Rows, tokens: Ints) -> np.ndarray:
         states = self.layers.run(rows, self.layers.embed(tokens))
-        self.early.note(rows, tokens, states)
+        self.early.note(rows, states)
         return states
 
     def absorb(self, cells: Ints) -> None:

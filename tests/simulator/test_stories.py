@@ -125,35 +125,34 @@ def test_a_stage_that_beats_but_whose_windows_never_come_is_replaced():
     assert sim.stage(1) != name
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("outage_s", [0.9, 1.5, 4, 8])
-def test_an_outage_of_the_whole_network_replaces_nothing(outage_s, seed):
+def assert_outage_replaces_nothing(seed, outage_s, back_off_s, longest_gap_s):
     sim = Simulation(seed=seed)
     under_way(sim)
     plans = sim.plans
     sim.network.cut([(None, None)])
     sim.run_for(outage_s)
     for end in sim.network.ends.values():
-        end.stall(sim.rng.uniform(0, 0.6))  # Each connection has backed off by itself.
+        end.stall(back_off_s(sim.rng))  # Each connection has backed off by itself.
     sim.network.heal()
-    assert_unnoticed(sim, longest_gap_s=outage_s + 3)
+    assert_unnoticed(sim, longest_gap_s=longest_gap_s)
     assert sim.plans == plans
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("outage_s", [0.9, 1.5, 4, 8])
+def test_an_outage_of_the_whole_network_replaces_nothing(outage_s, seed):
+    assert_outage_replaces_nothing(
+        seed, outage_s, lambda rng: rng.uniform(0, 0.6), longest_gap_s=outage_s + 3
+    )
 
 
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("outage_s", [1.5, 3, 4.8])
 def test_nor_does_one_after_which_a_connection_backs_off_for_as_long_again(outage_s, seed):
     """As TCP does, since it doubles its wait with each loss."""
-    sim = Simulation(seed=seed)
-    under_way(sim)
-    plans = sim.plans
-    sim.network.cut([(None, None)])
-    sim.run_for(outage_s)
-    for end in sim.network.ends.values():
-        end.stall(sim.rng.choice([0, sim.rng.uniform(0, outage_s)]))
-    sim.network.heal()
-    assert_unnoticed(sim, longest_gap_s=2 * outage_s + 3)
-    assert sim.plans == plans
+    assert_outage_replaces_nothing(
+        seed, outage_s, lambda rng: rng.choice([0, rng.uniform(0, outage_s)]), longest_gap_s=2 * outage_s + 3
+    )
 
 
 @pytest.mark.parametrize("first", range(2))

@@ -13,13 +13,12 @@ import structlog
 
 from relay.cluster import wire
 from relay.cluster.plan import Member, Peer, Plan
-from relay.cluster.silence import Silence
+from relay.cluster.silence import DEAD_LINK_S, Silence
 from relay.link.connection import Connection, Dialer
 from relay.link.tls import Credentials
 from relay.link.warmup import WarmUp
 from relay.ring.messages import ProtocolError
 
-DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
 BEAT = wire.encode(wire.Beat())
 
 log = structlog.get_logger()

@@ -93,7 +93,7 @@ class Early:
         self.note_share = noting / layer_weights
         self.guess_share = (count_weights(tensors) - noting - looked_up) / layer_weights
 
-    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
+    def note(self, rows: Rows, states: Floats) -> None:
         assert states.shape == (len(rows.cells), self._layers.width), states.shape
         cache, rows = self._layers.cache.cells, kernel_rows(rows)
         note(self._memory, cache, rows, kernel_floats(states), threads())

@@ -54,7 +54,7 @@ class Heads:
         rows = Rows(zero + sequence, zero, zero + 1)
         states = layers.run(rows, layers.embed(zero))
         head.skip(rows)
-        head.note(rows, zero, states)
+        head.note(rows, states)
         head.absorb(zero[:0], zero[:0], b"")
         head.guess(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
         layers.close(sequence)

@@ -38,7 +38,7 @@ class EarlyHead(Protocol):
     def guess_share(self) -> float:
         """The share of one layer's weights that `guess` runs."""
 
-    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
+    def note(self, rows: Rows, states: Floats) -> None:
         """Remember rows that the stage has just run, for later guesses to attend to."""
 
     def skip(self, rows: Rows) -> None:

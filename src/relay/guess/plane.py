@@ -45,7 +45,7 @@ def write_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats)
         parts = cache.planes[page, plane.number, head * plane.spacing]
         first_value = slot * (parts.shape[1] // PAGE_CELLS)
         for at in range(plane.words):
-            key, value = 2 * head * plane.words + at, 2 * (plane.heads + head) * plane.words + at
+            key, value = _columns(plane, head, at)
             parts[KEYS, at * PAGE_CELLS + slot] = _to_word(entry[key], entry[key + plane.words])
             parts[VALUES, first_value + at] = _to_word(entry[value], entry[value + plane.words])
 
@@ -57,7 +57,7 @@ def read_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats) 
         parts = cache.planes[page, plane.number, head * plane.spacing]
         first_value = slot * (parts.shape[1] // PAGE_CELLS)
         for at in range(plane.words):
-            key, value = 2 * head * plane.words + at, 2 * (plane.heads + head) * plane.words + at
+            key, value = _columns(plane, head, at)
             entry[key], entry[key + plane.words] = _from_word(parts[KEYS, at * PAGE_CELLS + slot])
             entry[value], entry[value + plane.words] = _from_word(parts[VALUES, first_value + at])
 
@@ -66,9 +66,7 @@ def read_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats) 
 def read_flag(plane: Plane, cache: Cells, sequence: int, cell: int) -> float:
     """The last column of the first head's key, without the cost of reading the whole entry."""
     page, slot = locate(cache.tables, sequence, cell)
-    return float(
-        _from_word(cache.planes[page, plane.number, 0, KEYS, (plane.words - 1) * PAGE_CELLS + slot])[1]
-    )
+    return float(_from_word(cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, slot)])[1])
 
 
 @kernel
@@ -76,7 +74,7 @@ def clear_flags(plane: Plane, cache: Cells, rows: Rows) -> None:
     """The rest of these entries then means nothing."""
     for row in range(len(rows.cells)):
         page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
-        cache.planes[page, plane.number, 0, KEYS, (plane.words - 1) * PAGE_CELLS + slot] = 0
+        cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, slot)] = 0
 
 
 @inline
@@ -84,6 +82,17 @@ def unpack(words: Vector) -> tuple[Vector, Vector]:
     """Columns from the first half of a head, and from the second."""
     bits = to_bits(words)
     return from_bits(bits & UPPER_HALF), from_bits(bits << HALF_BITS)
+
+
+@inline
+def _columns(plane: Plane, head: int, word: int) -> tuple[int, int]:
+    """Where in an entry the first half of a head's key word is, and of its value word."""
+    return 2 * head * plane.words + word, 2 * (plane.heads + head) * plane.words + word
+
+
+@inline
+def _flag_word(plane: Plane, slot: int) -> int:
+    return (plane.words - 1) * PAGE_CELLS + slot
 
 
 @inline

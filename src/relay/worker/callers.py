@@ -8,9 +8,9 @@ from dataclasses import dataclass
 import structlog
 
 from relay.cluster import wire
-from relay.cluster.links import BEAT, DEAD_LINK_S
+from relay.cluster.links import BEAT
 from relay.cluster.plan import Peer
-from relay.cluster.silence import Silence
+from relay.cluster.silence import DEAD_LINK_S, Silence
 from relay.link.connection import Connection
 from relay.ring.messages import ProtocolError
 

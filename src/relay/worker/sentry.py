@@ -8,12 +8,11 @@ stage after us is a witness: if it has fallen silent too, the fault is probably 
 import math
 
 from relay.cluster.plan import Peer, Suspicion
-from relay.cluster.silence import FIRST_CONTACT_S, Silence
+from relay.cluster.silence import DEAD_LINK_S, FIRST_CONTACT_S, Silence
 
 # Both are times the silence after which a stage is suspected.
 _STALLED_LINK = 3.0  # A stage that lives, but whose windows do not come, is no use in the end.
 _LOST_WITNESS = 0.5  # Less than one, because an outage does not reach every link at the same moment.
-_MAX_BACK_OFF_S = 5.0  # A link that has been silent for longer has been dialled anew.
 
 
 class Sentry:
@@ -29,7 +28,8 @@ class Sentry:
         """A neighbour that stays through a change of generation gets no fresh start."""
         witness = following if following != previous else None
         if previous != self._previous:
-            self._start_afresh(now_s)
+            self._on_any_link = Silence(now_s, FIRST_CONTACT_S)
+            self._on_ring_link = Silence(now_s, FIRST_CONTACT_S)
             self._excused_until_s = -math.inf
         if witness != self._witness:
             self._from_witness = Silence(now_s, FIRST_CONTACT_S)
@@ -69,9 +69,5 @@ class Sentry:
         """If we had been hearing nobody, an outage has ended. Other links may back off for as long again."""
         outage_s = min(self._on_any_link.seconds, self._from_witness.seconds)
         if self._witness and outage_s >= _LOST_WITNESS * self._suspect_after_s:
-            patience_s = min(outage_s, _MAX_BACK_OFF_S) + FIRST_CONTACT_S + self._suspect_after_s
+            patience_s = min(outage_s, DEAD_LINK_S) + FIRST_CONTACT_S + self._suspect_after_s
             self._excused_until_s = now_s + patience_s
-
-    def _start_afresh(self, now_s: float) -> None:
-        self._on_any_link = Silence(now_s, FIRST_CONTACT_S)
-        self._on_ring_link = Silence(now_s, FIRST_CONTACT_S)

@@ -9,11 +9,11 @@ import pydantic_core
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, ValidationError
 
 from relay.gateway.errors import ApiError, bad_field
+from relay.ring.checks import MAX_LOGPROBS
 
 MAX_CHOICES = 64  # For one request, over all its prompts.
 MAX_STOPS = 16
 MAX_STOP_CHARS = 256
-MAX_LOGPROBS = 20
 MAX_BIASED_TOKENS = 1024
 MAX_NAME_CHARS = 256
 

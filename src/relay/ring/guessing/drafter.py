@@ -34,16 +34,16 @@ class Drafter:
         return self._surplus > 0
 
     def review(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Review:
-        noting = self._note(windows, tokens, ran, price)
+        noting = self._note(windows, ran, price)
         worth_a_look = price < LOOK_PRICE and self._forest.attempts
         return Review(noting, self._guess(windows, tokens, ran, price) if worth_a_look else Work())
 
-    def _note(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
+    def _note(self, windows: Sequence[Window], ran: Ran, price: float) -> Work:
         speculating = [price < _NOTE_PRICE and window.attempt in self._forest.attempts for window in windows]
         wanted = np.repeat(speculating, [len(window.tokens) for window in windows])[ran.computed]
         noted, skipped = ran.computed[wanted], ran.computed[~wanted]
         if len(noted):
-            self._head.note(pick(ran.rows, noted), tokens[noted], ran.outputs[noted])
+            self._head.note(pick(ran.rows, noted), ran.outputs[noted])
         if len(skipped):
             self._head.skip(pick(ran.rows, skipped))
         return Work().plus(self._head.note_share, len(noted))

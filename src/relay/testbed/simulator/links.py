@@ -4,9 +4,8 @@ from collections.abc import Callable, Container
 from functools import partial
 
 from relay.cluster import wire
-from relay.cluster.links import DEAD_LINK_S
 from relay.cluster.plan import Member, Peer, Plan
-from relay.cluster.silence import Silence
+from relay.cluster.silence import DEAD_LINK_S, Silence
 from relay.link.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
 from relay.testbed.simulator.network import End, Network
 from relay.testbed.simulator.world import Process
