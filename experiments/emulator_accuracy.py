@@ -18,7 +18,7 @@ from multiprocessing.synchronize import Event
 import psutil
 import uvloop
 
-from relay.link import tcp
+from relay.transport import tcp
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy

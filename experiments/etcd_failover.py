@@ -15,12 +15,12 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from relay.cluster.election import run_planner
-from relay.cluster.membership import Membership
-from relay.cluster.plan import Member, Peer
-from relay.cluster.planner import Planner, Settings
-from relay.link.certificates import issue
-from relay.link.tls import Credentials
+from relay.control.election import run_planner
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer
+from relay.control.planner import Planner, Settings
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.etcd import Etcd, running_etcd

@@ -7,8 +7,8 @@ import time
 import timeit
 from itertools import pairwise
 
-from relay.cluster.plan import View
-from relay.cluster.planner import Planner, Settings
+from relay.control.plan import View
+from relay.control.planner import Planner, Settings
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.simulation import FINGERPRINT
 

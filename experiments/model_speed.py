@@ -12,8 +12,8 @@ import numpy as np
 import psutil
 
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Draw, Rows, Sampling
-from relay.model.layers import LayerRange, set_threads, warm
+from relay.backend.interface import Draw, Rows, Sampling
+from relay.backend.layers import LayerRange, set_threads, warm
 
 THREADS = (1, 2, 4)
 # (sequences open, cells in each, sequences in a step, rows for each)

@@ -20,7 +20,7 @@ from importlib.resources import files
 from itertools import combinations
 from pathlib import Path
 
-from relay.link.certificates import issue
+from relay.transport.certificates import issue
 from relay.testbed.layout import MAX_THREADS, NODE_ENVIRONMENT
 from relay.testbed.options import flags
 from relay.testbed.processes import RELAY, Process, ProcessGroup, last_line, wait_until

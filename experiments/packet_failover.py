@@ -21,8 +21,8 @@ from pathlib import Path
 import httpx
 
 from experiments.packet_cluster import PORT, Cities, join, start_gateway, start_worker
-from relay.link.certificates import issue
-from relay.link.tls import Credentials
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
 from relay.testbed.chaos.findings import examine
 from relay.testbed.chaos.stalls import stall_after
 from relay.testbed.etcd import member_command
@@ -31,7 +31,7 @@ from relay.testbed.profile import DEFAULT_PROFILE, load_profile
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle
-from relay.testbed.traffic.promises import Judge
+from relay.testbed.traffic.promises import Verifier
 from relay.testbed.traffic.synthetic import find_workload
 
 SHOWN_S = 4.0
@@ -118,7 +118,7 @@ def main() -> None:
             records = traffic.records()
         for at_s, event in sorted(timeline(cities, fault_s)):
             print(f"{at_s:5.2f} s  {event}")
-    findings = examine(records, oracle.expected, Judge())
+    findings = examine(records, oracle.expected, Verifier())
     print(f"{victims}: {stall_after([fault_s], records)}, {len(findings.breaches)} breaches")
 
 

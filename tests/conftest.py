@@ -5,9 +5,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from relay.link.certificates import issue
-from relay.link.tls import Credentials
-from relay.model.cores import cores
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
+from relay.backend.cores import cores
 from relay.testbed.layout import NODE_ENVIRONMENT
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options

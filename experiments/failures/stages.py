@@ -2,7 +2,7 @@
 
 from relay.ring.machine import Step, Work
 from relay.ring.stage import Stage
-from relay.ring.tail import Tail
+from relay.ring.last_stage import LastStage
 
 SLOWNESS = 3  # Times the cost of a row.
 PAUSE_STEPS, PAUSE_EVERY_S = 200, 3.0  # Half a second, at 2.5 ms a layer's step.
@@ -25,7 +25,7 @@ class PausingStage(Stage):
         return Step(step.work.joined(Work(PAUSE_STEPS)))
 
 
-class UnskippingTail(Tail):
+class UnskippingTail(LastStage):
     """Pays for the rows that it knows to be wrong. Its `skipped_rows` are those that it could have spared."""
 
     def step(self, now_s):

@@ -15,7 +15,7 @@ from experiments.traced.ring import Ring, Shares
 from experiments.traced.synthetic import coin_flips
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
-from relay.ring.tail import Tail
+from relay.ring.last_stage import LastStage
 from relay.testbed.profile import load_profile
 
 LONE_REQUESTS = 20
@@ -50,10 +50,10 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
     if trial.arm in REPAIR_TRIPS:
         guesser = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
         speculation = SimpleNamespace(guesser=lambda *_: guesser)
-        machines["Head"] = partial(RepairingHead, repairs)
+        machines["FirstStage"] = partial(RepairingHead, repairs)
     else:
         speculation = Speculation.parse(trial.arm)
-    with patch.multiple("relay.worker.occupant", **machines):
+    with patch.multiple("relay.worker.stage_runner", **machines):
         ring = Ring(traces, profile, speculation, shares)
     outcome = ring.run(1 if trial.lone else None)
     tally, (_, *loads) = outcome.statuses[-1].tally, outcome.statuses[-1].loads
@@ -80,6 +80,6 @@ def _traces(folder: Path, trial: Trial) -> list[Trace]:
 
 
 def _later_stages(trial: Trial) -> dict:
-    kinds = [Stage, PERTH[trial.perth], Tail if trial.skipping else UnskippingTail]
+    kinds = [Stage, PERTH[trial.perth], LastStage if trial.skipping else UnskippingTail]
     *middles, tail = kinds if trial.fence else map(unfenced, kinds)
-    return {"Stage": lambda *arguments: middles.pop(0)(*arguments), "Tail": tail}
+    return {"Stage": lambda *arguments: middles.pop(0)(*arguments), "LastStage": tail}

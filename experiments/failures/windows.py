@@ -9,7 +9,7 @@ from experiments.traced.record import Trace
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.fixed import Fixed
 from relay.ring.guessing.guesser import Wants
-from relay.ring.head import Head
+from relay.ring.first_stage import FirstStage
 
 WINDOW = 8
 
@@ -47,7 +47,7 @@ class Repairs:
     early_rejects: int = 0
 
 
-class RepairingHead(Head):
+class RepairingHead(FirstStage):
     """A reject before a window's last guess holds the attempt while further batches go round the ring."""
 
     def __init__(self, repairs: Repairs, *arguments) -> None:

@@ -16,14 +16,14 @@ from torch import Tensor, nn
 from torch.nn import functional
 from torch.nn.utils import parameters_to_vector
 
-from relay.guess.distill.lessons import ROWS, Lesson, plain_lesson, random_lags, random_lesson
-from relay.guess.distill.network import Network
-from relay.guess.distill.parts import Mlp, filled, linear
-from relay.guess.distill.recall import KNOBS_AT_FIRST, MASKED
-from relay.guess.distill.samples import Sample, studied_and_held_out
-from relay.guess.distill.teacher import Teacher
-from relay.guess.distill.training import Optimizer
-from relay.guess.heads import load_heads
+from relay.speculation.distill.lessons import ROWS, Lesson, plain_lesson, random_lags, random_lesson
+from relay.speculation.distill.network import Network
+from relay.speculation.distill.parts import Mlp, filled, linear
+from relay.speculation.distill.recall import KNOBS_AT_FIRST, MASKED
+from relay.speculation.distill.samples import Sample, studied_and_held_out
+from relay.speculation.distill.teacher import Teacher
+from relay.speculation.distill.training import Optimizer
+from relay.speculation.heads import load_heads
 from relay.model.checkpoint import open_checkpoint
 
 TOY = open_checkpoint()

@@ -16,14 +16,14 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from relay.guess.distill.lessons import MAX_LAG
-from relay.guess.distill.samples import OUTPUT_TOKENS, Sample, Writer
-from relay.guess.heads import Heads, load_heads
-from relay.guess.interface import Hints
-from relay.guess.ngram import hints_along
+from relay.speculation.distill.lessons import MAX_LAG
+from relay.speculation.distill.samples import OUTPUT_TOKENS, Sample, Writer
+from relay.speculation.heads import Heads, load_heads
+from relay.speculation.interface import Hints
+from relay.speculation.ngram import hints_along
 from relay.model.checkpoint import Checkpoint, open_checkpoint
-from relay.model.interface import PAGE_CELLS, Draw, Rows, Sampling
-from relay.model.layers import LayerRange
+from relay.backend.interface import PAGE_CELLS, Draw, Rows, Sampling
+from relay.backend.layers import LayerRange
 
 AT_ONCE = 20
 Trace = dict[str, np.ndarray]  # Each is [request, token] or [request, token, choice].

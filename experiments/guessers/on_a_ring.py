@@ -13,9 +13,9 @@ import typer
 
 from experiments.traced.record import SEED, Trace
 from experiments.traced.ring import Ring
-from relay.guess.heads import load_heads
+from relay.speculation.heads import load_heads
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Batch, Job, Submit
 from relay.ring.speculation import Speculation
 from relay.testbed.profile import load_profile

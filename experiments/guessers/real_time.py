@@ -12,13 +12,13 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from relay.guess.distill.corpus import Prompts, read_corpus
-from relay.guess.heads import load_heads
-from relay.guess.interface import Hints
-from relay.guess.ngram import hints_along
+from relay.speculation.distill.corpus import Prompts, read_corpus
+from relay.speculation.heads import load_heads
+from relay.speculation.interface import Hints
+from relay.speculation.ngram import hints_along
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import PAGE_CELLS, Draw, Rows, Sampling
-from relay.model.layers import LayerRange, set_threads
+from relay.backend.interface import PAGE_CELLS, Draw, Rows, Sampling
+from relay.backend.layers import LayerRange, set_threads
 
 STREAMS, STEP_STREAMS, WINDOW_ROWS, STEPS = 300, 90, 2, 60
 WRITTEN_ROWS = 256  # Of each stream, that have been guessed after and verified.

@@ -16,14 +16,14 @@ import typer
 from torch import Tensor, nn
 from torch.nn.utils import parameters_to_vector
 
-from relay.guess.distill import recipe
-from relay.guess.distill.corpus import read_corpus
-from relay.guess.distill.lessons import ROWS, Lesson, plain_lesson, random_lags
-from relay.guess.distill.network import Network
-from relay.guess.distill.parts import normed
-from relay.guess.distill.samples import Sample, studied_and_held_out
-from relay.guess.distill.training import Optimizer
-from relay.guess.shape import Shape
+from relay.speculation.distill import recipe
+from relay.speculation.distill.corpus import read_corpus
+from relay.speculation.distill.lessons import ROWS, Lesson, plain_lesson, random_lags
+from relay.speculation.distill.network import Network
+from relay.speculation.distill.parts import normed
+from relay.speculation.distill.samples import Sample, studied_and_held_out
+from relay.speculation.distill.training import Optimizer
+from relay.speculation.shape import Shape
 from relay.model.checkpoint import open_checkpoint
 
 TOY = open_checkpoint()
@@ -47,7 +47,7 @@ class Variant(msgspec.Struct, forbid_unknown_fields=True):
     cross_entropy: float = 0.2
 
 
-class Head(Network):
+class FirstStage(Network):
     def __init__(self, variant: Variant) -> None:
         super().__init__(TOY.config, Shape(0, variant.mlps, variant.joined_heads, variant.table_width, 16))
         self.variant, self.gates = variant, nn.Linear(WIDTH, 5)
@@ -94,7 +94,7 @@ def follower_counts(tokens: Tensor, order: int) -> Tensor:
     return by_token(tokens, alike.float())
 
 
-def compare(head: Head, path: Path, rng: np.random.Generator) -> tuple[Tensor, Tensor]:
+def compare(head: FirstStage, path: Path, rng: np.random.Generator) -> tuple[Tensor, Tensor]:
     """The head's log-probabilities and the model's."""
     sample = Sample.load(path)
     lesson, temperature = plain_lesson(sample, random_lags(rng, HIT_RATE)), sample.temperature.clip(0.7, 1.5)
@@ -116,7 +116,7 @@ def write(folder: Path, minutes: float = 10, layers: int = 2, seed: int = 0) -> 
 def train(folder: Path, options: str, steps: int = 1200) -> None:
     torch.set_num_threads(1)
     variant, rng = msgspec.json.decode(options, type=Variant), np.random.default_rng(0)
-    head, (studied, held_out) = Head(variant), studied_and_held_out(folder)
+    head, (studied, held_out) = FirstStage(variant), studied_and_held_out(folder)
     optimizer = Optimizer(head, WIDTH)
     for step in range(steps):
         head.zero_grad()

@@ -16,8 +16,8 @@ from human_eval.data import read_problems
 from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Sampling
-from relay.model.reference import Task, decode_all
+from relay.backend.interface import Sampling
+from relay.backend.reference import Task, decode_all
 from relay.testbed.traffic.workload import Request
 
 MAX_ANSWER_TOKENS = 320

@@ -3,7 +3,7 @@
 import numpy as np
 
 from experiments.traced.record import Trace
-from relay.guess.interface import Choices
+from relay.speculation.interface import Choices
 
 
 class Played:

@@ -13,12 +13,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from relay.guess.heads import load_heads
-from relay.guess.interface import Choices, Hints
-from relay.guess.ngram import hints_along
+from relay.speculation.heads import load_heads
+from relay.speculation.interface import Choices, Hints
+from relay.speculation.ngram import hints_along
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Draw, Rows, Sampling
-from relay.model.reference import decode, whole_model
+from relay.backend.interface import Draw, Rows, Sampling
+from relay.backend.reference import decode, whole_model
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from relay.worker.loading import load

@@ -9,14 +9,14 @@ import numpy as np
 
 from experiments.traced.backend import Played, PlayedHead
 from experiments.traced.record import Trace
-from relay.cluster.plan import Peer, Plan, Seat
-from relay.model.interface import Sampling
+from relay.control.plan import Peer, Plan, Seat
+from relay.backend.interface import Sampling
 from relay.ring.machine import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded
-from relay.worker.occupant import Occupant
-from relay.worker.post import Assignment
+from relay.worker.stage_runner import StageRunner
+from relay.worker.assignment import Assignment
 
 ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 256, 40
 HOP_OVERHEAD_S = 0.0005
@@ -68,7 +68,7 @@ class Ring:
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
         seats = tuple(Seat(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
         loader = self._loader(shares)
-        self._stages = [Occupant(loader, speculation, layer) for _ in seats]
+        self._stages = [StageRunner(loader, speculation, layer) for _ in seats]
         for number, stage in enumerate(self._stages):
             assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number, False)
             stage.prepare(assignment)

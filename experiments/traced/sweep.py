@@ -15,7 +15,7 @@ from pathlib import Path
 
 from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
-from relay.guess.heads import load_heads
+from relay.speculation.heads import load_heads
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.guessing import budget
 from relay.ring.speculation import Speculation

@@ -4,7 +4,7 @@ import numpy as np
 
 from experiments.traced.backend import Played
 from experiments.traced.record import Trace
-from relay.guess.interface import CHOICES, Choices
+from relay.speculation.interface import CHOICES, Choices
 
 
 def hit_rate(traces: list[Trace]) -> float:

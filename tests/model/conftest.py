@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
-from relay.model.layers import set_threads, warm
+from relay.backend.layers import set_threads, warm
 
 
 @pytest.fixture(scope="session")

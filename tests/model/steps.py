@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.model.interface import Floats, Layers, Rows
+from relay.backend.interface import Floats, Layers, Rows
 
 
 def rows_of(*rows: tuple[int, int, int]) -> Rows:

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from relay.model.interface import PAGE_CELLS
-from relay.model.kernels.cells import write_plane
-from relay.model.layers import LayerRange, kernel_rows
-from relay.model.pages import PagePool
+from relay.backend.interface import PAGE_CELLS
+from relay.backend.kernels.cells import write_plane
+from relay.backend.layers import LayerRange, kernel_rows
+from relay.backend.pages import PagePool
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 TOKENS = some_tokens(60)

@@ -14,11 +14,11 @@ import torch
 import transformers
 
 import relay
-from relay.guess.heads import default_path, load_heads
+from relay.speculation.heads import default_path, load_heads
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.gguf_tokenizer import build_tokenizer
-from relay.model.layers import LayerRange
-from relay.model.reference import whole_model
+from relay.backend.layers import LayerRange
+from relay.backend.reference import whole_model
 from tests.model.steps import feed, some_tokens
 
 TEXT = "def f(x):\n\n    return x*1234567 + 'café'  # It's ☃\r\n"

@@ -14,9 +14,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import relay
-from relay.model.interface import Draw, Sampling
-from relay.model.layers import LayerRange, set_threads
-from relay.model.reference import whole_model
+from relay.backend.interface import Draw, Sampling
+from relay.backend.layers import LayerRange, set_threads
+from relay.backend.reference import whole_model
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 examples = settings(max_examples=40, deadline=None)
@@ -139,9 +139,9 @@ def test_two_callers_may_share_the_threads(toy):
 
 BUILD_REPORT = """
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Sampling
-from relay.model.kernels.dense import TILE_COLUMNS
-from relay.model.reference import decode, whole_model
+from relay.backend.interface import Sampling
+from relay.backend.kernels.dense import TILE_COLUMNS
+from relay.backend.reference import decode, whole_model
 toy = open_checkpoint()
 print(TILE_COLUMNS, toy.fingerprint())
 model = whole_model(toy)

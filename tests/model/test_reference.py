@@ -8,8 +8,8 @@ from typer.testing import CliRunner
 
 from relay.cli import app
 from relay.errors import UserError
-from relay.model.interface import Draw, Sampling
-from relay.model.reference import decode, whole_model
+from relay.backend.interface import Draw, Sampling
+from relay.backend.reference import decode, whole_model
 from tests.model.steps import alone
 
 

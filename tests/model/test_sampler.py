@@ -7,9 +7,9 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from scipy import special, stats
 
-from relay.model.interface import Draw, Sampling
-from relay.model.reference import whole_model
-from relay.model.sampler import draw_tokens, noise, padded
+from relay.backend.interface import Draw, Sampling
+from relay.backend.reference import whole_model
+from relay.backend.sampler import draw_tokens, noise, padded
 from tests.model.steps import alone, some_tokens
 
 VOCABULARY = 50

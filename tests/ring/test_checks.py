@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from relay.model.interface import Logprobs
+from relay.backend.interface import Logprobs
 from relay.ring.checks import check_commits, check_verdicts
 from relay.ring.messages import Commit, Commits, ProtocolError, Verdict, Verdicts
 

@@ -4,9 +4,9 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.guess.interface import Choices
-from relay.guess.ngram import hints_along
-from relay.model.interface import Sampling
+from relay.speculation.interface import Choices
+from relay.speculation.ngram import hints_along
+from relay.backend.interface import Sampling
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.auction import Rules, Terms
 from relay.ring.guessing.forest import Forest

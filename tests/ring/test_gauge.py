@@ -1,6 +1,6 @@
 import numpy as np
 
-from relay.model.interface import Rows
+from relay.backend.interface import Rows
 from relay.ring.cache import Ran
 from relay.ring.gauge import Gauge
 from relay.ring.messages import Cost

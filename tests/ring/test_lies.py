@@ -8,18 +8,18 @@ from contextlib import suppress
 
 import pytest
 
-from relay.cluster import wire
-from relay.model.interface import Sampling
+from relay.control import wire
+from relay.backend.interface import Sampling
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
 from relay.testbed.chaos.forgery import Forger
 from relay.testbed.simulator import Simulation
-from relay.worker.occupant import Occupant
+from relay.worker.stage_runner import StageRunner
 
 LIE_SHARE = 0.1
 
 
-def deceive(occupant: Occupant, forger: Forger, outcomes: Counter[str]) -> None:
+def deceive(occupant: StageRunner, forger: Forger, outcomes: Counter[str]) -> None:
     """Stand on the link into a worker."""
     receive = occupant.receive
 

@@ -2,22 +2,22 @@
 
 from functools import partial
 
-from relay.cluster.plan import Peer, Plan, Seat
-from relay.model.interface import PAGE_CELLS, Sampling
+from relay.control.plan import Peer, Plan, Seat
+from relay.backend.interface import PAGE_CELLS, Sampling
 from relay.ring.machine import Mirror
 from relay.ring.messages import Cost, Job, Submit
 from relay.ring.speculation import Speculation
 from relay.testbed.simulator.models import tiny_checkpoint
 from relay.worker.loading import load
-from relay.worker.occupant import MIRROR_HOLD_S, Occupant
-from relay.worker.post import Assignment
+from relay.worker.stage_runner import MIRROR_HOLD_S, StageRunner
+from relay.worker.assignment import Assignment
 
 COST = Cost(0.01, 0)
 PROMPT_PAGES = 5
 JOB = Job("tenant", (1,) * PROMPT_PAGES * PAGE_CELLS, 400, Sampling(seed=1))
 
 
-def start_generation(occupant: Occupant, generation: int, now_s: float) -> None:
+def start_generation(occupant: StageRunner, generation: int, now_s: float) -> None:
     worker, standby = (Peer(name, 1, "perth", name) for name in ("worker", "standby"))
     seat = Seat(worker, 0, tiny_checkpoint().config.layers, COST, standby)
     assignment = Assignment(Plan(0, generation, generation, (seat,), 64), 0, standing_by=False)
@@ -26,15 +26,15 @@ def start_generation(occupant: Occupant, generation: int, now_s: float) -> None:
     occupant.receive(Submit(generation, generation, JOB, ()), 0, now_s)
 
 
-def pages_mirrored(occupant: Occupant, from_s: float, until_s: float) -> int:
+def pages_mirrored(occupant: StageRunner, from_s: float, until_s: float) -> int:
     pages, now_s = 0, from_s
     while (now_s := max(now_s, occupant.wake_s)) < until_s:
         pages += sum(len(each.message.keys) for each in occupant.advance(now_s) if isinstance(each, Mirror))
     return pages
 
 
-def serving() -> Occupant:
-    occupant = Occupant(partial(load, tiny_checkpoint(), None), Speculation("off"), COST)
+def serving() -> StageRunner:
+    occupant = StageRunner(partial(load, tiny_checkpoint(), None), Speculation("off"), COST)
     start_generation(occupant, 1, now_s=0)
     return occupant
 

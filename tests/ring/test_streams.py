@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.ring.speculation import Speculation
 from relay.testbed.simulator import Simulation

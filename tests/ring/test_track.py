@@ -3,8 +3,8 @@
 import pytest
 
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
-from relay.model.interface import Sampling
-from relay.model.layers import LayerRange
+from relay.backend.interface import Sampling
+from relay.backend.layers import LayerRange
 from relay.ring.cache import Cache, StepRows
 from relay.ring.messages import Gap, Opening, Roster, Window
 

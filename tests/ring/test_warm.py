@@ -2,7 +2,7 @@ import gc
 
 from numba.core.dispatcher import Dispatcher
 
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint

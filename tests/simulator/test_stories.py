@@ -11,7 +11,7 @@ from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.testbed.simulator.network import End
-from relay.worker.switchboard import MAX_UNSENT_MIRROR_BYTES
+from relay.worker.dispatcher import MAX_UNSENT_MIRROR_BYTES
 
 PROMPT = range(1, 50)
 

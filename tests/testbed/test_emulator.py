@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from relay.link import tcp
+from relay.transport import tcp
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy

@@ -8,7 +8,7 @@ from pathlib import Path
 import httpx
 import pytest
 
-from relay.link.tls import Credentials
+from relay.transport.tls import Credentials
 from relay.testbed.etcd import Etcd, EtcdError, EtcdMember, running_etcd
 from relay.testbed.processes import wait_until
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.gateway.insight.status import Node, Ring, Status
+from relay.gateway.monitoring.status import Node, Ring, Status
 from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
 from relay.testbed.chaos.injector import Fault
 from relay.testbed.chaos.script import Action, random_script

@@ -9,13 +9,13 @@ from pathlib import Path
 import httpx
 from msgspec.structs import replace
 
-from relay.cluster import keys, wire
-from relay.cluster.etcd import Etcd
-from relay.cluster.membership import Membership
-from relay.cluster.plan import Member, Peer, Plan, Seat, View
-from relay.link.connection import Connection, listen
-from relay.link.frames import header
-from relay.link.tls import Credentials
+from relay.control import keys, wire
+from relay.control.etcd import Etcd
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer, Plan, Seat, View
+from relay.transport.connection import Connection, listen
+from relay.transport.frames import header
+from relay.transport.tls import Credentials
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
 from relay.testbed.chaos.findings import tracebacks

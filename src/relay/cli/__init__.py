@@ -42,7 +42,7 @@ app.add_typer(fault, name="fault")
 
 
 def main() -> None:
-    from relay.link.tls import CredentialsError
+    from relay.transport.tls import CredentialsError
     from relay.model.config import CheckpointError
 
     try:

@@ -14,7 +14,7 @@ from relay.cli import options
 from relay.errors import UserError
 
 if TYPE_CHECKING:
-    from relay.guess.distill.recipe import Fit, Job
+    from relay.speculation.distill.recipe import Fit, Job
     from relay.model.checkpoint import Checkpoint
 
 
@@ -38,11 +38,11 @@ def distill(
     if importlib.util.find_spec("torch") is None:
         raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
 
-    from relay.guess.distill.corpus import read_corpus
-    from relay.guess.distill.recipe import Job, choose_shape
-    from relay.guess.heads import default_path, load_heads
+    from relay.speculation.distill.corpus import read_corpus
+    from relay.speculation.distill.recipe import Job, choose_shape
+    from relay.speculation.heads import default_path, load_heads
     from relay.model.checkpoint import open_checkpoint
-    from relay.model.cores import cores
+    from relay.backend.cores import cores
 
     checkpoint = open_checkpoint(model)
     config, out = checkpoint.config, out or default_path(checkpoint)
@@ -77,7 +77,7 @@ def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     """A user's request as the model's chat template lays it out, if it has one."""
     from relay.gateway.api.bodies import Message
     from relay.gateway.api.chat_template import ChatTemplate
-    from relay.guess.distill.corpus import REQUEST
+    from relay.speculation.distill.corpus import REQUEST
 
     if checkpoint.chat_template is None:
         return None
@@ -89,7 +89,7 @@ def _run(job: "Job", corpus: str, chat: str | None) -> "Fit":
     from rich.console import Console
     from rich.progress import BarColumn, Progress, TimeElapsedColumn
 
-    from relay.guess.distill import recipe
+    from relay.speculation.distill import recipe
 
     with Progress(
         "{task.description}", BarColumn(), TimeElapsedColumn(), console=Console(stderr=True)

@@ -18,7 +18,7 @@ def init(
     ] = None,
 ) -> None:
     """Issue a certificate for each node, from an authority that is made the first time."""
-    from relay.link.certificates import issue
+    from relay.transport.certificates import issue
 
     for name in names:
         if not re.fullmatch(r"\w[\w.-]{0,62}", name):

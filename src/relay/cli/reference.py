@@ -13,7 +13,7 @@ from relay.testbed.traffic.workload import read_lines
 if TYPE_CHECKING:
     from tokenizers import Tokenizer
 
-    from relay.model.reference import Task
+    from relay.backend.reference import Task
 
 
 class _Line(msgspec.Struct):
@@ -37,7 +37,7 @@ def reference(
     from rich.progress import track
 
     from relay.model.checkpoint import open_checkpoint
-    from relay.model.reference import decode_all
+    from relay.backend.reference import decode_all
 
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()
@@ -57,8 +57,8 @@ def reference(
 
 
 def _task(fields: dict[str, Any], tokenizer: "Tokenizer", context: int) -> "Task":
-    from relay.model.interface import Sampling
-    from relay.model.reference import Task
+    from relay.backend.interface import Sampling
+    from relay.backend.reference import Task
 
     line = msgspec.convert(fields, _Line, str_keys=True)
     prompt = tokenizer.encode(line.prompt).ids if isinstance(line.prompt, str) else line.prompt

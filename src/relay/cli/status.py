@@ -10,7 +10,7 @@ from relay.errors import UserError
 if TYPE_CHECKING:
     from rich.table import Table
 
-    from relay.gateway.insight.status import Node, Ring, Status
+    from relay.gateway.monitoring.status import Node, Ring, Status
 
 TIMEOUT_S = 10.0
 PIPE_COLUMNS = 200  # A pipe has no edge to wrap at.
@@ -27,7 +27,7 @@ def status(
     import msgspec
     from rich.console import Console
 
-    from relay.gateway.insight.status import Status
+    from relay.gateway.monitoring.status import Status
 
     document = _fetch(url, api_key)
     if as_json:

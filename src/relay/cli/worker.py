@@ -39,7 +39,7 @@ def worker(
     import uvloop
 
     from relay import logs
-    from relay.model.cores import cores
+    from relay.backend.cores import cores
     from relay.ring.messages import Cost
     from relay.ring.speculation import Speculation
     from relay.worker.process import WorkerSettings, serve
@@ -72,7 +72,7 @@ def worker(
 
 def _check_addresses(listen: str, advertise: str | None) -> tuple[str, int]:
     """Returns the host and port to listen on."""
-    from relay.link.tcp import split_address
+    from relay.transport.tcp import split_address
 
     try:
         host, port = split_address(listen)

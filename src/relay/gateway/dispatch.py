@@ -9,12 +9,12 @@ import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from relay.cluster.plan import Peer, Plan, Suspicion
-from relay.cluster.router import Router
-from relay.cluster.silence import Silence
-from relay.cluster.wire import ToGateway
+from relay.control.plan import Peer, Plan, Suspicion
+from relay.control.router import Router
+from relay.control.silence import Silence
+from relay.control.wire import ToGateway
 from relay.gateway.interface import Reason
-from relay.gateway.outlook import Outlook
+from relay.gateway.ring_health import RingHealth
 from relay.gateway.record import Record
 from relay.ring.messages import Admission, Cancel, Commit, Commits, Job, RingStatus, Submit
 
@@ -39,7 +39,7 @@ Effect = Send | Wake
 
 class Dispatcher:
     def __init__(self, stall_s: float, suspect_after_s: float) -> None:
-        self.outlooks: dict[int, Outlook] = {}
+        self.outlooks: dict[int, RingHealth] = {}
         self.recoveries = 0
         self._stall_s, self._suspect_after_s = stall_s, suspect_after_s
         self._versions: dict[int, int] = {}
@@ -92,7 +92,7 @@ class Dispatcher:
         effects = self._withdraw_from(plan.ring)
         self.outlooks.pop(plan.ring, None)
         if plan.seats:
-            self.outlooks[plan.ring] = Outlook(plan, before, self._suspect_after_s, now_s)
+            self.outlooks[plan.ring] = RingHealth(plan, before, self._suspect_after_s, now_s)
         return effects + self._place_waiting(now_s)
 
     def hear(self, head: Peer, now_s: float) -> None:
@@ -204,7 +204,7 @@ class Dispatcher:
             self._crowded_until_s = now_s + 2 * RETRY_S
         return []
 
-    def _choose(self, record: Record, usable: list[Outlook]) -> Outlook:
+    def _choose(self, record: Record, usable: list[RingHealth]) -> RingHealth:
         if len(usable) == 1:
             return usable[0]
         candidates = [outlook.candidate() for outlook in usable]

@@ -11,7 +11,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
-from relay.gateway.insight.page import live_page
+from relay.gateway.monitoring.page import live_page
 
 UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
 

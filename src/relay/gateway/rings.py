@@ -12,19 +12,19 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from relay.cluster import wire
-from relay.cluster.election import run_planner
-from relay.cluster.links import Links
-from relay.cluster.membership import Membership
-from relay.cluster.plan import Member, Peer, View
-from relay.cluster.planner import Planner, Settings
-from relay.cluster.silence import BEAT_S
+from relay.control import wire
+from relay.control.election import run_planner
+from relay.control.links import Links
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer, View
+from relay.control.planner import Planner, Settings
+from relay.control.silence import BEAT_S
 from relay.errors import UserError
 from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Progress, Reason, StreamError
 from relay.gateway.record import Record
-from relay.guess.interface import MAX_PLANES
-from relay.link.tls import Credentials
+from relay.speculation.interface import MAX_PLANES
+from relay.transport.tls import Credentials
 from relay.model.checkpoint import Checkpoint, cell_bytes
 from relay.ring.checks import check_commits
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, RingStatus

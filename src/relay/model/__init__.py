@@ -1,1 +1,1 @@
-"""Checkpoints, exact kernels, a layer range with its cache, the sampler and the unsplit reference."""
+"""What a model is: checkpoints, architectures and tokenizers."""

@@ -11,7 +11,7 @@ from tokenizers import Tokenizer
 
 from relay.model.config import CheckpointError, Config, cell_bytes, unsupported
 from relay.model.hugging_face import read_folder
-from relay.model.interface import Floats
+from relay.backend.interface import Floats
 from relay.model.random_model import write_random_checkpoint
 from relay.model.source import Source
 
@@ -67,7 +67,7 @@ class Checkpoint:
 
     def fingerprint(self) -> str:
         """`weights-arithmetic`: two workers that show the same one compute the same bits."""
-        from relay.model.probe import probe_arithmetic  # It needs Numba.
+        from relay.backend.probe import probe_arithmetic  # It needs Numba.
 
         return f"{self.digest()}-{probe_arithmetic()}"
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from relay.model.config import ARCHITECTURES, CheckpointError, Config, unsupported
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
-from relay.model.interface import Floats
+from relay.backend.interface import Floats
 from relay.model.source import Source
 
 Tensors = dict[str, gguf.ReaderTensor]

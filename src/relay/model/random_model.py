@@ -13,7 +13,7 @@ from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models
 
 from relay.model.config import from_hugging_face
-from relay.model.interface import Floats
+from relay.backend.interface import Floats
 
 END_OF_TEXT = "<|endoftext|>"
 CHARACTERS = " \nabcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"

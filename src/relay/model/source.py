@@ -7,7 +7,7 @@ from typing import NamedTuple
 from tokenizers import Tokenizer
 
 from relay.model.config import Config
-from relay.model.interface import Floats
+from relay.backend.interface import Floats
 
 
 class Source(NamedTuple):

@@ -10,7 +10,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from relay.model.interface import PAGE_CELLS
+from relay.backend.interface import PAGE_CELLS
 from relay.ring.checks import SPARE_CELLS
 from relay.ring.machine import GatewayId
 from relay.ring.messages import Opening, Submit, Tally, TraceEvent, Window

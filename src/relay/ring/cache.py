@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.model.interface import PAGE_CELLS, Floats, Ints, Layers, Rows
+from relay.backend.interface import PAGE_CELLS, Floats, Ints, Layers, Rows
 from relay.ring.messages import Gap, Roster, Window
 from relay.ring.track import Fit, Track
 

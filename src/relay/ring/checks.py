@@ -2,7 +2,7 @@
 
 import math
 
-from relay.model.interface import Layers, Logprobs, Sampling
+from relay.backend.interface import Layers, Logprobs, Sampling
 from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Tokens, Verdicts, Window
 
 SPARE_CELLS = 128  # Beyond its positions, for the branches of an attempt's guesses.

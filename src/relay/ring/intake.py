@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from relay.model.interface import Floats
+from relay.backend.interface import Floats
 from relay.ring.cache import Cache
 from relay.ring.checks import check_batch
 from relay.ring.gauge import Gauge

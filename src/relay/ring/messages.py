@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
-from relay.model.interface import Logprobs, Sampling
+from relay.backend.interface import Logprobs, Sampling
 
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]

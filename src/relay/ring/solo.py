@@ -3,15 +3,15 @@
 import numpy as np
 
 from relay.ring.cache import Cache
-from relay.ring.head import Head
-from relay.ring.judge import Judge
+from relay.ring.first_stage import FirstStage
+from relay.ring.verifier import Verifier
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Batch, Verdicts
 
 
 class Solo:
-    def __init__(self, head: Head, cache: Cache) -> None:
-        self._head, self._cache, self._judge = head, cache, Judge(cache.layers, late_head=None)
+    def __init__(self, head: FirstStage, cache: Cache) -> None:
+        self._head, self._cache, self._judge = head, cache, Verifier(cache.layers, late_head=None)
 
     @property
     def wake_s(self) -> float:

@@ -3,12 +3,12 @@
 import re
 from typing import Literal, NamedTuple
 
-from relay.guess.interface import EarlyHead
+from relay.speculation.interface import EarlyHead
 from relay.ring.cache import Cache
 from relay.ring.guessing.budget import Budget
 from relay.ring.guessing.fixed import Fixed
 from relay.ring.guessing.guesser import Guesser
-from relay.ring.pace import Pace
+from relay.ring.token_budget import TokenBudget
 
 MAX_FIXED_DEPTH = 64
 
@@ -17,7 +17,7 @@ class Speculation(NamedTuple):
     mode: Literal["adaptive", "off", "fixed"] = "adaptive"
     depth: int | None = None  # If fixed.
 
-    def guesser(self, cache: Cache, early_head: EarlyHead | None, pace: Pace) -> Guesser:
+    def guesser(self, cache: Cache, early_head: EarlyHead | None, pace: TokenBudget) -> Guesser:
         if self.depth:
             return Fixed(self.depth)
         return Budget(pace, cache, early_head) if self.mode == "adaptive" else Guesser()

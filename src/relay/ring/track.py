@@ -7,7 +7,7 @@ What must always hold: the first `length` cells are the first `length` cells tha
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from relay.model.interface import PAGE_CELLS
+from relay.backend.interface import PAGE_CELLS
 from relay.ring.messages import Window
 
 

@@ -16,7 +16,7 @@ from typing import Any
 import httpx
 
 from relay.errors import UserError
-from relay.link.tls import Credentials
+from relay.transport.tls import Credentials
 from relay.testbed.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
 
 MEMBERS = 3

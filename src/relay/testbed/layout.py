@@ -10,7 +10,7 @@ from itertools import cycle, islice
 from pathlib import Path
 from typing import Literal
 
-from relay.model.cores import cores
+from relay.backend.cores import cores
 from relay.testbed.emulator.network import Host
 from relay.testbed.options import Options, flags
 from relay.testbed.processes import LOOPBACK, RELAY, Ports

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from relay.errors import UserError
-from relay.link.certificates import issue
+from relay.transport.certificates import issue
 from relay.testbed import control, faults, preflight, probes
 from relay.testbed.control import NodeState
 from relay.testbed.emulator.network import Host, Topology

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 
 import structlog
 
-from relay.cluster import wire
-from relay.cluster.links import BEAT
-from relay.cluster.plan import Peer
-from relay.cluster.silence import DEAD_LINK_S, Silence
-from relay.link.connection import Connection
+from relay.control import wire
+from relay.control.links import BEAT
+from relay.control.plan import Peer
+from relay.control.silence import DEAD_LINK_S, Silence
+from relay.transport.connection import Connection
 from relay.ring.messages import ProtocolError
 
 log = structlog.get_logger()

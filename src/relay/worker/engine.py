@@ -6,11 +6,11 @@ import threading
 import time
 from collections.abc import Callable
 
-from relay.cluster.wire import ToStage
+from relay.control.wire import ToStage
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import ProtocolError
-from relay.worker.occupant import Occupant
-from relay.worker.post import Assignment
+from relay.worker.stage_runner import StageRunner
+from relay.worker.assignment import Assignment
 
 MAX_WAITING = 65536  # Past this, a peer that sends more loses its connection.
 _LONGEST_WAIT_S = 1.0
@@ -22,7 +22,7 @@ class Engine:
 
     def __init__(
         self,
-        occupant: Occupant,
+        occupant: StageRunner,
         perform: Callable[[list[Effect]], None],
         reject: Callable[[GatewayId, str], None],
     ) -> None:

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.guess.heads import Heads
-from relay.guess.interface import EarlyHead, LateHead
+from relay.speculation.heads import Heads
+from relay.speculation.interface import EarlyHead, LateHead
 from relay.model.checkpoint import Checkpoint
-from relay.model.interface import PAGE_CELLS, Layers, Rows
-from relay.model.layers import LayerRange
+from relay.backend.interface import PAGE_CELLS, Layers, Rows
+from relay.backend.layers import LayerRange
 from relay.ring.messages import Cost
 
 _TIMED_ROWS = 128

@@ -15,26 +15,26 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
-from relay.cluster import wire
-from relay.cluster.links import Links
-from relay.cluster.membership import Membership
-from relay.cluster.plan import Member, Peer, View
-from relay.cluster.silence import BEAT_S
+from relay.control import wire
+from relay.control.links import Links
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer, View
+from relay.control.silence import BEAT_S
 from relay.errors import UserError
-from relay.guess.heads import load_heads
-from relay.link.connection import listen
-from relay.link.tls import Credentials
+from relay.speculation.heads import load_heads
+from relay.transport.connection import listen
+from relay.transport.tls import Credentials
 from relay.model.checkpoint import Config, open_checkpoint
-from relay.model.layers import set_threads
+from relay.backend.layers import set_threads
 from relay.ring.messages import Cost
 from relay.ring.speculation import Speculation
 from relay.worker.callers import Caller, Callers
 from relay.worker.engine import Engine
 from relay.worker.loading import load, time_one_layer
-from relay.worker.occupant import Occupant
-from relay.worker.post import Assignment, Post
+from relay.worker.stage_runner import StageRunner
+from relay.worker.assignment import Assignment, Assignment
 from relay.worker.survey import survey
-from relay.worker.switchboard import Switchboard
+from relay.worker.dispatcher import Dispatcher
 from relay.worker.warm import warm
 
 DRAIN_LIMIT_S = 600.0
@@ -81,7 +81,7 @@ async def serve(settings: WorkerSettings) -> None:
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
         memory_bytes=settings.memory_bytes,
     )
-    occupant = Occupant(partial(load, checkpoint, heads), settings.speculation, least)
+    occupant = StageRunner(partial(load, checkpoint, heads), settings.speculation, least)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
@@ -96,12 +96,12 @@ class Worker:
         settings: WorkerSettings,
         credentials: Credentials,
         me: Member,
-        occupant: Occupant,
+        occupant: StageRunner,
         config: Config,
     ) -> None:
         self._settings, self._credentials = settings, credentials
-        self._post = Post(me.peer, settings.suspect_after_s)
-        self._switchboard: Switchboard = Switchboard(self, me, config, self._post, occupant)
+        self._post = Assignment(me.peer, settings.suspect_after_s)
+        self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
         self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
         self.links = Links(

@@ -6,12 +6,12 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from relay.cluster import wire
-from relay.cluster.links import Links
-from relay.cluster.membership import Membership
-from relay.cluster.plan import Member, Peer
-from relay.link.backoff import Backoff
-from relay.link.tls import Credentials
+from relay.control import wire
+from relay.control.links import Links
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer
+from relay.transport.backoff import Backoff
+from relay.transport.tls import Credentials
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
 _MIN_PINGS, _MAX_PINGS, _ENOUGH_MS = 3, 50, 200.0

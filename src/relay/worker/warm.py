@@ -1,7 +1,7 @@
 """Loads every compiled kernel, compiling it the first time, so that no step has to wait for one."""
 
-from relay.guess.heads import load_heads
-from relay.model import layers
+from relay.speculation.heads import load_heads
+from relay.backend import layers
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.guessing import warm as guessing
 

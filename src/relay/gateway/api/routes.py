@@ -7,12 +7,12 @@ from fastapi.responses import JSONResponse
 
 from relay.gateway.api.bodies import Body, ChatBody, CompletionBody, DetokenizeBody, TokenizeBody
 from relay.gateway.api.exchange import Exchange
-from relay.gateway.api.orders import order_chat, order_completion
+from relay.gateway.api.parsing import order_chat, order_completion
 from relay.gateway.api.replies import ChatReply, CompletionReply
 from relay.gateway.api.served import ServedModel
 from relay.gateway.api.uploads import Uploads
 from relay.gateway.errors import bad_field
-from relay.gateway.insight.request_metrics import RequestMetrics
+from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.interface import Cluster
 
 BODIES: tuple[type[Body], ...] = (CompletionBody, ChatBody, TokenizeBody, DetokenizeBody)

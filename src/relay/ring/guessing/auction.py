@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.model.interface import Ints
-from relay.model.kernels.jit import inline, kernel
+from relay.backend.interface import Ints
+from relay.backend.kernels.jit import inline, kernel
 from relay.ring.guessing.tree import Node, Tree, can_grow, grow, node_at, revalue, speed
 
 # An attempt that has a root, as the auction needs it. Cells from `window_start` on have not left yet.

@@ -6,8 +6,8 @@ setting for any of these. As the price rises, the guess heads are asked less, an
 
 from collections.abc import Sequence
 
-from relay.guess.interface import EarlyHead
-from relay.model.interface import Ints
+from relay.speculation.interface import EarlyHead
+from relay.backend.interface import Ints
 from relay.ring.attempt import Attempt
 from relay.ring.cache import Cache, Ran
 from relay.ring.guessing.auction import Rules, Terms
@@ -15,7 +15,7 @@ from relay.ring.guessing.drafter import LOOK_PRICE, Drafter
 from relay.ring.guessing.forest import Forest
 from relay.ring.guessing.guesser import Guesser, Review, Wants
 from relay.ring.messages import Verdict, Verdicts, Window
-from relay.ring.pace import Pace
+from relay.ring.token_budget import TokenBudget
 
 RULES = Rules()
 _LATE_HEAD_PRICE = 0.3  # Above this, the tail's guess saves less than it costs.
@@ -24,7 +24,7 @@ _DOOM = 0.5  # Of the price: a row that has already been run here needs less to 
 
 
 class Budget(Guesser):
-    def __init__(self, pace: Pace, cache: Cache, early_head: EarlyHead | None) -> None:
+    def __init__(self, pace: TokenBudget, cache: Cache, early_head: EarlyHead | None) -> None:
         self._pace, self._forest = pace, Forest()
         self._drafter = Drafter(early_head, cache, self._forest, pace) if early_head else None
         self._wants = Wants()

@@ -8,14 +8,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.guess.interface import EarlyHead
-from relay.model.interface import Ints
+from relay.speculation.interface import EarlyHead
+from relay.backend.interface import Ints
 from relay.ring.cache import Cache, Ran, pick
 from relay.ring.guessing.forest import Forest
 from relay.ring.guessing.guesser import Review
 from relay.ring.machine import Work
 from relay.ring.messages import ProtocolError, Verdicts, Window
-from relay.ring.pace import Pace
+from relay.ring.token_budget import TokenBudget
 
 LOOK_PRICE = 0.6  # Above this, hardly any of its guesses could be afforded.
 _NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for guesses long after its queue has gone.
@@ -25,7 +25,7 @@ _BLEND = 0.2
 
 
 class Drafter:
-    def __init__(self, head: EarlyHead, cache: Cache, forest: Forest, pace: Pace) -> None:
+    def __init__(self, head: EarlyHead, cache: Cache, forest: Forest, pace: TokenBudget) -> None:
         self._head, self._cache, self._forest, self._pace = head, cache, forest, pace
         self._surplus = 0.0  # What recent passes gained, or would have, beyond their cost.
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from relay.guess.ngram import NgramIndex, append, follow, index_text
+from relay.speculation.ngram import NgramIndex, append, follow, index_text
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.guesser import Guesser, Wants
 from relay.ring.guessing.odds import prior_of_match

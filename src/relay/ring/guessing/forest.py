@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.guess.interface import CHOICES, Choices, Hints
-from relay.guess.ngram import LONGEST_MATCH
-from relay.model.interface import Draw, Floats, Ints
-from relay.model.kernels.jit import kernel
+from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.speculation.ngram import LONGEST_MATCH
+from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.kernels.jit import kernel
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.auction import BIDDER, Terms, sell
 from relay.ring.guessing.odds import MatchTable

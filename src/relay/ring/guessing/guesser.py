@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from relay.model.interface import Ints
+from relay.backend.interface import Ints
 from relay.ring.attempt import Attempt
 from relay.ring.cache import Ran
 from relay.ring.machine import Work

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.model.interface import Sampling
-from relay.model.kernels.jit import inline
+from relay.backend.interface import Sampling
+from relay.backend.kernels.jit import inline
 
 _MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a kind of match.

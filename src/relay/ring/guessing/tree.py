@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.guess.interface import CHOICES
-from relay.guess.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
-from relay.model.interface import Floats, Ints
-from relay.model.kernels.jit import inline, inner
+from relay.speculation.interface import CHOICES
+from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
+from relay.backend.interface import Floats, Ints
+from relay.backend.kernels.jit import inline, inner
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
 

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from relay.guess.interface import CHOICES, Choices
-from relay.guess.ngram import append, follow, index_text
-from relay.model.interface import Sampling
+from relay.speculation.interface import CHOICES, Choices
+from relay.speculation.ngram import append, follow, index_text
+from relay.backend.interface import Sampling
 from relay.ring.attempt import Attempt
 from relay.ring.guessing.auction import Rules, Terms
 from relay.ring.guessing.forest import Forest

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from relay.gateway.insight.status import Status
+from relay.gateway.monitoring.status import Status
 from relay.testbed.bench.figures import Figures, figures
 from relay.testbed.chaos.injector import Fault
 from relay.testbed.chaos.stalls import ECHO_S, Miss, Stall

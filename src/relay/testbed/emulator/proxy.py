@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
-from relay.link import tcp
+from relay.transport import tcp
 from relay.testbed.emulator.network import Network
 from relay.testbed.emulator.pipe import End, Pipe
 from relay.testbed.processes import LOOPBACK

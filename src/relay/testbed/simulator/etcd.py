@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.cluster.election import Holder
-from relay.cluster.etcd import RETRY_S
-from relay.cluster.membership import LEASE_S, RENEW_EVERY_S
-from relay.cluster.plan import Member, Peer, Plan, View
+from relay.control.election import Holder
+from relay.control.etcd import RETRY_S
+from relay.control.membership import LEASE_S, RENEW_EVERY_S
+from relay.control.plan import Member, Peer, Plan, View
 from relay.testbed.simulator.network import Network
 from relay.testbed.simulator.world import Action, Process, SimulationError
 

@@ -3,11 +3,11 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from relay.cluster import wire
-from relay.cluster.election import TICK_S, Candidacy
-from relay.cluster.plan import Member, Peer, View
-from relay.cluster.planner import Planner
-from relay.cluster.silence import BEAT_S
+from relay.control import wire
+from relay.control.election import TICK_S, Candidacy
+from relay.control.plan import Member, Peer, View
+from relay.control.planner import Planner
+from relay.control.silence import BEAT_S
 from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Reason
 from relay.gateway.record import Record

@@ -5,7 +5,7 @@ from random import Random
 from msgspec.structs import replace
 
 from relay.model.checkpoint import Checkpoint
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.testbed.simulator.models import unsplit
 

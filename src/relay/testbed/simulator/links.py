@@ -1,12 +1,12 @@
-"""A simulated node's connections, with the conduct of `relay.cluster.links` and `relay.worker.callers`."""
+"""A simulated node's connections, with the conduct of `relay.control.links` and `relay.worker.callers`."""
 
 from collections.abc import Callable, Container
 from functools import partial
 
-from relay.cluster import wire
-from relay.cluster.plan import Member, Peer, Plan
-from relay.cluster.silence import DEAD_LINK_S, Silence
-from relay.link.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
+from relay.control import wire
+from relay.control.plan import Member, Peer, Plan
+from relay.control.silence import DEAD_LINK_S, Silence
+from relay.transport.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
 from relay.testbed.simulator.network import End, Network
 from relay.testbed.simulator.world import Process
 

@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from random import Random
 from typing import NamedTuple
 
-from relay.cluster import wire
+from relay.control import wire
 from relay.ring.messages import Batch, Verdicts
 
 MIN_DETOUR_S, MAX_DETOUR_S = 0.001, 5.0

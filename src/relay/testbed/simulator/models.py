@@ -7,8 +7,8 @@ import tempfile
 from pathlib import Path
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
-from relay.model.layers import LayerRange
-from relay.model.reference import decode, whole_model
+from relay.backend.layers import LayerRange
+from relay.backend.reference import decode, whole_model
 from relay.ring.messages import Job
 
 

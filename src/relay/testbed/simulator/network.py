@@ -10,7 +10,7 @@ from collections.abc import Callable, Container, Iterable
 from functools import partial
 from random import Random
 
-from relay.cluster import wire
+from relay.control import wire
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.mischief import Mischief
 from relay.testbed.simulator.world import Clock, Process

@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Job, RingStatus
 from relay.ring.speculation import Speculation
 from relay.testbed.profile import Profile

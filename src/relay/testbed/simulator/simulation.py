@@ -6,12 +6,12 @@ from functools import partial
 from random import Random
 from typing import Literal
 
-from relay.cluster.plan import Member, Peer, Plan
-from relay.cluster.planner import Planner, Settings
+from relay.control.plan import Member, Peer, Plan
+from relay.control.planner import Planner, Settings
 from relay.gateway.dispatch import Dispatcher
-from relay.guess.heads import load_heads
+from relay.speculation.heads import load_heads
 from relay.model.checkpoint import Checkpoint
-from relay.model.interface import Sampling
+from relay.backend.interface import Sampling
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.ring.speculation import Speculation
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
@@ -23,7 +23,7 @@ from relay.testbed.simulator.network import Network
 from relay.testbed.simulator.worker import Worker
 from relay.testbed.simulator.world import Clock, SimulationError
 from relay.worker.loading import Loaded, load
-from relay.worker.occupant import Occupant
+from relay.worker.stage_runner import StageRunner
 
 FINGERPRINT = "simulated"
 MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.
@@ -151,7 +151,7 @@ class Simulation:
             return self.after_loading(layers, loaded)
 
         me = self._member(name, site, "worker")
-        occupant = Occupant(load_layers, self.speculation, me.layer_cost)
+        occupant = StageRunner(load_layers, self.speculation, me.layer_cost)
         worker = self.workers[name] = Worker(
             self.etcd, me, self.checkpoint.config, occupant, self.suspect_after_s
         )

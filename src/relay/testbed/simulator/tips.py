@@ -9,8 +9,8 @@ from random import Random
 
 import numpy as np
 
-from relay.guess.interface import CHOICES, Choices, Hints
-from relay.model.interface import Draw, Floats, Ints, Rows
+from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.backend.interface import Draw, Floats, Ints, Rows
 
 SHARE = 0.25  # Of a layer, for any of their work.
 

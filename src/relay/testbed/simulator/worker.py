@@ -3,9 +3,9 @@
 The production shell drops a link that breaks the protocol. Here every peer is ours, so that is a failure.
 """
 
-from relay.cluster import wire
-from relay.cluster.plan import Member, Peer, View
-from relay.cluster.silence import BEAT_S
+from relay.control import wire
+from relay.control.plan import Member, Peer, View
+from relay.control.silence import BEAT_S
 from relay.model.config import Config
 from relay.ring.machine import Effect, Forward
 from relay.ring.messages import Batch
@@ -14,22 +14,22 @@ from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Callers, Links
 from relay.testbed.simulator.watchdog import Watchdog
 from relay.testbed.simulator.world import Process
-from relay.worker.occupant import Occupant
-from relay.worker.post import Assignment, Post
-from relay.worker.switchboard import Switchboard
+from relay.worker.stage_runner import StageRunner
+from relay.worker.assignment import Assignment, Assignment
+from relay.worker.dispatcher import Dispatcher
 
 
 class Worker:
     """Implements `Shell`."""
 
     def __init__(
-        self, etcd: Etcd, me: Member, config: Config, occupant: Occupant, suspect_after_s: float
+        self, etcd: Etcd, me: Member, config: Config, occupant: StageRunner, suspect_after_s: float
     ) -> None:
         network = etcd.network
         self.process = Process(network.clock, me.peer.name, me.peer.site)
-        self.occupant, self.post = occupant, Post(me.peer, suspect_after_s)
+        self.occupant, self.post = occupant, Assignment(me.peer, suspect_after_s)
         self.session = Session(etcd, self.process, me, self._on_view)
-        self._switchboard: Switchboard = Switchboard(self, me, config, self.post, occupant)
+        self._switchboard: Dispatcher = Dispatcher(self, me, config, self.post, occupant)
         self.engine = Engine(self.process, occupant, self._perform)
         self.callers = Callers(me.peer, self._on_message, self.engine.disconnect)
         self.links = Links(network, self.process, me, self._on_callee_beat, self._switchboard.on_link_lost)

@@ -10,7 +10,7 @@ import httpx
 import msgspec
 
 from relay.errors import UserError
-from relay.gateway.insight.status import Status
+from relay.gateway.monitoring.status import Status
 from relay.gateway.keys import read_keys
 
 ANSWER_S = 1.0

@@ -17,8 +17,8 @@ from rich.progress import track
 
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
-from relay.model.interface import Sampling
-from relay.model.reference import Task, decode_all
+from relay.backend.interface import Sampling
+from relay.backend.reference import Task, decode_all
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
 

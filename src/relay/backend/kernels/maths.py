@@ -1,0 +1,64 @@
+"""Our own `exp` and `log` on vectors, since libm's differ between machines. Coefficients are Cephes'."""
+
+import numpy as np
+
+from relay.backend.interface import Floats
+from relay.backend.kernels.jit import inline
+from relay.backend.kernels.simd import (
+    LANES,
+    Vector,
+    fma,
+    from_bits,
+    if_above,
+    load,
+    max_lanes,
+    maximum,
+    minimum,
+    splat,
+    to_bits,
+    to_float,
+)
+
+LN2_HIGH, LN2_LOW = 0.693359375, -2.12194440e-4
+LOG2_E = 1.44269504088896341
+ROUNDER = 1.5 * 2**23  # Adding it rounds to a whole number, which the low bits then hold.
+EXP_RANGE = 87.0
+ONE_BITS, SQRT_HALF_BITS = 0x3F800000, 0x3F3504F3
+
+
+@inline
+def exp(x: Vector) -> Vector:
+    """Zero below `-EXP_RANGE`. The caller keeps `x` below `EXP_RANGE`. A NaN stays one."""
+    rounded = fma(x, LOG2_E, ROUNDER)
+    whole = rounded - ROUNDER
+    r = fma(whole, -LN2_LOW, fma(whole, -LN2_HIGH, x))
+    p = fma(fma(fma(r, 1.9875691500e-4, 1.3981999507e-3), r, 8.3334519073e-3), r, 4.1665795894e-2)
+    p = fma(fma(fma(fma(p, r, 1.6666665459e-1), r, 5.0000001201e-1), r, 1.0), r, 1.0)
+    return if_above(-EXP_RANGE, x, 0.0, p * from_bits((to_bits(rounded) << 23) + ONE_BITS))
+
+
+@inline
+def log(x: Vector) -> Vector:
+    """Of positive, normal numbers."""
+    bits = to_bits(x) + (ONE_BITS - SQRT_HALF_BITS)
+    whole = to_float((bits >> 23) - 127)
+    r = from_bits((bits & 0x7FFFFF) + SQRT_HALF_BITS) - 1.0
+    p = fma(fma(fma(r, 7.0376836292e-2, -1.1514610310e-1), r, 1.1676998740e-1), r, -1.2420140846e-1)
+    p = fma(fma(fma(p, r, 1.4249322787e-1), r, -1.6668057665e-1), r, 2.0000714765e-1)
+    p = fma(fma(fma(p, r, -2.4999993993e-1), r, 3.3333331174e-1), r, -0.5)
+    return fma(whole, LN2_HIGH, fma(whole, LN2_LOW, fma(p * r, r, r)))
+
+
+@inline
+def silu(x: Vector) -> Vector:
+    return x / (exp(minimum(EXP_RANGE, 0.0 - x)) + 1.0)
+
+
+@inline
+def largest(values: Floats, start: int, stop: int) -> float:
+    """Of whole vectors, passing over NaNs."""
+    top = splat(-np.inf, LANES)
+    for at in range(start, stop, LANES):
+        top = maximum(load(values, at, LANES), top)
+    result: float = max_lanes(top)
+    return result

@@ -1,0 +1,71 @@
+"""The unsplit, non-speculative decoder, whose tokens every other way of running the model must equal."""
+
+import functools
+import multiprocessing
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+
+from relay.model.checkpoint import Checkpoint, cell_bytes, open_checkpoint
+from relay.backend.cores import cores
+from relay.backend.interface import PAGE_CELLS, Draw, Layers, Rows, Sampling
+from relay.backend.layers import LayerRange, warm
+
+PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
+
+
+class Task(NamedTuple):
+    """The arguments of one `decode`."""
+
+    prompt: Sequence[int]
+    sampling: Sampling
+    max_tokens: int
+
+
+def whole_model(checkpoint: Checkpoint) -> LayerRange:
+    """All the layers, with room for one sequence."""
+    return LayerRange(checkpoint, range(checkpoint.config.layers), checkpoint.config.context + PAGE_CELLS)
+
+
+def decode(model: Layers, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
+    """Write `max_tokens` tokens, one at a time, paying no heed to end-of-text."""
+    sequence, _ = model.open(len(prompt) + max_tokens, [])
+    output: list[int] = []
+    unread = prompt
+    while len(output) < max_tokens:
+        position = len(prompt) + len(output)
+        cells = np.arange(position - len(unread), position, dtype=np.int32)
+        rows = Rows(np.full_like(cells, sequence), cells, np.ones_like(cells))
+        states = model.run(rows, model.embed(np.array(unread, np.int32)))
+        unread, _ = model.sample(states[-1:], [Draw(sampling, position, prompt, output)])
+        output += unread
+    model.close(sequence)
+    return output
+
+
+def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None = None) -> Iterator[list[int]]:
+    """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
+    warm()  # Or each process would compile the kernels for itself.
+    processes = min(processes or _affordable_processes(open_checkpoint(path)), max(1, len(tasks)))
+    with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
+        yield from pool.map(functools.partial(_decode_task, path), tasks)
+
+
+def _affordable_processes(checkpoint: Checkpoint) -> int:
+    config = checkpoint.config
+    weight_bytes = 2 * 4 * config.weights  # In 32 bits, with room for a copy while they are packed.
+    each_bytes = PROCESS_BYTES + weight_bytes + config.context * cell_bytes(config, config.layers)
+    return max(1, min(cores(), int(psutil.virtual_memory().available) // each_bytes))
+
+
+@functools.cache
+def _model_of_this_process(path: Path | None) -> LayerRange:
+    return whole_model(open_checkpoint(path))
+
+
+def _decode_task(path: Path | None, task: Task) -> list[int]:
+    return decode(_model_of_this_process(path), *task)

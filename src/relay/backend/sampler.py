@@ -1,0 +1,127 @@
+"""Turns the last layer's output into tokens, by Gumbel-max.
+
+A token is a pure function of its state and its `Draw`. Settings apply in vLLM's order: the bias, the
+penalties, the temperature, `min_p`, `top_k`, `top_p`.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from relay.model.checkpoint import Checkpoint
+from relay.backend.interface import Draw, Floats, Logprobs
+from relay.backend.kernels import gumbel
+from relay.backend.kernels.thread_pool import threads
+from relay.backend.kernels.dense import PANEL, matmul, pack, rms_norm
+from relay.backend.kernels.jit import aligned
+
+# These bound the memory that sampling takes, whatever the step.
+BATCH_LOGITS = 4 * 2**20
+BATCH_ROWS = 512
+
+
+class Sampler:
+    """The final norm, the output matrix and the draw."""
+
+    def __init__(self, checkpoint: Checkpoint) -> None:
+        self.vocabulary = checkpoint.config.vocabulary
+        self.gains = checkpoint.output_gains()
+        self.matrix = pack(checkpoint.output_matrix())
+        self._epsilon = checkpoint.config.norm_epsilon
+        columns = padded(self.vocabulary)
+        self._logits = aligned(max(1, min(BATCH_LOGITS // columns, BATCH_ROWS)), columns)
+
+    def logits(self, states: Floats) -> Floats:
+        out = np.empty((len(states), self.vocabulary), np.float32)
+        self._project(states, out)
+        return out
+
+    def sample(self, states: Floats, draws: Sequence[Draw]) -> tuple[list[int], list[Logprobs | None]]:
+        assert len(states) == len(draws), (len(states), len(draws))
+        tokens: list[int] = []
+        logprobs: list[Logprobs | None] = []
+        for start in range(0, len(draws), len(self._logits)):
+            batch = slice(start, start + len(self._logits))
+            logits = self._logits[: len(draws[batch])]
+            self._project(states[batch], logits)
+            drawn, reports = draw_tokens(logits, self.vocabulary, draws[batch])
+            tokens += drawn
+            logprobs += reports
+        return tokens, logprobs
+
+    def _project(self, states: Floats, out: Floats) -> None:
+        assert states.shape[1:] == self.gains.shape, states.shape
+        normed = np.array(states, np.float32, order="C")
+        rms_norm(normed, self.gains, self._epsilon, normed)
+        matmul(normed, self.matrix, out, threads())
+
+
+def padded(vocabulary: int) -> int:
+    """How wide a row of logits must be for the kernels."""
+    return vocabulary + -vocabulary % PANEL
+
+
+def draw_tokens(
+    logits: Floats, vocabulary: int, draws: Sequence[Draw]
+) -> tuple[list[int], list[Logprobs | None]]:
+    """Draw from `padded` rows of logits, overwriting them."""
+    assert logits.shape == (len(draws), padded(vocabulary)), logits.shape
+    untouched = {
+        row: logits[row].copy() for row, draw in enumerate(draws) if draw.sampling.logprobs is not None
+    }
+    adjust(logits, draws)
+    drawn = np.empty(len(draws), np.int32)
+    gumbel.draw(logits, vocabulary, settings(draws), drawn, threads())
+    tokens: list[int] = drawn.tolist()
+    reports: list[Logprobs | None] = [None] * len(draws)
+    for row, raw in untouched.items():
+        reports[row] = _report(raw, vocabulary, tokens[row], draws[row].sampling.logprobs or 0)
+    return tokens, reports
+
+
+def settings(draws: Sequence[Draw]) -> gumbel.Settings:
+    """The draws, as kernels take them."""
+    rows = [
+        (how.seed, position, how.temperature, how.top_p, min(how.top_k or 0, 2**31), how.min_p)
+        for how, position, _, _ in draws
+    ]
+    return np.array(rows, gumbel.SETTINGS)
+
+
+def noise(draws: Sequence[Draw], vocabulary: int) -> Floats:
+    """What each draw adds to `logits / temperature` before it takes the largest."""
+    out = np.empty((len(draws), padded(vocabulary)), np.float32)
+    gumbel.fill_noise(settings(draws), out)
+    return out[:, :vocabulary]
+
+
+def adjust(logits: Floats, draws: Sequence[Draw]) -> None:
+    """Apply each draw's bias and penalties to its row."""
+    for row, draw in enumerate(draws):
+        if draw.sampling.logit_bias:
+            tokens, biases = zip(*draw.sampling.logit_bias, strict=True)
+            logits[row, list(tokens)] += np.array(biases, np.float32)
+        if draw.sampling.reads_history:
+            _penalise(logits[row], draw)
+
+
+@np.errstate(all="ignore")  # The draw copes with whatever an extreme penalty leaves.
+def _penalise(logits: Floats, draw: Draw) -> None:
+    how, output = draw.sampling, np.array(draw.output, np.intp)
+    if how.repetition_penalty != 1:
+        seen = np.concatenate([np.array(draw.prompt, np.intp), output])
+        penalty = np.float32(how.repetition_penalty)
+        logits[seen] = np.where(logits[seen] > 0, logits[seen] / penalty, logits[seen] * penalty)
+    written, counts = np.unique(output, return_counts=True)
+    logits[written] -= (how.frequency_penalty * counts + how.presence_penalty).astype(np.float32)
+
+
+def _report(logits: Floats, vocabulary: int, token: int, count: int) -> Logprobs:
+    gumbel.log_softmax(logits, vocabulary)
+    logprobs, count = logits[:vocabulary], min(count, vocabulary)
+    # Ties go to the lower token: NumPy's partition orders them differently on different processors.
+    close = np.flatnonzero(logprobs >= np.partition(logprobs, -max(count, 1))[-max(count, 1)])
+    likeliest = close[np.argsort(-logprobs[close], kind="stable")[:count]]
+    return Logprobs(
+        float(logprobs[token]), tuple(zip(likeliest.tolist(), logprobs[likeliest].tolist(), strict=True))
+    )

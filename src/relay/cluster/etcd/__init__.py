@@ -1,6 +1,0 @@
-"""A client for etcd's JSON gateway: the few calls that Relay makes, and a mirror of a prefix."""
-
-from relay.cluster.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put, unchanged_since
-from relay.cluster.etcd.client import RETRY_S, Etcd
-
-__all__ = ["RETRY_S", "Entry", "Etcd", "EtcdError", "Snapshot", "last_changed_at", "put", "unchanged_since"]

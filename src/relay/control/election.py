@@ -1,0 +1,92 @@
+"""Which gateway's planner is heard, and how its decisions become facts.
+
+Every gateway plans, so each has the history that planning needs; the elected one commits, and any may
+commit a repair. A commit is one transaction that holds only if the election and every plan are as the
+planner saw them, so two planners that commit at once can do no harm.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Literal
+
+import structlog
+
+from relay.control import keys
+from relay.control.etcd import EtcdError, Snapshot, last_changed_at, put, unchanged_since
+from relay.control.membership import Membership
+from relay.control.plan import Plan, View
+from relay.control.planner import Planner
+from relay.control.stopwatch import Stopwatch
+
+TICK_S = 0.1
+# Streams wait for a repair, and the elected planner may have died with the stage. So the others give it
+# only until their next tick, by which one that has just woken from a pause has a fresh view.
+DEPOSE_AFTER_S = TICK_S / 2
+
+log = structlog.get_logger()
+
+
+Holder = Literal["us", "another", "nobody"]  # Of the election.
+
+
+class Candidacy:
+    """One gateway's planner, and when it may be heard. No I/O."""
+
+    def __init__(self, planner: Planner) -> None:
+        self._planner = planner
+        self._unrepaired = Stopwatch[int]()  # By generation.
+
+    def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
+        """What to commit, if anything. Committing takes the election, even with no plans."""
+        plans = self._planner.decide(view, now_s)
+        overdue = self._is_repair_overdue(view, plans, now_s)
+        if holder == "us":
+            return plans or None
+        return plans if holder == "nobody" or overdue else None
+
+    def _is_repair_overdue(self, view: View, plans: Sequence[Plan], now_s: float) -> bool:
+        changes = ((view.plans.get(plan.ring), plan) for plan in plans if plan.seats)
+        due = [
+            old.generation for old, new in changes if old and old.seats and old.generation < new.generation
+        ]
+        self._unrepaired.observe(due, now_s)
+        return bool(self._unrepaired.past(DEPOSE_AFTER_S))
+
+
+async def run_planner(membership: Membership, planner: Planner) -> None:
+    """For ever. `membership` must watch members, and be running."""
+    candidacy = Candidacy(planner)
+    while True:
+        membership.changed.clear()
+        seen = membership.snapshot
+        plans = candidacy.proposal(membership.view, _holder(membership, seen), time.monotonic())
+        if plans is not None:
+            with suppress(EtcdError):
+                await commit(membership, seen, plans)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(TICK_S):
+                await membership.changed.wait()
+
+
+def _holder(membership: Membership, seen: Snapshot) -> Holder:
+    if (election := seen.entries.get(keys.PLANNER)) is None:
+        return "nobody"
+    return "us" if election.lease == membership.lease else "another"
+
+
+async def commit(membership: Membership, seen: Snapshot, plans: Sequence[Plan]) -> None:
+    """Take the election and write `plans`, unless the election or any plan has changed since `seen`."""
+    election = seen.entries.get(keys.PLANNER)
+    conditions = [
+        last_changed_at(keys.PLANNER, election.mod_revision if election else 0),
+        unchanged_since(keys.PLANS, seen.revision),
+    ]
+    writes = [put(keys.plan_key(plan.ring), keys.encode(plan)) for plan in plans]
+    if _holder(membership, seen) != "us":
+        writes.append(put(keys.PLANNER, membership.member.peer.name.encode(), membership.lease))
+    await membership.etcd.transact(conditions, writes, keys.PLANNER, urgent=True)
+    for plan in plans:
+        workers = [seat.worker.name for seat in plan.seats]
+        log.info("plan proposed", ring=plan.ring, version=plan.version, workers=workers)

@@ -1,0 +1,143 @@
+"""Calls to etcd as a whole.
+
+There is no failing over. Every call goes to every endpoint and the first answer wins, and every endpoint
+is watched at once, so one that is dead, paused or leaderless costs no time at all. Relay calls etcd
+seldom enough to afford that. The price is that a write may arrive several times, or late: each must
+be conditional.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any
+
+from relay.control.etcd.bodies import (
+    Entry,
+    EtcdError,
+    Json,
+    Lease,
+    Range,
+    Renewal,
+    Reply,
+    Snapshot,
+    Transaction,
+    snapshot_of,
+    under,
+)
+from relay.control.etcd.endpoint import Endpoint
+from relay.transport.backoff import Backoff
+
+# A write on its way to a leader that has just died is never answered, so an urgent one is sent once for
+# each of these waits. Nothing else is repeated: that takes new connections, and would swamp a slow etcd.
+URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
+RETRY_S = 0.2
+MAX_REWATCH_S = 1.0
+
+
+class Etcd:
+    """Every call raises EtcdError if no endpoint answers it."""
+
+    def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext, proxy: str | None) -> None:
+        self._endpoints = [Endpoint(url, ssl_context, proxy) for url in urls]
+        self._calls: set[asyncio.Task[Any]] = set()
+
+    @property
+    def is_there(self) -> bool:
+        """Whether any endpoint has shown itself, which tells a slow etcd from a wrong address."""
+        return any(endpoint.is_there for endpoint in self._endpoints)
+
+    async def read(self, prefix: bytes) -> Snapshot:
+        return snapshot_of(await self._ask("kv/range", under(prefix), Range))
+
+    async def transact(
+        self, conditions: Sequence[Json], writes: Sequence[Json], key: bytes, *, urgent: bool
+    ) -> Entry | None:
+        """Make all of `writes` if all `conditions` hold. Either way, return what `key` then holds.
+
+        Whether they held is not told: the copy that answers first may have lost to another copy.
+        """
+        read = {"request_range": {"key": key}}
+        request = {"compare": conditions, "success": [*writes, read], "failure": [read]}
+        reply = await self._ask("kv/txn", request, Transaction, urgent=urgent)
+        found = reply.responses[-1].response_range
+        return found.kvs[0] if found and found.kvs else None
+
+    async def grant(self, ttl_s: int) -> int:
+        """A new lease. Those that the slower endpoints grant hold nothing, and lapse."""
+        return (await self._ask("lease/grant", {"TTL": ttl_s}, Lease)).id
+
+    async def renew(self, lease: int) -> bool:
+        """False if the lease has lapsed."""
+        return (await self._ask("lease/keepalive", {"ID": lease}, Renewal)).result.ttl > 0
+
+    async def revoke(self, lease: int) -> None:
+        await self._ask("lease/revoke", {"ID": lease}, Range)
+
+    async def mirror(self, prefix: bytes, revision: int, on_change: Callable[[Snapshot], None]) -> None:
+        """For ever, report each state of `prefix` after `revision`, from whichever endpoint has it first."""
+
+        def offer(snapshot: Snapshot) -> None:
+            nonlocal revision
+            if snapshot.revision > revision:
+                revision = snapshot.revision
+                on_change(snapshot)
+
+        async def follow(endpoint: Endpoint) -> None:
+            nonlocal revision
+            backoff = Backoff(RETRY_S, MAX_REWATCH_S)
+            while True:
+                known = revision
+                with suppress(EtcdError):
+                    snapshot = snapshot_of(await endpoint.call("kv/range", under(prefix), Range))
+                    if snapshot.revision < known:
+                        revision = 0  # Reads are linearizable, so etcd has lost its history.
+                    offer(snapshot)
+                    await endpoint.watch(prefix, snapshot, offer)
+                    backoff.reset()
+                await backoff.wait()
+
+        async with asyncio.TaskGroup() as group:
+            for endpoint in self._endpoints:
+                group.create_task(follow(endpoint))
+
+    async def close(self) -> None:
+        for call in self._calls:
+            call.cancel()
+        await asyncio.gather(*self._calls, return_exceptions=True)
+        for endpoint in self._endpoints:
+            await endpoint.close()
+
+    async def _ask(self, path: str, request: Json, reply: type[Reply], *, urgent: bool = False) -> Reply:
+        """The first good answer. The slower calls run on, because cancelling one closes its connection."""
+        calls: set[asyncio.Task[Reply]] = set()
+        for wait_s in URGENT_WAITS_S if urgent else (None,):
+            calls |= self._send(path, request, reply)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
+                    return await _first_answer(calls)
+        raise EtcdError("no answer")
+
+    def _send(self, path: str, request: Json, reply: type[Reply]) -> set[asyncio.Task[Reply]]:
+        calls = {asyncio.create_task(endpoint.call(path, request, reply)) for endpoint in self._endpoints}
+        self._calls |= calls
+        for call in calls:
+            call.add_done_callback(self._forget)
+        return calls
+
+    def _forget(self, call: asyncio.Task[Any]) -> None:
+        self._calls.discard(call)
+        if not call.cancelled():
+            call.exception()  # Nobody else looks at a call that lost the race.
+
+
+async def _first_answer(calls: set[asyncio.Task[Reply]]) -> Reply:
+    failures: set[str] = set()
+    while calls:
+        done, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        for call in done:
+            try:
+                return call.result()
+            except EtcdError as error:
+                failures.add(str(error))
+    raise EtcdError("; ".join(sorted(failures)))

@@ -1,0 +1,65 @@
+"""Where Relay's records live in etcd, and how they are written: as JSON, for `etcdctl get` to show."""
+
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from relay.control.etcd import Snapshot
+from relay.control.plan import Member, Plan, View
+
+ROOT = b"relay/"
+MEMBERS = ROOT + b"members/"
+PLANS = ROOT + b"plans/"
+PLANNER = ROOT + b"planner"
+
+MAX_DECODED = 4096  # One change to a large cluster must not cost decoding all of it.
+
+
+class Registration(Struct, frozen=True):
+    member: Member
+    joined: int  # etcd's revision when this life began. Of two lives under one name, the later wins.
+
+
+Record = TypeVar("Record", Registration, Plan)
+
+
+def member_key(name: str) -> bytes:
+    return MEMBERS + name.encode()
+
+
+def plan_key(ring: int) -> bytes:
+    return PLANS + str(ring).encode()
+
+
+def encode(record: Registration | Plan) -> bytes:
+    return msgspec.json.encode(record)
+
+
+def decode(value: bytes, kind: type[Record]) -> Record | None:
+    """None for a value that no node wrote, which must not stop every node at once."""
+    record = _decode(value, kind)
+    return record if isinstance(record, kind) else None
+
+
+@lru_cache(MAX_DECODED)
+def _decode(value: bytes, kind: type) -> object:
+    try:
+        return msgspec.json.decode(value, type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+def _records(snapshot: Snapshot, prefix: bytes, kind: type[Record]) -> Iterator[Record]:
+    for key, entry in snapshot.entries.items():
+        if key.startswith(prefix) and (record := decode(entry.value, kind)):
+            yield record
+
+
+def view_of(snapshot: Snapshot) -> View:
+    return View(
+        members={r.member.peer.name: r.member for r in _records(snapshot, MEMBERS, Registration)},
+        plans={plan.ring: plan for plan in _records(snapshot, PLANS, Plan)},
+    )

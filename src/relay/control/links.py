@@ -1,0 +1,113 @@
+"""The links that a node dials: one to each peer it wants, carrying messages and heartbeats.
+
+Every connection begins with who we are and the plan that we act on. So a peer always knows a
+generation before it sees any message of it, however far behind its own watch on etcd is.
+"""
+
+import time
+from collections.abc import Callable, Container
+from functools import partial
+from typing import NamedTuple
+
+import structlog
+
+from relay.control import wire
+from relay.control.plan import Member, Peer, Plan
+from relay.control.silence import DEAD_LINK_S, Silence
+from relay.transport.connection import Connection, Dialer
+from relay.transport.tls import Credentials
+from relay.transport.warmup import WarmUp
+from relay.ring.messages import ProtocolError
+
+BEAT = wire.encode(wire.Beat())
+
+log = structlog.get_logger()
+
+
+class _Open(NamedTuple):
+    connection: Connection
+    silence: Silence
+    warm_up: WarmUp | None
+
+    def pad(self) -> None:
+        """One round trip's padding. The ping's echo says when it is through, and the next is due."""
+        if self.warm_up and not self.warm_up.is_done:
+            padding = bytes(self.warm_up.padding_bytes(self.connection.sent_bytes))
+            self.connection.send(wire.encode(wire.Beat(padding)))
+            self.connection.send(wire.encode(wire.Ping(time.monotonic())))
+
+
+class Links:
+    def __init__(
+        self,
+        me: Member,
+        credentials: Credentials,
+        proxy: str | None,
+        on_message: Callable[[Peer, wire.Message], None],
+        on_lost: Callable[[Peer], None],
+    ) -> None:
+        self._me, self._credentials, self._proxy = me, credentials, proxy
+        self._on_message, self._on_lost = on_message, on_lost
+        self._dialers: dict[Peer, Dialer] = {}
+        self._open: dict[Peer, _Open] = {}
+        self._plans: dict[Peer, Plan | None] = {}
+        self._warm: Container[Peer] = ()
+
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
+        """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
+        before, self._plans, self._warm = self._plans, wanted, warm
+        for peer in self._dialers.keys() - wanted.keys():
+            self._dialers.pop(peer).close()
+            self._open.pop(peer, None)
+        for peer, plan in wanted.items():
+            if peer not in self._dialers:
+                self._dialers[peer] = self._dial(peer)
+            elif plan and plan != before[peer]:
+                self.send(peer, plan)
+
+    def send(self, peer: Peer | None, message: wire.Message) -> None:
+        if peer and (dialer := self._dialers.get(peer)):
+            dialer.send(wire.encode(message))
+
+    def backlog_bytes(self, peer: Peer | None) -> int:
+        return self._dialers[peer].backlog_bytes if peer and peer in self._dialers else 0
+
+    def beat(self, now_s: float) -> None:
+        for link in self._open.values():
+            if link.silence.tick(now_s) > DEAD_LINK_S:
+                link.connection.abort()
+            else:
+                link.connection.send(BEAT)
+
+    def _dial(self, peer: Peer) -> Dialer:
+        return Dialer(
+            peer.address,
+            self._credentials,
+            self._proxy,
+            on_open=partial(self._opened, peer),
+            on_frame=partial(self._received, peer),
+            on_close=partial(self._closed, peer),
+        )
+
+    def _opened(self, peer: Peer, connection: Connection) -> None:
+        link = _Open(connection, Silence(time.monotonic()), WarmUp() if peer in self._warm else None)
+        self._open[peer] = link
+        connection.send(wire.encode(wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)))
+        if plan := self._plans[peer]:
+            connection.send(wire.encode(plan))
+        link.pad()
+
+    def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
+        self._open[peer].silence.hear(time.monotonic())
+        try:
+            message = wire.decode(frame)
+            if isinstance(message, wire.Ping):
+                self._open[peer].pad()
+            self._on_message(peer, message)
+        except ProtocolError as error:
+            log.warning("link dropped", peer=peer.name, reason=str(error))
+            connection.abort()
+
+    def _closed(self, peer: Peer, _: Connection) -> None:
+        self._open.pop(peer, None)
+        self._on_lost(peer)

@@ -1,0 +1,180 @@
+"""A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
+
+etcd hears from a node only to renew its lease, when its record changes, and once when it is seated in
+a new generation. While etcd is down the last view stays, and nothing here raises.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+
+import structlog
+from msgspec.structs import replace
+
+from relay.control import keys
+from relay.control.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, last_changed_at, put
+from relay.control.keys import Registration
+from relay.control.plan import Member, View
+from relay.errors import UserError
+from relay.transport.backoff import Backoff
+
+LEASE_S = 5
+RENEW_EVERY_S = 1.25
+JOIN_WAIT_S = 15.0  # For any sign of etcd, which may be starting too. Without one, the address is wrong.
+SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no leader.
+MAX_JOIN_PAUSE_S = 5.0
+LEAVE_WAIT_S = 1.0
+
+log = structlog.get_logger()
+
+
+class Membership:
+    """Without `watch_members` the view holds only plans, which change far less often."""
+
+    def __init__(
+        self,
+        endpoints: list[str],
+        ssl_context: ssl.SSLContext,
+        proxy: str | None,
+        member: Member,
+        on_view: Callable[[View], None],
+        *,
+        watch_members: bool,
+    ) -> None:
+        self.etcd = Etcd(endpoints, ssl_context, proxy)
+        self.member = member
+        self.view = View()
+        self.snapshot = Snapshot(0, {})  # What `view` was read from.
+        self.changed = asyncio.Event()  # Set by each new view, for the planner's loop to clear.
+        self.retired = asyncio.Event()  # We have left, or a later life has taken our name.
+        self.lease = 0
+        self._endpoints = endpoints
+        self._on_view = on_view
+        self._prefix = keys.ROOT if watch_members else keys.PLANS
+        self._key = keys.member_key(member.peer.name)
+        self._joined = 0
+        self._entry: Entry | None = None  # Our key, as last seen.
+        self._version_seen = 0
+        self._unwritten = asyncio.Event()
+
+    async def join(self, wait_s: float = JOIN_WAIT_S) -> None:
+        """Register, and take a first view. Raises UserError."""
+        clock = asyncio.get_running_loop().time
+        began_s, backoff = clock(), Backoff(RETRY_S, MAX_JOIN_PAUSE_S)
+        while True:
+            try:
+                return await self._join()
+            except EtcdError as error:
+                if clock() - began_s >= (SLOW_JOIN_WAIT_S if self.etcd.is_there else wait_s):
+                    await self.etcd.close()
+                    raise UserError(
+                        f"cannot reach etcd at {','.join(self._endpoints)} ({error}): "
+                        "check that it is running with a quorum, and check --etcd and --tls-dir"
+                    ) from None
+                if self.etcd.is_there:
+                    log.warning("etcd is not ready; trying again", reason=str(error))
+                else:
+                    backoff.reset()  # Nobody is there to be spared.
+            await backoff.wait()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._keep_lease())
+            group.create_task(self._keep_record())
+            group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
+
+    def publish(self, member: Member) -> None:
+        if member != self.member:
+            self.member = member
+            self._unwritten.set()
+
+    async def members(self) -> dict[str, Member]:
+        """Who is registered now, by name. Nobody, if etcd does not answer."""
+        try:
+            return keys.view_of(await self.etcd.read(keys.MEMBERS)).members
+        except EtcdError:
+            return {}
+
+    async def leave(self) -> None:
+        """Give up the lease, and with it only what this life wrote. Failing that, it lapses."""
+        self.retired.set()
+        with suppress(EtcdError, TimeoutError):
+            async with asyncio.timeout(LEAVE_WAIT_S):
+                await self.etcd.revoke(self.lease)
+        await self.etcd.close()
+
+    async def _join(self) -> None:
+        before = await self.etcd.read(keys.ROOT)
+        view = keys.view_of(before)
+        await self._check_fingerprint(view)
+        self._joined, self._entry = before.revision, before.entries.get(self._key)
+        self._version_seen = view.latest_version
+        self.lease = await self.etcd.grant(LEASE_S)
+        await self._write()
+        self._show(await self.etcd.read(self._prefix))
+
+    async def _check_fingerprint(self, view: View) -> None:
+        ours = self.member
+        others = [member for name, member in view.members.items() if name != ours.peer.name]
+        if others and all(other.fingerprint != ours.fingerprint for other in others):
+            await self.etcd.close()
+            raise UserError(
+                f"{ours.peer.name} is refused: its weights or arithmetic differ from the cluster's "
+                f"(fingerprint {ours.fingerprint}, but {others[0].peer.name} has {others[0].fingerprint}); "
+                "give every node the same --model and the same version of Relay"
+            )
+
+    def _show(self, snapshot: Snapshot) -> None:
+        self.snapshot, self.view = snapshot, keys.view_of(snapshot)
+        if self.view.generation_of(self.member.peer) > self._version_seen:
+            self._unwritten.set()  # Tells the planner that whom it seated is alive.
+        self._version_seen = max(self._version_seen, self.view.latest_version)
+        self.changed.set()
+        self._on_view(self.view)
+
+    async def _keep_lease(self) -> None:
+        backoff = Backoff(RETRY_S, RENEW_EVERY_S)
+        while not self.retired.is_set():
+            try:
+                if not await self.etcd.renew(self.lease) and not self.retired.is_set():
+                    log.warning("lease lapsed; registering again")
+                    self.lease = await self.etcd.grant(LEASE_S)
+                    self._unwritten.set()
+            except EtcdError:
+                await backoff.wait()
+            else:
+                backoff.reset()
+                await asyncio.sleep(RENEW_EVERY_S)
+
+    async def _keep_record(self) -> None:
+        backoff = Backoff(RETRY_S, RENEW_EVERY_S)
+        while not self.retired.is_set():
+            await self._unwritten.wait()
+            self._unwritten.clear()
+            try:
+                await self._write()
+            except EtcdError:
+                self._unwritten.set()
+                if self.member.suspicions:
+                    backoff.reset()  # Streams are waiting.
+                await backoff.wait()
+            else:
+                backoff.reset()
+
+    async def _write(self) -> None:
+        """Compare-and-swap, so that a copy held up in a paused endpoint cannot undo a later record."""
+        member = replace(self.member, version_seen=max(self.member.version_seen, self._version_seen))
+        value, lease = keys.encode(Registration(member, self._joined)), self.lease
+        while not self.retired.is_set():
+            condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
+            writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
+            self._entry = await self.etcd.transact([condition], writes, self._key, urgent=urgent)
+            if self._entry is None:
+                continue
+            if (self._entry.value, self._entry.lease) == (value, lease):
+                return
+            holder = keys.decode(self._entry.value, Registration)
+            if holder and holder.member.peer != member.peer and holder.joined >= self._joined:
+                log.error("a later process has taken this node's name", name=member.peer.name)
+                self.retired.set()

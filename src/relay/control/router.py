@@ -1,0 +1,90 @@
+"""Which ring serves a request: the one likeliest to hold its prefix, of those not much busier than the rest.
+
+Load comes first, so no tenant or prompt, however popular, can put more than `OVERLOAD` times the mean
+on one ring. A prefix that this gateway has not placed goes by rendezvous hashing, on which all
+gateways agree without talking.
+"""
+
+from array import array
+from collections import OrderedDict
+from collections.abc import Sequence
+from hashlib import blake2b
+from typing import NamedTuple
+
+from relay.backend.interface import PAGE_CELLS
+from relay.ring.messages import Job, RingStatus
+
+OVERLOAD = 1.1
+SLACK_ATTEMPTS = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
+SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
+PREFIX_STEP_TOKENS = 16 * PAGE_CELLS
+MAX_REMEMBERED_PREFIXES = 100_000
+
+
+class Candidate(NamedTuple):
+    status: RingStatus
+    unreported: int  # Requests that this gateway has placed there since `status`.
+    round_trip_s: float  # To its head.
+
+    @property
+    def load(self) -> int:
+        return self.status.attempts + self.unreported
+
+    def wait_s(self, rows: int) -> float:
+        """Until it has run the prompts that it has reported, and `rows` more."""
+        row_s = max((load.cost.row_s for load in self.status.loads), default=0.0)
+        return self.round_trip_s + (self.status.waiting_rows + rows) * row_s
+
+    def has_room(self, job: Job) -> bool:
+        pages = (len(job.prompt) + job.max_tokens) // PAGE_CELLS + 1
+        return self.status.reserved_pages + (self.unreported + 1) * pages <= self.status.capacity_pages
+
+
+class Router:
+    def __init__(self) -> None:
+        self._homes: OrderedDict[bytes, int] = OrderedDict()  # Where each prefix last went, oldest first.
+
+    def choose(self, job: Job, rings: Sequence[Candidate]) -> int:
+        """One of `rings`, which are all usable."""
+        if len(rings) == 1:
+            return rings[0].status.ring
+        allowed = _lightly_loaded(job, rings)
+        prefixes = _prefixes(job)
+        homes = (self._homes.get(prefix) for prefix in reversed(prefixes))
+        ring = next((home for home in homes if home in allowed), None)
+        if ring is None:
+            ring = max(allowed, key=lambda ring: blake2b(prefixes[0] + ring.to_bytes(4)).digest())
+        self._remember(prefixes[1:], ring)
+        return ring
+
+    def _remember(self, prefixes: Sequence[bytes], ring: int) -> None:
+        for prefix in prefixes:
+            self._homes[prefix] = ring
+            self._homes.move_to_end(prefix)
+        while len(self._homes) > MAX_REMEMBERED_PREFIXES:
+            self._homes.popitem(last=False)
+
+
+def _start_s(job: Job, ring: Candidate) -> float:
+    """Until the first token, if nothing is cached and the unreported requests are like this one."""
+    return ring.wait_s((ring.unreported + 1) * len(job.prompt))
+
+
+def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> set[int]:
+    rings = [ring for ring in rings if ring.has_room(job)] or rings
+    bound = OVERLOAD * sum(ring.load for ring in rings) / len(rings) + SLACK_ATTEMPTS
+    rings = [ring for ring in rings if ring.load < bound]
+    soonest_s = min(_start_s(job, ring) for ring in rings)
+    return {ring.status.ring for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
+
+
+def _prefixes(job: Job) -> list[bytes]:
+    """Names for the tenant's prompt up to its first page, and up to each whole step after that."""
+    digest = blake2b(job.tenant.encode(errors="surrogatepass") + b"\0", digest_size=16)
+    names = []
+    start = 0
+    for stop in (PAGE_CELLS, *range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)):
+        digest.update(array("I", job.prompt[start:stop]))
+        names.append(digest.digest())
+        start = stop
+    return names

@@ -1,0 +1,59 @@
+"""Every message that crosses a link, and its wire format: one MessagePack value a frame."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from relay.control.plan import Peer, Plan
+from relay.ring.messages import (
+    Admission,
+    Batch,
+    Cancel,
+    Commits,
+    Pages,
+    ProtocolError,
+    RingStatus,
+    Seconds,
+    Submit,
+    Verdicts,
+)
+
+
+class Hello(Struct, frozen=True, tag=True):
+    """The first frame from whoever dials."""
+
+    peer: Peer
+    role: Literal["worker", "gateway"]
+    fingerprint: str
+    to: Peer  # A later life at the same address must not answer for this one.
+
+
+class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
+    """Says only that the sender is alive."""
+
+    padding: bytes = b""  # To warm a new connection up.
+
+
+class Ping(Struct, frozen=True, tag=True):
+    """Sent back as it is, to measure a round trip."""
+
+    sent_s: Seconds
+
+
+ToStage = Batch | Verdicts | Pages | Submit | Cancel
+ToGateway = Admission | Commits | RingStatus
+Message = Hello | Beat | Ping | Plan | ToStage | ToGateway
+
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def encode(message: Message) -> bytes:
+    return msgspec.msgpack.encode(message)
+
+
+def decode(frame: bytes) -> Message:
+    try:
+        return _decoder.decode(frame)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise ProtocolError(f"frame does not decode: {error}") from None

@@ -1,0 +1,34 @@
+"""The routes for operators: health, status, metrics and the live page."""
+
+import msgspec
+from fastapi import APIRouter, Response
+from fastapi.responses import HTMLResponse, JSONResponse
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
+
+from relay.gateway.errors import error_for
+from relay.gateway.monitoring.page import live_page
+from relay.gateway.monitoring.status import describe
+from relay.gateway.interface import Cluster, Reason
+
+
+def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistry) -> APIRouter:
+    # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
+    router = APIRouter()
+
+    @router.get("/health")
+    async def health() -> Response:
+        return JSONResponse({"status": "ok"}) if cluster.ready else error_for(Reason.UNAVAILABLE).response()
+
+    @router.get("/status")
+    async def status() -> Response:
+        return Response(msgspec.json.encode(describe(cluster, model_name)), media_type="application/json")
+
+    @router.get("/metrics")
+    async def metrics() -> Response:
+        return Response(generate_latest(registry), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    @router.get("/", include_in_schema=False)
+    async def page() -> Response:
+        return HTMLResponse(live_page())
+
+    return router

@@ -1,0 +1,117 @@
+"""The document behind `/status`, `relay status` and the live page: every node's role, every ring's state."""
+
+from collections.abc import Iterator
+from typing import Any, Literal
+
+from msgspec import Struct
+from msgspec.structs import asdict, replace
+
+from relay.control.plan import Member, Peer, Plan, View
+from relay.gateway.interface import Cluster
+from relay.ring.messages import RingStatus
+
+# `lost`: a plan still names it, but its lease has gone.
+Role = Literal["gateway", "stage", "standby", "spare", "lost"]
+Health = Literal["healthy", "draining", "suspected", "lost"]
+
+
+class Node(Struct, frozen=True):
+    name: str
+    role: Role
+    site: str
+    address: str
+    health: Health
+    ring: int | None = None
+    stage: int | None = None
+    layers: tuple[int, int] | None = None  # Half-open.
+    pid: int | None = None
+    url: str | None = None  # A gateway's.
+    round_trips_ms: dict[str, float] = {}
+
+
+class Ring(Struct, frozen=True):
+    ring: int
+    generation: int
+    state: Literal["serving", "draining", "down"]
+    # Its head's `RingStatus` with every field named, once that head has spoken.
+    report: dict[str, Any] | None
+
+
+class Status(Struct, frozen=True):
+    model: str
+    ready: bool
+    recoveries: int
+    nodes: list[Node]
+    rings: list[Ring]
+
+
+def describe(cluster: Cluster, model_name: str) -> Status:
+    plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
+    rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
+    return Status(model_name, cluster.ready, cluster.recoveries, list_nodes(cluster.view), rings)
+
+
+def list_nodes(view: View) -> list[Node]:
+    """Gateways, then each ring in order, then spares."""
+    seated = [node for _, plan in sorted(view.plans.items()) for node in _seated(plan, view)]
+    taken = {node.name for node in seated if node.role != "lost"}
+    others = [_unseated(member) for name, member in sorted(view.members.items()) if name not in taken]
+    gateways = [node for node in others if node.role == "gateway"]
+    return [*gateways, *seated, *(node for node in others if node.role == "spare")]
+
+
+def _seated(plan: Plan, view: View) -> Iterator[Node]:
+    suspects = {
+        suspicion.suspect
+        for member in view.members.values()
+        for suspicion in member.suspicions
+        if suspicion.generation == plan.generation
+    }
+    for stage, seat in enumerate(plan.seats):
+        holders: list[tuple[Role, Peer | None]] = [("stage", seat.worker), ("standby", seat.standby)]
+        for role, peer in holders:
+            if peer is not None:
+                node = _lost(peer) if (member := _living(peer, view)) is None else _node(member, role)
+                health = "suspected" if member and peer in suspects else node.health
+                layers = seat.first_layer, seat.stop_layer
+                yield replace(node, ring=plan.ring, stage=stage, layers=layers, health=health)
+
+
+def _living(peer: Peer, view: View) -> Member | None:
+    """A process restarted under the same name is not the one that the plan means."""
+    member = view.members.get(peer.name)
+    return member if member is not None and member.peer == peer else None
+
+
+def _unseated(member: Member) -> Node:
+    return _node(member, "gateway" if member.role == "gateway" else "spare")
+
+
+def _node(member: Member, role: Role) -> Node:
+    peer = member.peer
+    return Node(
+        name=peer.name,
+        role=role,
+        site=peer.site,
+        address=peer.address,
+        health="draining" if member.draining else "healthy",
+        pid=member.pid,
+        url=f"http://{peer.address}" if role == "gateway" else None,
+        round_trips_ms=member.round_trips_ms,
+    )
+
+
+def _lost(peer: Peer) -> Node:
+    return Node(name=peer.name, role="lost", site=peer.site, address=peer.address, health="lost")
+
+
+def _ring(plan: Plan, report: RingStatus | None) -> Ring:
+    if report is None or report.generation != plan.generation:
+        return Ring(plan.ring, plan.generation, "down", None)
+    figures = asdict(report) | {
+        "loads": [asdict(load) | {"cost": asdict(load.cost)} for load in report.loads]
+    }
+    del figures["ring"], figures["generation"]
+    if not report.closed:
+        return Ring(plan.ring, plan.generation, "down", figures)
+    return Ring(plan.ring, plan.generation, "draining" if plan.draining else "serving", figures)

@@ -1,0 +1,48 @@
+"""The last stage: runs only rows that may still be true, samples, and answers the head directly."""
+
+from relay.speculation.interface import LateHead
+from relay.ring.cache import Cache, Ran, StepRows
+from relay.ring.intake import Taken
+from relay.ring.verifier import Verifier, Judgement
+from relay.ring.later_stage import LaterStage
+from relay.ring.machine import Effect, Forward, Step
+from relay.ring.messages import Cost, Verdicts
+
+
+class LastStage(LaterStage):
+    def __init__(self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None) -> None:
+        super().__init__(generation, cache, cost)
+        self._judge = Verifier(cache.layers, late_head)
+        self._running: tuple[Taken, Judgement, Ran, float] | None = None
+
+    def step(self, now_s: float) -> Step | None:
+        if (taken := self._intake.take()) is None:
+            return None
+        if any(batch.roster for batch in taken.batches):
+            self._judge.keep_only(self._cache.tracks)
+        layers, rows = self._cache.layers, StepRows()
+        sources: list[int] = []
+        for track, window, first in taken.admitted:
+            offsets = self._judge.sift(window)
+            self._gauge.skipped_rows += len(window.tokens) - len(offsets)
+            if offsets:
+                rows.add(track, window, offsets)
+                sources += [first + offset for offset in offsets]
+        ran = self._cache.run(rows, taken.states(layers.width)[sources])
+        judgement = self._judge.judge(ran.outputs)
+        self._running = taken, judgement, ran, now_s
+        return Step(judgement.work.plus(layers.count, len(ran.computed)))
+
+    def finish(self, now_s: float) -> list[Effect]:
+        assert self._running
+        (taken, judgement, ran, began_s), self._running = self._running, None
+        self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
+        loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
+        verdicts, verified, feedback, _ = judgement
+        return [
+            Forward(
+                Verdicts(
+                    self._generation, taken.serial, verdicts, verified, feedback, tuple(taken.gaps), loads
+                )
+            )
+        ]

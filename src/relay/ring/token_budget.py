@@ -1,0 +1,139 @@
+"""How many rows the head may send, from what every stage and link has measured of itself.
+
+Two things must be avoided. Unbounded steps form convoys: everyone ends up in one batch, which then
+waits for itself at every stage. And a queue anywhere but at the head delays committed tokens, which
+only the head can let go first.
+"""
+
+import math
+from collections import deque
+from statistics import median_low
+
+from relay.ring.messages import Cost, Load
+from relay.ring.meter import Rate
+
+_STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
+_MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
+_BACKLOG_STEPS = 10
+_MIN_STEP_S = 0.01
+_MIN_ROW_S = 1e-6
+_MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
+_QUEUE_ALLOWANCE_S = 0.03  # Jitter, and steps that are merely out of phase.
+_MIN_PATIENCE_S = 1.0
+_PATIENCE_TRIPS = 3
+_MAX_UNANSWERED = 4096
+_EVENNESS = 1.4  # Times a step's share of the streams.
+_BLEND = 0.1
+_PRICE_SCALE = 1.4  # A guess also costs the early head's look at it, which `row_s` leaves out.
+_MIN_PRICE = 0.002
+_MAX_LOAD = 0.98
+_PROMPT_PATIENCE_S = 0.3  # If a prompt must wait this long, no guess is worth its delay.
+# Guesses may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
+# when the bottleneck is further on: a link has no fixed cost to share.
+_GUESS_RIDE = 0.6
+_CLEARLY_SLOWER = 1.5
+_RATE_SPAN_S = 1.0
+
+
+class TokenBudget:
+    def __init__(self, costs: list[Cost], now_s: float) -> None:
+        self.serial = self.answered = 0
+        self.trip_s = 0.0
+        self.loads: tuple[Load, ...] = ()
+        self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)
+        self.step_s = median_low(cost.step_s for cost in costs)
+        self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # On the slowest stage or link.
+        self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
+        self._answered_s = self._clear_s = now_s
+        self._queue_s = 0.0
+        self._last_rows = 0
+        self._held_share = 1.0  # Of a trip: spent in stages and queues.
+        self.head_is_slowest = True
+        self._has_carried_rows = False
+
+    @property
+    def last_step_s(self) -> float:
+        return self.step_s + self._last_rows * self.row_s
+
+    @property
+    def _excess_queue_s(self) -> float:
+        return max(self._queue_s - _QUEUE_ALLOWANCE_S, 0)
+
+    def flowing(self, now_s: float) -> bool:
+        """False when nothing has come back for so long that more rows would only pile up."""
+        full_step_s = (1 + _MAX_STEP_RATIO) * self.step_s + _MIN_STEP_ROWS * self.row_s
+        trip_s = self.trip_s + len(self.loads) * full_step_s
+        return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
+
+    def step_rows(self, waiting_rows: int) -> int:
+        """The bound on one step, with this many committed rows waiting."""
+        step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
+        wanted_s = waiting_rows * self.row_s / _BACKLOG_STEPS
+        budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
+        return min(max(round(budget_s / self.row_s), _MIN_STEP_ROWS), MAX_STEP_ROWS)
+
+    def room(self, step_rows: int, now_s: float) -> int:
+        """A step's rows, less what the slowest stage or link has yet to get through."""
+        return step_rows - int(max(self._clear_s - now_s, 0) / self.row_s)
+
+    def guess_room(self, room: int, left: int) -> int:
+        """Of a step's `room`, committed rows have `left` this much."""
+        if not self._has_carried_rows:
+            return 0  # Nothing is known of the links yet, and guesses would flood a thin one.
+        return max(left, int(_GUESS_RIDE * room)) if self.head_is_slowest else left
+
+    def even_share(self, streams: int) -> int:
+        """How many streams' newest tokens one step may carry, to keep them spread round the ring.
+
+        Stages only ever merge batches. Unless the head splits them again, they grow into convoys.
+        """
+        return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
+
+    def price(self, backlog_s: float, now_s: float) -> float:
+        """The worth at which a guess gains as many tokens as its delay costs all other streams.
+
+        Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
+        lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
+        Waiting prompts and queues add to it. At one or more, no guess can pay.
+        """
+        load = min(self.rows.per_s(now_s) * self.row_s, _MAX_LOAD)
+        price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
+        return max(price + (backlog_s + self._excess_queue_s) / _PROMPT_PATIENCE_S, _MIN_PRICE)
+
+    def on_step(self, rows: int, now_s: float) -> None:
+        # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
+        excess_s = self._excess_queue_s
+        slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
+        self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
+        self.rows.add(rows, now_s)
+        self._last_rows = rows
+
+    def on_send(self, began_s: float) -> int:
+        """Number a batch."""
+        self.serial += 1
+        self._sent.append((self.serial, began_s))
+        return self.serial
+
+    def on_answer(self, serial: int, loads: tuple[Load, ...], now_s: float) -> None:
+        if not self.answered < serial <= self.serial:
+            return
+        self.answered, self._answered_s = serial, now_s
+        while self._sent and self._sent[0][0] <= serial:
+            sent_serial, sent_s = self._sent.popleft()
+            if sent_serial == serial:
+                trip_s = max(now_s - sent_s, _MIN_ROW_S)
+                self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
+        if loads and self.trip_s:
+            self._learn(loads)
+
+    def _learn(self, loads: tuple[Load, ...]) -> None:
+        self.loads = loads
+        self._has_carried_rows |= loads[-1].busy_share > 0
+        self.step_s = median_low(load.cost.step_s for load in loads)
+        self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
+        self.head_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
+        held_s = sum(load.held_s + load.link_queue_s for load in loads)
+        self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)
+        longest_step_s = 2 * (1 + _MAX_STEP_RATIO) * self.step_s
+        queue_s = sum(load.link_queue_s + max(load.held_s - longest_step_s, 0) for load in loads)
+        self._queue_s += _BLEND * (queue_s - self._queue_s)

@@ -1,0 +1,69 @@
+"""All that the ring knows of the guess heads.
+
+Nothing here can change an answer: a bad guess costs a row, and that is all. Guesses use the
+request's own sampling noise, so a head that knew the model's logits would never miss.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from relay.backend.interface import Draw, Floats, Ints, Rows
+
+CHOICES = 4
+MAX_PLANES = 2  # That the early head adds to its stage's cache: its memory's, and one for hindsight.
+
+
+class Hints(NamedTuple):
+    """For each row, what followed the longest earlier match of its path, and that match's length."""
+
+    tokens: Ints
+    lengths: Ints  # Zero where nothing matches; the token then means nothing.
+
+
+class Choices(NamedTuple):
+    """For each row, `CHOICES` guesses at the next token, best first, and the chance that each is right."""
+
+    tokens: Ints
+    chances: Floats
+
+
+class EarlyHead(Protocol):
+    """Guesses the token after a row from the first stage's output. Its memory lives in the stage's pages."""
+
+    @property
+    def note_share(self) -> float:
+        """The share of one layer's weights that `note` runs."""
+
+    @property
+    def guess_share(self) -> float:
+        """The share of one layer's weights that `guess` runs."""
+
+    def note(self, rows: Rows, states: Floats) -> None:
+        """Remember rows that the stage has just run, for later guesses to attend to."""
+
+    def skip(self, rows: Rows) -> None:
+        """Instead of `note`, at no cost: later guesses do without these rows."""
+
+    def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
+        """Add the tail's feedback to the memory of these cells. Raises ValueError if the size is wrong."""
+
+    def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+        """Guess after some of the rows just noted."""
+
+
+class LateHead(Protocol):
+    """Works on the last stage's output."""
+
+    @property
+    def feedback_share(self) -> float:
+        """The share of one layer's weights that `feedback` runs."""
+
+    @property
+    def guess_share(self) -> float:
+        """The share of one layer's weights that `guess` runs."""
+
+    def feedback(self, states: Floats) -> bytes:
+        """What the early head should learn from these verified rows: the same number of bytes for each."""
+
+    def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
+        """Guess the token after the one just drawn from each state."""

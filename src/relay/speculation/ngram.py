@@ -1,0 +1,101 @@
+"""An incremental index of one request's committed text, which answers: what followed this last time?
+
+Only committed tokens are indexed, so a reject has nothing to undo. Guesses in flight are written
+after them for each question.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from relay.backend.interface import Ints
+from relay.backend.kernels.jit import inner, kernel
+
+LONGEST_MATCH = 32
+_BUCKETS = 1024
+_MAX_CANDIDATES = 512
+
+
+class NgramIndex(NamedTuple):
+    """Chains each position to the previous one with a like token, as LZ77 compressors do."""
+
+    text: Ints
+    length: Ints  # One number: how much of the text is committed.
+    previous: Ints  # This and `latest` hold the position after an occurrence, which is never zero.
+    latest: Ints
+
+
+def index_text(tokens: Sequence[int], limit: int) -> NgramIndex:
+    """`limit` bounds the committed tokens, a path and a run together."""
+    index = NgramIndex(*(np.zeros(size, np.int32) for size in (limit, 1, limit + 1, _BUCKETS)))
+    _extend(index, np.array(tokens, np.int32))
+    return index
+
+
+def follow(index: NgramIndex, path: Sequence[int], count: int) -> tuple[list[int], int]:
+    """Up to `count` tokens to follow the text and then `path`, and the length of the match behind them.
+
+    A run may copy from itself, so a loop goes on for ever.
+    """
+    end = int(index.length[0]) + len(path)
+    index.text[end - len(path) : end] = path
+    source, matched = longest_match(index, end)
+    if not matched:
+        return [], 0
+    return np.resize(index.text[source:end], min(count, len(index.text) - end)).tolist(), matched
+
+
+def hints_along(tokens: Ints) -> tuple[Ints, Ints]:
+    """What `follow` says after each prefix of `tokens`: the next token and the match length."""
+    followers, lengths = np.zeros_like(tokens), np.zeros_like(tokens)
+    _hints_along(index_text([], len(tokens)), tokens, followers, lengths)
+    return followers, lengths
+
+
+@kernel
+def append(index: NgramIndex, token: int) -> None:
+    after, bucket = index.length[0] + 1, token % _BUCKETS
+    index.text[after - 1], index.length[0] = token, after
+    index.previous[after], index.latest[bucket] = index.latest[bucket], after
+
+
+@kernel
+def longest_match(index: NgramIndex, end: int) -> tuple[int, int]:
+    """The position after the longest, and then the latest, earlier match of `text[:end]`, and its length."""
+    text, best, source = index.text, 0, 0
+    for after in range(end - 1, index.length[0], -1):  # The path is not indexed, and short.
+        matched = _match_length(text, after, end) if best < LONGEST_MATCH else 0
+        if matched > best:
+            best, source = matched, after
+    after = index.latest[text[end - 1] % _BUCKETS]
+    for _ in range(_MAX_CANDIDATES):
+        if after == 0 or best == LONGEST_MATCH:
+            break
+        matched = _match_length(text, after, end) if after < end else 0
+        if matched > best:
+            best, source = matched, after
+        after = index.previous[after]
+    return source, best
+
+
+@kernel
+def _extend(index: NgramIndex, tokens: Ints) -> None:
+    for token in tokens:
+        append(index, token)
+
+
+@kernel
+def _hints_along(index: NgramIndex, tokens: Ints, followers: Ints, lengths: Ints) -> None:
+    for last, token in enumerate(tokens):
+        append(index, token)
+        source, lengths[last] = longest_match(index, last + 1)
+        followers[last] = index.text[source] if lengths[last] else 0
+
+
+@inner
+def _match_length(text: Ints, after: int, end: int) -> int:
+    matched = 0
+    while matched < min(after, LONGEST_MATCH) and text[after - 1 - matched] == text[end - 1 - matched]:
+        matched += 1
+    return matched

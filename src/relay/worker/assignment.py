@@ -1,0 +1,90 @@
+"""A worker's place in the cluster: which seat the plans give it, and so whom it talks to and guards.
+
+Plans name one life of a process, so a worker that restarts has no place until it is given one. One
+that wakes from a pause still believes in its old seat, but the others' generation has moved on.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from relay.control.plan import Peer, Plan, Seat
+from relay.worker.failure_detector import FailureDetector
+
+MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last looked.
+
+
+class Assignment(NamedTuple):
+    plan: Plan
+    stage: int
+    standing_by: bool
+
+    @property
+    def seat(self) -> Seat:
+        return self.plan.seats[self.stage]
+
+    def neighbour(self, offset: int) -> Seat | None:
+        seats = self.plan.seats
+        return seats[(self.stage + offset) % len(seats)] if len(seats) > 1 else None
+
+
+class Assignment:
+    def __init__(self, me: Peer, suspect_after_s: float) -> None:
+        self.assignment: Assignment | None = None
+        self.sentry = FailureDetector(suspect_after_s)
+        self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
+        self._me = me
+        self._plans: dict[int, Plan] = {}
+
+    def learn(self, plan: Plan, now_s: float) -> bool:
+        """Take a plan, from etcd or from a peer. True if the assignment has changed."""
+        if plan.ring in self._plans and plan.version <= self._plans[plan.ring].version:
+            return False
+        self._plans[plan.ring] = plan
+        before, self.assignment = self.assignment, self._find_assignment()
+        if self.assignment == before:
+            return False
+        generation = self.assignment.plan.generation if self.assignment else 0
+        self.sentry.guard(generation, self._previous_stage, self.next_stage, now_s)
+        return True
+
+    def _find_assignment(self) -> Assignment | None:
+        for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
+            for stage, seat in enumerate(plan.seats):
+                if self._me in (seat.worker, seat.standby):
+                    return Assignment(plan, stage, standing_by=seat.worker != self._me)
+        return None
+
+    @property
+    def _previous_stage(self) -> Peer | None:
+        previous = self.assignment and not self.assignment.standing_by and self.assignment.neighbour(-1)
+        return previous.worker if previous else None
+
+    @property
+    def next_stage(self) -> Peer | None:
+        following = self.assignment and self.assignment.neighbour(1)
+        return following.worker if following else None
+
+    @property
+    def standby(self) -> Peer | None:
+        return self.assignment.seat.standby if self.assignment and not self.assignment.standing_by else None
+
+    @property
+    def downstream(self) -> set[Peer]:
+        """Who takes our windows, or probably would after a failover, which then need not wait for a link."""
+        following = self.assignment and self.assignment.neighbour(1)
+        if not following:
+            return set()
+        heirs = [following.standby] if following.standby else self._spares(following.worker.site)
+        return {following.worker, *heirs}
+
+    def _spares(self, site: str) -> list[Peer]:
+        """The first few, in the order that the planner takes them."""
+        seats = [seat for plan in self._plans.values() for seat in plan.seats]
+        placed = {peer for seat in seats for peer in (seat.worker, seat.standby)}
+        spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
+        return sorted(spares, key=lambda peer: peer.name)[:MAX_EARLY_SPARES]
+
+    @property
+    def peers(self) -> set[Peer]:
+        """Whom to keep a link to. The link to the stage before us is only for its beats."""
+        return self.downstream | {peer for peer in (self.standby, self._previous_stage) if peer}

@@ -1,0 +1,142 @@
+"""Where everything in a worker goes: plans to its post, messages to its engine, effects to its links.
+
+No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of which there are two:
+`relay.worker.process`, and the simulator's.
+"""
+
+from collections.abc import Container, Sequence
+from typing import Protocol
+
+from relay.control import wire
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.model.config import Config, cell_bytes
+from relay.backend.interface import PAGE_CELLS
+from relay.ring.machine import Announce, Effect, Forward, Mirror, Reply
+from relay.ring.messages import Batch, Cancel, Pages, ProtocolError, Submit, Verdicts
+from relay.worker.stage_runner import StageRunner
+from relay.worker.assignment import Assignment, Assignment
+
+# Far below what costs a link its connection, which would start the mirroring all over again.
+MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
+
+
+class Links(Protocol):
+    """The connections that a worker dials."""
+
+    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer]) -> None: ...
+    def send(self, peer: Peer | None, message: wire.Message) -> None: ...
+    def backlog_bytes(self, peer: Peer | None) -> int: ...
+    def beat(self, now_s: float) -> None: ...
+
+
+class Callers(Protocol):
+    """The connections that it accepts, each known by a number."""
+
+    def send(self, number: int, message: wire.Message) -> None: ...
+    def tell_gateways(self, message: wire.Message) -> None: ...
+    def beat(self, now_s: float) -> None: ...
+
+
+class Engine(Protocol):
+    """Passes these to the occupant, in order, between its steps."""
+
+    def assign(self, assignment: Assignment | None) -> None: ...
+    def deliver(self, message: wire.ToStage, source: int) -> None: ...
+    def restart_mirror(self) -> None: ...
+
+
+class Shell(Protocol):
+    @property
+    def links(self) -> Links: ...
+    @property
+    def callers(self) -> Callers: ...
+    @property
+    def engine(self) -> Engine: ...
+
+    def on_assigned(self, ours: Assignment | None) -> None:
+        """The worker's place has changed, and its links and engine have been told."""
+
+
+class Dispatcher:
+    def __init__(self, shell: Shell, me: Member, config: Config, post: Assignment, occupant: StageRunner) -> None:
+        self._shell, self._me, self._config = shell, me, config
+        self._post, self._occupant = post, occupant
+
+    def on_view(self, view: View, now_s: float) -> None:
+        for plan in view.plans.values():
+            self._learn(plan, now_s)
+
+    def on_workers(self, workers: Sequence[Peer]) -> None:
+        self._post.workers = workers
+        self._keep_links()
+
+    def on_message(self, peer: Peer, caller: int, message: wire.Message, now_s: float) -> None:
+        """Raises ProtocolError."""
+        self._post.sentry.hear_caller(peer, now_s)
+        match message:
+            case Batch() | Verdicts() | Submit() | Cancel() | Pages():
+                self._shell.engine.deliver(message, caller)
+            case Plan():
+                _check_plan(message, self._me, self._config)
+                self._learn(message, now_s)
+            case wire.Ping():
+                self._shell.callers.send(caller, message)
+            case wire.Beat():
+                pass
+            case _:
+                raise ProtocolError(f"a worker takes no {type(message).__name__}")
+
+    def on_callee_beat(self, peer: Peer, now_s: float) -> None:
+        self._post.sentry.hear_callee(peer, now_s)
+
+    def on_link_lost(self, peer: Peer) -> None:
+        if peer == self._post.standby:
+            self._shell.engine.restart_mirror()
+
+    def beat(self, now_s: float) -> tuple[Suspicion, ...]:
+        """Returns the suspicions to publish."""
+        self._shell.links.beat(now_s)
+        self._shell.callers.beat(now_s)
+        self._pace_mirror()
+        return self._post.sentry.tick(now_s)
+
+    def perform(self, effects: list[Effect]) -> None:
+        for effect in effects:
+            match effect:
+                case Forward(message):
+                    self._shell.links.send(self._post.next_stage, message)
+                case Mirror(pages):
+                    self._shell.links.send(self._post.standby, pages)
+                    self._pace_mirror()
+                case Reply(gateway, reply):
+                    self._shell.callers.send(gateway, reply)
+                case Announce(status):
+                    self._shell.callers.tell_gateways(status)
+
+    def _learn(self, plan: Plan, now_s: float) -> None:
+        if self._post.learn(plan, now_s):
+            self._keep_links()
+            self._shell.engine.assign(self._post.assignment)
+            self._shell.on_assigned(self._post.assignment)
+
+    def _keep_links(self) -> None:
+        post, ours = self._post, self._post.assignment
+        self._shell.links.keep(dict.fromkeys(post.peers, ours.plan) if ours else {}, warm=post.downstream)
+
+    def _pace_mirror(self) -> None:
+        unsent_bytes = self._shell.links.backlog_bytes(self._post.standby)
+        self._occupant.standby_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
+
+
+def _check_plan(plan: Plan, me: Member, config: Config) -> None:
+    """Refuse a plan that a peer passed on, but that no planner would have made."""
+    edges = [0, *(seat.stop_layer for seat in plan.seats)]
+    tiled = all(
+        edge == seat.first_layer < seat.stop_layer for edge, seat in zip(edges, plan.seats, strict=False)
+    )
+    if plan.seats and not (tiled and edges[-1] == config.layers):
+        raise ProtocolError("the plan's seats are not this model's layers")
+    for seat in plan.seats:
+        cache_bytes = plan.capacity_pages * PAGE_CELLS * cell_bytes(config, len(seat.layers))
+        if me.peer in (seat.worker, seat.standby) and not 0 < cache_bytes <= me.memory_bytes:
+            raise ProtocolError("the plan's cache does not fit this worker")

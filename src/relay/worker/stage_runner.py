@@ -1,0 +1,165 @@
+"""Runs whichever stage a worker is assigned, one step at a time, each lasting at least its modelled cost.
+
+No I/O and no clock: the shell calls `advance` whenever it has delivered something, and at `wake_s`.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from relay.control.wire import ToStage
+from relay.ring.cache import Cache
+from relay.ring.first_stage import FirstStage
+from relay.ring.machine import Effect, GatewayId, Machine, Mirror, Reply, Work
+from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.solo import Solo
+from relay.ring.speculation import Speculation
+from relay.ring.stage import Stage
+from relay.ring.last_stage import LastStage
+from relay.worker.loading import Loaded
+from relay.worker.assignment import Assignment
+
+# After a failover every page is mirrored again. Getting the streams back comes first.
+MIRROR_HOLD_S = 2.0
+
+
+class StageRunner:
+    def __init__(
+        self, load: Callable[[range, int], Loaded], speculation: Speculation, layer_cost: Cost
+    ) -> None:
+        """`load` takes layers and a capacity in pages. `layer_cost` is the least that a layer takes."""
+        self.loaded: Loaded | None = None
+        self._load, self._speculation, self._layer_cost = load, speculation, layer_cost
+        self._assignment: Assignment | None = None
+        self._cache: Cache | None = None
+        self._machine: Machine | None = None
+        self._head: FirstStage | None = None
+        self._busy_until_s: float | None = None
+        self._free_s = -math.inf
+        self._may_step = False
+        self._mirror_from_s = -math.inf
+        self.standby_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
+
+    def prepare(self, assignment: Assignment | None) -> None:
+        """The slow part of taking a seat. The same layers are kept, and with them the prefix cache."""
+        if _layers_of(assignment) != _layers_of(self._assignment):
+            self._leave()
+            self.loaded = self._assignment = None  # So that two sets are never in memory together.
+            if wanted := _layers_of(assignment):
+                self.loaded = self._load(*wanted)
+
+    def assign(self, assignment: Assignment | None, now_s: float) -> None:
+        """Call after `prepare`. A new generation starts with no attempts: the gateways place them again."""
+        before, self._assignment = self._assignment, assignment
+        if assignment is None or assignment.standing_by:
+            self._leave()
+            return
+        if not self._machine or not before or before.plan.generation != assignment.plan.generation:
+            self._leave()
+            self._take_seat(assignment, now_s)
+            self._mirror_from_s = now_s + MIRROR_HOLD_S if before else now_s
+        elif before.seat.standby == assignment.seat.standby:
+            return
+        self.restart_mirror()
+
+    def _leave(self) -> None:
+        if self._cache:
+            self._cache.close()
+        self._cache = self._machine = self._head = self._busy_until_s = None
+
+    def _take_seat(self, assignment: Assignment, now_s: float) -> None:
+        assert self.loaded
+        plan, cost = assignment.plan, assignment.seat.cost
+        cache = self._cache = Cache(self.loaded.layers)
+        if assignment.stage == 0:
+            costs = [seat.cost for seat in plan.seats]
+            guesser = partial(self._speculation.guesser, cache, self.loaded.early_head)
+            self._head = FirstStage(plan.ring, plan.generation, cache, costs, plan.capacity_pages, guesser, now_s)
+            self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache)
+        elif assignment.stage == len(plan.seats) - 1:
+            self._machine = LastStage(plan.generation, cache, cost, self.loaded.late_head)
+        else:
+            self._machine = Stage(plan.generation, cache, cost)
+
+    def restart_mirror(self) -> None:
+        """Send the standby everything again: its link has been broken."""
+        if self._cache and self._assignment:
+            self._cache.restart_mirror(wanted=self._assignment.seat.standby is not None)
+
+    def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
+        """`source` numbers the connection. Raises ProtocolError."""
+        self._may_step = True
+        match message:
+            case Batch() | Verdicts() if self._machine:
+                return self._machine.receive(message, now_s)
+            case Submit():
+                if self._head and self._assignment and message.generation == self._assignment.plan.generation:
+                    return self._head.submit(source, message, now_s)
+                return [Reply(source, Admission(message.ticket, "stale"))]
+            case Cancel() if self._head:
+                self._head.cancel(source, message.ticket)
+            case Pages():
+                self._import(message)
+        return []
+
+    def _import(self, pages: Pages) -> None:
+        # Pages are named by their tokens, so they are right whichever generation sent them.
+        if (
+            self.loaded
+            and self._assignment
+            and self._assignment.seat.layers == range(pages.first_layer, pages.stop_layer)
+        ):
+            try:
+                self.loaded.layers.import_pages(pages.keys, pages.contents)
+            except ValueError as error:
+                raise ProtocolError(str(error)) from None
+
+    def disconnect(self, source: GatewayId) -> None:
+        if self._head:
+            self._head.drop_gateway(source)
+
+    @property
+    def idle(self) -> bool:
+        """It holds no attempt. Safe to read from another thread."""
+        cache = self._cache
+        return cache is None or not cache.tracks
+
+    @property
+    def wake_s(self) -> float:
+        if not self._machine:
+            return math.inf
+        if self._busy_until_s is not None:
+            return min(self._busy_until_s, self._machine.wake_s)
+        return min(self._free_s, self._machine.wake_s) if self._may_step else self._machine.wake_s
+
+    def advance(self, now_s: float) -> list[Effect]:
+        """Do the one thing that is most overdue, so that its effects leave before the next is begun."""
+        if not self._machine or now_s < self.wake_s:
+            return []
+        self._may_step = True
+        if self._busy_until_s is not None and now_s >= self._busy_until_s:
+            self._busy_until_s = None
+            return self._machine.finish(now_s)
+        if now_s >= self._machine.wake_s:
+            return self._machine.tick(now_s)
+        if (step := self._machine.step(now_s)) is None:
+            self._may_step = False
+            return []
+        self._busy_until_s = now_s + self._least_s(step.work)
+        self._free_s = self._busy_until_s + self._least_s(step.afterwards)
+        return [] if self.standby_is_behind or now_s < self._mirror_from_s else self._mirror()
+
+    def _least_s(self, work: Work) -> float:
+        return work.layer_steps * self._layer_cost.step_s + work.layer_rows * self._layer_cost.row_s
+
+    def _mirror(self) -> list[Effect]:
+        assert self._cache and self._assignment
+        if not (wanted := self._cache.keys_to_mirror()):
+            return []
+        keys, contents = self._cache.layers.export_pages(wanted)
+        seat = self._assignment.seat
+        return [Mirror(Pages(seat.first_layer, seat.stop_layer, tuple(keys), contents))]
+
+
+def _layers_of(assignment: Assignment | None) -> tuple[range, int] | None:
+    return (assignment.seat.layers, assignment.plan.capacity_pages) if assignment else None

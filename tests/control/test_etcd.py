@@ -1,0 +1,238 @@
+"""Membership and the planner's election, on a real three-member etcd."""
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from relay.control import keys
+from relay.control.election import commit, run_planner
+from relay.control.etcd import EtcdError
+from relay.control.membership import Membership
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner import Planner, Settings
+from relay.errors import UserError
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
+from relay.testbed.etcd import Etcd, running_etcd
+from relay.testbed.processes import LOOPBACK, Ports
+
+GIVE_UP_S = 60
+SETTINGS = Settings(layers=2, fingerprint="ours", stages=2, rings=1, sites=("a", "b"))
+
+
+class Node:
+    def __init__(self, endpoints: list[str], credentials: Credentials, member: Member) -> None:
+        self._changed = asyncio.Event()
+        self.membership = Membership(
+            endpoints,
+            credentials.client_context(),
+            None,
+            member,
+            lambda _: self._changed.set(),
+            watch_members=member.role == "gateway",
+        )
+        self.tasks: list[asyncio.Task[None]] = []
+
+    def say(self, **changes: object) -> None:
+        self.membership.publish(replace(self.membership.member, **changes))
+
+    def crash(self) -> None:
+        for task in self.tasks:
+            task.cancel()
+
+    async def sees(self, condition: Callable[[View], object]) -> View:
+        while not condition(self.membership.view):
+            self._changed.clear()
+            await self._changed.wait()
+        return self.membership.view
+
+
+Start = Callable[..., Awaitable[Node]]
+
+
+@pytest.fixture
+def credentials(tmp_path: Path) -> Credentials:
+    return issue(tmp_path / "tls", "node", [LOOPBACK])
+
+
+@pytest.fixture
+def etcd(tmp_path: Path, credentials: Credentials) -> Iterator[Etcd]:
+    with running_etcd(tmp_path, credentials) as etcd:
+        yield etcd
+
+
+@pytest.fixture
+def anyio_backend() -> str:
+    return "asyncio"
+
+
+pytestmark = pytest.mark.anyio
+
+
+@asynccontextmanager
+async def nodes(etcd: Etcd, credentials: Credentials) -> AsyncIterator[Start]:
+    """Starts nodes by name: a gateway's begins with "g", and a worker's with its city."""
+    started: list[Node] = []
+
+    async def start(name: str, fingerprint: str = "ours", plans: bool = False) -> Node:
+        peer = Peer(name, len(started), name[0], "nowhere:1")
+        member = Member(peer, "gateway" if name[0] == "g" else "worker", 0, fingerprint)
+        node = Node(etcd.endpoints, credentials, member)
+        await node.membership.join()
+        node.tasks.append(group.create_task(node.membership.run()))
+        if plans:
+            node.tasks.append(group.create_task(run_planner(node.membership, Planner(SETTINGS))))
+        started.append(node)
+        return node
+
+    try:
+        async with asyncio.timeout(GIVE_UP_S), asyncio.TaskGroup() as group:
+            yield start
+            for node in started:
+                node.crash()
+    finally:
+        for node in started:
+            await node.membership.etcd.close()
+
+
+def seated(view: View) -> list[str]:
+    return [seat.worker.name for plan in view.plans.values() for seat in plan.seats]
+
+
+async def test_members_come_change_and_go(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        gateway, leaver, crasher = await start("g"), await start("a1"), await start("b1")
+        assert set(await leaver.membership.members()) == {"g", "a1", "b1"}
+        leaver.say(draining=True)
+        await gateway.sees(lambda view: "a1" in view.members and view.members["a1"].draining)
+
+        await leaver.membership.leave()
+        assert set(await gateway.membership.members()) == {"g", "b1"}
+        crasher.crash()
+        await gateway.sees(lambda view: set(view.members) == {"g"})
+
+
+async def test_other_weights_are_refused(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        gateway = await start("g")
+        with pytest.raises(UserError, match="weights or arithmetic differ"):
+            await start("a1", "theirs")
+        assert set(await gateway.membership.members()) == {"g"}
+
+
+async def test_an_unreachable_etcd_is_one_line_of_advice(credentials):
+    with closing(Ports()) as ports:
+        member = Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours")
+        node = Node([f"https://{LOOPBACK}:{ports.reserve()}"], credentials, member)
+        with pytest.raises(UserError, match="cannot reach etcd"):
+            await node.membership.join(wait_s=0.1)
+
+
+async def test_a_node_outlasts_an_etcd_that_is_there_but_does_not_answer(etcd, credentials):
+    node = Node(etcd.endpoints, credentials, Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours"))
+    for member in etcd.members:
+        member.process.send_signal(signal.SIGSTOP)
+    async with asyncio.timeout(GIVE_UP_S):
+        joining = asyncio.create_task(node.membership.join(wait_s=0.1))
+        with pytest.raises(EtcdError):  # Begun after the join's first call, so it fails after that has.
+            await asyncio.create_task(node.membership.etcd.read(keys.ROOT))
+        for member in etcd.members:
+            member.process.send_signal(signal.SIGCONT)
+        await joining
+        assert set(await node.membership.members()) == {"a1"}
+        await node.membership.leave()
+
+
+@pytest.mark.parametrize("turns", range(16))
+async def test_a_cancellation_that_meets_an_answer_is_not_lost(credentials, turns):
+    """An endpoint that is no URL fails without any I/O, so these turns of the loop span the whole call."""
+    node = Node(["nonsense://"], credentials, Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours"))
+    writing = asyncio.create_task(node.membership.etcd.transact([], [], keys.ROOT, urgent=True))
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    was_running = writing.cancel()
+    await asyncio.gather(writing, return_exceptions=True)
+    assert writing.cancelled() == was_running
+    await node.membership.etcd.close()
+
+
+async def test_an_earlier_life_neither_overwrites_nor_deletes_a_later_one(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        earlier, later = await start("a1"), await start("a1")
+        earlier.say(draining=True)
+        await earlier.membership.retired.wait()
+        await earlier.membership.leave()
+        assert await later.membership.members() == {"a1": later.membership.member}
+
+
+async def test_a_lapsed_lease_is_replaced(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        worker, gateway = await start("a1"), await start("g")
+        await gateway.membership.etcd.revoke(worker.membership.lease)
+        await gateway.sees(lambda view: "a1" not in view.members)
+        await gateway.sees(lambda view: "a1" in view.members)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+async def test_a_repair_outlives_etcds_leader_and_the_planner(etcd, credentials, fault):
+    async with nodes(etcd, credentials) as start:
+        first = await start("g1", plans=True)
+        await start("a1")
+        tail = await start("b1")
+        plan = (await tail.sees(seated)).plans[0]
+        await start("a2")
+        await start("g2", plans=True)
+
+        first.crash()
+        (await asyncio.to_thread(etcd.leader)).process.send_signal(fault)
+        tail.say(suspicions=(Suspicion(plan.generation, plan.seats[0].worker),))
+
+        await tail.sees(lambda view: seated(view) == ["a2", "b1"])
+
+
+async def test_the_view_stays_without_a_quorum_and_moves_on_with_one(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        gateway, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
+        plans = (await worker.sees(seated)).plans
+
+        for member in etcd.members[:2]:
+            member.kill()
+        worker.say(pid=7)
+        with pytest.raises(EtcdError):
+            await worker.membership.etcd.read(keys.ROOT)
+        assert worker.membership.view.plans == plans
+
+        etcd.start(etcd.members[0])
+        view = await gateway.sees(lambda view: "a1" in view.members and view.members["a1"].pid == 7)
+        assert view.plans == plans
+
+
+async def test_versions_rise_even_after_etcd_has_lost_everything(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        _, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
+        before = (await worker.sees(seated)).plans[0]
+
+        await asyncio.to_thread(etcd.bootstrap)
+
+        after = await worker.sees(lambda view: view.plans and view.plans[0] != before)
+        assert after.plans[0].generation > before.generation
+
+
+async def test_a_commit_from_a_stale_view_changes_nothing(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        gateway = await start("g")
+        membership = gateway.membership
+        first, second, third = (Plan(ring, ring + 1, ring + 1, (), 0) for ring in range(3))
+        unelected = membership.snapshot
+        await commit(membership, unelected, [])
+        await commit(membership, unelected, [third])
+        elected = await membership.etcd.read(keys.ROOT)
+        await commit(membership, elected, [first])
+        await commit(membership, elected, [second])
+
+        assert keys.view_of(await membership.etcd.read(keys.PLANS)).plans == {0: first}

@@ -1,0 +1,333 @@
+"""What the planner decides, told as stories of a cluster whose every decision is committed at once."""
+
+from collections import Counter
+from itertools import count
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner import Planner, Settings
+from relay.ring.messages import Cost
+
+SITES = ("syd", "mel", "per", "bri")
+ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
+FIRST = ["syd0", "mel0", "per0", "bri0"]
+
+
+def round_trips_ms(site: str) -> dict[str, float]:
+    return {pair.replace(site, "").strip(): 2.0 * ms for pair, ms in ONE_WAY_MS.items() if site in pair}
+
+
+class Cluster:
+    def __init__(self, each_city: int = 0, **settings) -> None:
+        defaults = {"layers": 8, "fingerprint": "ours", "sites": SITES, "rings": 1}
+        self.planner = Planner(Settings(**defaults | settings))
+        self.members: dict[str, Member] = {}
+        self.plans: dict[int, Plan] = {}
+        self.now_s = 0.0
+        self._incarnations = count()
+        self.join("syd-gateway", role="gateway")
+        self.join(*(f"{site}{number}" for site in SITES for number in range(each_city)))
+        self.decide()
+
+    def join(self, *names: str, **fields) -> None:
+        for name in names:
+            peer = Peer(name, next(self._incarnations), name[:3], "nowhere:1")
+            member = Member(peer, "worker", 0, "ours", round_trips_ms=round_trips_ms(peer.site))
+            self.members[name] = replace(member, **fields)
+
+    def say(self, name: str, **fields) -> None:
+        self.members[name] = replace(self.members[name], **fields)
+
+    def accuse(self, stage: int, ring: int = 0, by: str | None = None) -> None:
+        plan = self.plans[ring]
+        accuser = by or plan.seats[(stage + 1) % len(plan.seats)].worker.name
+        if accuser in self.members:
+            self.say(accuser, suspicions=(Suspicion(plan.generation, plan.seats[stage].worker),))
+
+    def decide(self, after_s: float = 0.0) -> list[Plan]:
+        self.now_s += after_s
+        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), self.now_s)
+        self.plans |= {plan.ring: plan for plan in changes}
+        return changes
+
+    def workers(self, ring: int = 0) -> list[str]:
+        return [seat.worker.name for seat in self.plans[ring].seats]
+
+    def standbys(self, ring: int = 0) -> list[str | None]:
+        return [seat.standby and seat.standby.name for seat in self.plans[ring].seats]
+
+    def layers(self) -> list[int]:
+        return [len(seat.layers) for seat in self.plans[0].seats]
+
+    @property
+    def rings(self) -> int:
+        return sum(bool(plan.seats) for plan in self.plans.values())
+
+
+def test_a_ring_forms_the_moment_each_city_has_a_worker():
+    cluster = Cluster()
+    cluster.join("syd0", "syd1", "mel0", "per0")
+    assert cluster.decide() == cluster.decide(after_s=5) == []
+    cluster.join("bri0")
+    cluster.decide()
+    assert (cluster.workers(), cluster.layers()) == (FIRST, [2, 2, 2, 2])
+    assert cluster.decide(after_s=100) == []
+
+
+def test_a_city_that_never_comes_is_done_without():
+    cluster = Cluster()
+    cluster.join("syd0", "syd1", "mel0", "per0")
+    cluster.decide()
+    cluster.decide(after_s=10)
+    assert cluster.workers() == ["syd0", "syd1", "mel0", "per0"]
+
+
+def test_measurements_are_awaited_only_briefly():
+    cluster = Cluster()
+    cluster.join(*FIRST, round_trips_ms={})
+    assert cluster.decide() == []
+    cluster.decide(after_s=2)
+    assert cluster.workers() == FIRST
+
+
+def test_a_clearly_longer_order_is_not_kept_and_the_head_is_with_the_gateway():
+    assert Cluster(1, sites=("mel", "bri", "per", "syd")).workers() == FIRST
+    assert Cluster(1, sites=("syd", "bri", "per", "mel")).workers() == ["syd0", "bri0", "per0", "mel0"]
+
+
+def test_only_a_clear_difference_in_speed_moves_layers():
+    def layers(slowness: float) -> list[int]:
+        cluster = Cluster(layers=30)
+        cluster.join(*FIRST, layer_cost=Cost(0.01, 0))
+        cluster.say("syd0", layer_cost=Cost(0.01 * slowness, 0))
+        cluster.decide()
+        return cluster.layers()
+
+    assert layers(1.25) == [8, 8, 7, 7]
+    assert layers(3) == [3, 9, 9, 9]
+
+
+def test_memory_limits_layers_and_capacity():
+    cluster = Cluster(layer_bytes=10**9, cell_bytes=1000)
+    cluster.join(*FIRST, memory_bytes=10**10)
+    cluster.say("syd0", memory_bytes=10**9 + 16 * 10**6)
+    cluster.decide()
+    assert (cluster.layers(), cluster.plans[0].capacity_pages) == ([1, 3, 2, 2], 1000)
+
+
+def test_capacity_leaves_room_for_the_early_heads_memory():
+    cluster = Cluster(cell_bytes=1000, guess_bytes=500)
+    cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
+    cluster.decide()
+    assert cluster.plans[0].capacity_pages == 1000
+
+
+def test_other_weights_are_never_seated():
+    cluster = Cluster(1)
+    cluster.join("mel1", fingerprint="theirs")
+    cluster.accuse(1)
+    assert cluster.decide() == []
+
+
+def test_rings_are_added_while_each_city_keeps_a_spare():
+    assert [Cluster(each, rings=None).rings for each in (1, 2, 3, 4)] == [1, 1, 2, 3]
+    assert [Cluster(each, rings=None, standby=True).rings for each in (4, 5)] == [1, 2]
+
+
+def test_a_surplus_ring_drains_and_then_dissolves():
+    cluster = Cluster(2, rings=2)
+    generation = cluster.plans[1].generation
+    cluster.planner = Cluster(rings=1).planner
+    (plan,) = cluster.decide()
+    assert (plan.ring, plan.draining, plan.generation) == (1, True, generation)
+    cluster.decide(after_s=60)
+    assert cluster.workers(1) == []
+
+
+def test_a_suspect_is_replaced_from_its_own_city_and_then_from_the_nearest():
+    cluster = Cluster(2)
+    before = cluster.plans[0]
+    cluster.accuse(1)
+    (after,) = cluster.decide()
+    assert cluster.workers() == ["syd0", "mel1", "per0", "bri0"]
+    assert after.generation > before.generation
+    assert cluster.decide() == []  # The suspicion was of the generation before.
+    cluster.accuse(1)
+    cluster.decide(after_s=1)
+    assert cluster.workers() == ["syd0", "syd1", "per0", "bri0"]
+
+
+def test_a_worker_outside_the_ring_cannot_accuse():
+    cluster = Cluster(2)
+    cluster.accuse(1, by="per1")
+    assert cluster.decide() == []
+
+
+def test_a_doubtful_suspicion_is_believed_only_if_it_stands():
+    cluster = Cluster(2)
+    plan = cluster.plans[0]
+    late = (Suspicion(plan.generation, plan.seats[1].worker, doubtful=True),)
+    for suspicions in (late, (), late):
+        cluster.say("per0", suspicions=suspicions)
+        assert cluster.decide(after_s=0.25) == cluster.decide(after_s=0.75) == []
+    cluster.decide(after_s=0.25)
+    assert cluster.workers()[1] == "mel1"
+
+
+def test_gateways_must_agree():
+    cluster = Cluster(2)
+    cluster.join("mel-gateway", role="gateway")
+    cluster.accuse(0, by="syd-gateway")
+    assert cluster.decide() == []
+    cluster.accuse(0, by="mel-gateway")
+    cluster.decide()
+    assert cluster.workers()[0] == "syd1"
+
+
+def test_who_accuses_a_live_replacement_too_is_taken_for_deaf():
+    cluster = Cluster(2)
+    cluster.accuse(1)
+    cluster.decide()
+    cluster.say("mel1", version_seen=cluster.plans[0].version)
+    cluster.accuse(1)
+    cluster.decide(after_s=1)
+    assert cluster.workers() == ["syd0", "mel1", "per1", "bri0"]
+
+
+def test_with_nobody_else_left_an_earlier_suspect_is_tried_again():
+    cluster = Cluster(1)
+    cluster.join("mel1")
+    for replacement in ("mel1", "mel0"):
+        cluster.accuse(1)
+        cluster.decide(after_s=1)
+        assert cluster.workers()[1] == replacement
+
+
+def test_a_restarted_worker_takes_its_own_seat_in_a_new_generation():
+    cluster = Cluster(1)
+    cluster.join("per0")
+    (plan,) = cluster.decide()
+    assert (plan.seats[2].worker, plan.generation) == (cluster.members["per0"].peer, plan.version)
+
+
+def test_leases_that_lapse_and_return_change_nothing():
+    cluster = Cluster(3, standby=True)
+    lapsed = {name: cluster.members.pop(name) for name in ("syd0", "mel0", "per1")}
+    assert cluster.decide() == cluster.decide(after_s=4) == []
+    cluster.members |= lapsed
+    assert cluster.decide(after_s=4) == []
+
+    del cluster.members["mel0"]
+    cluster.decide()
+    cluster.decide(after_s=5)
+    assert cluster.workers()[1] == "mel1"
+
+
+def test_a_draining_worker_drains_its_ring_until_it_can_be_replaced():
+    cluster = Cluster(1)
+    generation = cluster.plans[0].generation
+    cluster.say("per0", draining=True)
+    (plan,) = cluster.decide()
+    assert (plan.draining, plan.generation) == (True, generation)
+    cluster.join("bri1")
+    (plan,) = cluster.decide()
+    assert (plan.draining, cluster.workers()[2]) == (False, "bri1")
+
+
+def test_a_standby_takes_over_and_is_refilled_in_the_same_generation():
+    cluster = Cluster(2, standby=True)
+    assert cluster.standbys() == ["syd1", "mel1", "per1", "bri1"]
+    cluster.accuse(2)
+    (repaired,) = cluster.decide()
+    assert (cluster.workers()[2], cluster.standbys()[2]) == ("per1", None)
+    cluster.join("per2")
+    (refilled,) = cluster.decide()
+    assert (refilled.generation, cluster.standbys()[2]) == (repaired.generation, "per2")
+
+
+def test_a_stage_that_left_its_city_gets_a_standby_there_when_the_city_returns():
+    cluster = Cluster(2, standby=True)
+    cluster.join("mel2")
+    del cluster.members["per0"], cluster.members["per1"]
+    cluster.accuse(2)
+    cluster.decide()
+    assert (cluster.workers()[2], cluster.standbys()[2]) == ("mel2", None)
+    cluster.join("per2")
+    cluster.decide(after_s=1)
+    assert cluster.standbys() == ["syd1", "mel1", "per2", "bri1"]
+
+
+def test_a_lost_city_is_rebuilt_on_stolen_standbys_before_its_leases_lapse():
+    cluster = Cluster(4, rings=2, standby=True)
+    for ring in (0, 1):
+        cluster.accuse(2, ring)
+    cluster.decide()
+    assert [cluster.workers(ring)[2][:3] for ring in (0, 1)] == ["mel", "mel"]
+    assert cluster.standbys(0)[1] is cluster.standbys(1)[1] is None
+
+
+def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
+    cluster = Cluster(7, rings=6)
+    for ring in range(6):
+        cluster.accuse(2, ring)
+    mended = cluster.decide() + cluster.decide(after_s=1)
+    seated = [plan.seats[2].worker.name for plan in mended]
+    assert sorted(seated) == ["bri6", "mel6", "per6", "syd6"]  # The spares, of which one is yet to be missed.
+    assert cluster.decide(after_s=1) == []
+
+
+def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either():
+    cluster = Cluster(5, rings=5)
+    for ring in range(5):
+        cluster.accuse(2, ring)
+    cluster.decide()
+    cluster.decide(after_s=3)
+    assert (cluster.rings, cluster.workers(3)[2]) == (4, "per3")
+    assert cluster.decide() == []
+
+
+def test_broken_rings_are_merged_into_fewer_whole_ones():
+    cluster = Cluster(4, rings=4)
+    for ring in range(4):
+        cluster.accuse(2, ring)
+    assert cluster.decide() == []
+    cluster.decide(after_s=3)
+    seated = [name for ring in range(4) for name in cluster.workers(ring)]
+    assert cluster.rings == 3
+    assert len(set(seated)) == 12
+    assert not any(name.startswith("per") for name in seated)
+
+
+def test_versions_rise_above_any_that_a_member_has_seen():
+    cluster = Cluster()
+    cluster.join(*FIRST, version_seen=41)
+    assert [plan.version for plan in cluster.decide()] == [42]
+
+
+EVENTS = st.tuples(st.sampled_from(["join", "go", "drain", "accuse", "wait"]), st.integers(0, 19))
+
+
+@settings(deadline=None)
+@given(st.lists(EVENTS, max_size=40), st.sampled_from([None, 1, 3]), st.booleans(), st.integers(1, 4))
+def test_whatever_happens_a_worker_is_in_one_place_and_decisions_settle(events, rings, standby, stages):
+    cluster = Cluster(3, rings=rings, standby=standby, stages=stages)
+    for event, number in events:
+        name = f"{SITES[number % 4]}{number // 4}"
+        if event == "join":
+            cluster.join(name)
+        elif event == "go":
+            cluster.members.pop(name, None)
+        elif event == "drain" and name in cluster.members:
+            cluster.say(name, draining=True)
+        elif event == "accuse" and cluster.workers(number % len(cluster.plans)):
+            cluster.accuse(number % stages, number % len(cluster.plans))
+        cluster.decide(after_s=number if event == "wait" else 0)
+
+        seats = [seat for plan in cluster.plans.values() for seat in plan.seats]
+        places = Counter(peer for seat in seats for peer in (seat.worker, seat.standby) if peer)
+        assert set(places.values()) <= {1}
+        assert len({plan.version for plan in cluster.plans.values()}) == len(cluster.plans)
+    assert not all(cluster.decide() for _ in range(3))

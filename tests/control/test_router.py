@@ -1,0 +1,48 @@
+"""Requests follow their prefixes, but never so far as to swamp a ring."""
+
+from collections import Counter
+
+from relay.control.router import Candidate, Router
+from relay.backend.interface import Sampling
+from relay.ring.messages import Cost, Job, Load, RingStatus, Tally
+
+LOAD = Load(Cost(0.005, 0.00004), 0, 0, 0, 0, 0, 0, 0, 0)
+
+
+def ring(number: int, attempts: int = 0, waiting_rows: int = 0, reserved_pages: int = 0) -> Candidate:
+    status = RingStatus(
+        number, 1, True, attempts, 0, waiting_rows, reserved_pages, 1000, 0, 0, (LOAD,), Tally()
+    )
+    return Candidate(status, 0, 0.01)
+
+
+def job(tenant: str, length: int = 600) -> Job:
+    return Job(tenant, tuple(range(length)), 10, Sampling(0))
+
+
+def test_gateways_agree_on_a_prefix_and_tenants_spread():
+    rings = [ring(number) for number in range(8)]
+    homes = [Router().choose(job(str(tenant)), rings) for tenant in range(100)]
+    assert homes == [Router().choose(job(str(tenant), 900), rings[::-1]) for tenant in range(100)]
+    assert set(homes) == set(range(8))
+
+
+def test_a_tenant_with_a_quarter_of_the_traffic_does_not_swamp_a_ring():
+    router, loads = Router(), Counter()
+    for request in range(2400):
+        tenant = "hot" if request % 4 == 0 else str(request % 37)
+        loads[router.choose(job(tenant), [ring(number, loads[number]) for number in range(8)])] += 1
+    assert max(loads.values()) <= 1.12 * 300
+
+
+def test_a_conversation_returns_to_where_it_spilled():
+    router, idle = Router(), [ring(0), ring(1)]
+    home = Router().choose(job("a"), idle)
+    assert router.choose(job("a"), [ring(home, 100), ring(1 - home)]) == 1 - home
+    assert router.choose(job("a", 900), idle) == 1 - home
+
+
+def test_a_full_or_backlogged_home_is_passed_over():
+    home = Router().choose(job("a"), [ring(0), ring(1)])
+    for busy in (ring(home, reserved_pages=990), ring(home, waiting_rows=100_000)):
+        assert Router().choose(job("a"), [busy, ring(1 - home)]) == 1 - home

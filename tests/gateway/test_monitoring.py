@@ -1,0 +1,57 @@
+"""Roles and counters, in the states that a live cluster passes through too quickly to be caught in."""
+
+from msgspec.structs import replace
+
+from relay.control.plan import Member, Peer, Plan, Seat, Suspicion, View
+from relay.gateway.monitoring.ring_metrics import RingTotals
+from relay.gateway.monitoring.status import list_nodes
+from relay.ring.messages import Cost, RingStatus, Tally
+
+HEAD, TAIL, STANDBY, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
+PLAN = Plan(0, 7, 7, (Seat(HEAD, 0, 4, Cost(0, 0), STANDBY), Seat(TAIL, 4, 8, Cost(0, 0))), 100)
+MEMBERS = {
+    peer.name: Member(peer, "gateway" if peer is GATEWAY else "worker", pid, "print")
+    for pid, peer in enumerate((HEAD, TAIL, STANDBY, SPARE, GATEWAY))
+}
+
+
+def roles(members: dict[str, Member]) -> list[tuple[object, ...]]:
+    nodes = list_nodes(View(members, {0: PLAN}))
+    return [(node.name, node.role, node.ring, node.stage, node.health) for node in nodes]
+
+
+def test_roles_follow_the_plans():
+    assert roles(MEMBERS) == [
+        ("g", "gateway", None, None, "healthy"),
+        ("h", "stage", 0, 0, "healthy"),
+        ("b", "standby", 0, 0, "healthy"),
+        ("t", "stage", 0, 1, "healthy"),
+        ("s", "spare", None, None, "healthy"),
+    ]
+
+
+def test_a_restarted_worker_is_a_spare_and_its_seat_is_lost():
+    reborn = replace(MEMBERS["t"], peer=replace(TAIL, incarnation=2))
+
+    assert [role for role in roles(MEMBERS | {"t": reborn}) if role[0] == "t"] == [
+        ("t", "lost", 0, 1, "lost"),
+        ("t", "spare", None, None, "healthy"),
+    ]
+
+
+def test_only_a_suspicion_of_this_generation_counts():
+    watcher = replace(MEMBERS["g"], suspicions=(Suspicion(7, HEAD), Suspicion(6, TAIL)))
+
+    assert [name for name, *_, health in roles(MEMBERS | {"g": watcher}) if health == "suspected"] == ["h"]
+
+
+def test_counters_never_fall_when_a_generation_ends():
+    totals = RingTotals()
+    seen = []
+
+    for generation, accepted in [(1, 5), (1, 9), (None, 0), (2, 0), (2, 4), (3, 20)]:
+        status = RingStatus(0, generation or 0, True, 0, 0, 0, 0, 1, 0.0, 0.0, (), Tally(accepted=accepted))
+        totals.observe({0: status} if generation else {})
+        seen.append(totals.by_ring("vllm:spec_decode_num_accepted_tokens")[0])
+
+    assert seen == [5, 9, 9, 9, 13, 33]

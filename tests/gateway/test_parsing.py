@@ -1,0 +1,142 @@
+"""What a body becomes, and which bodies are refused."""
+
+import json
+import shutil
+
+import pytest
+from transformers import AutoTokenizer
+
+from relay.gateway.api.bodies import ChatBody, CompletionBody, Message
+from relay.gateway.api.chat_template import ChatTemplate
+from relay.gateway.api.parsing import Order, order_chat, order_completion
+from relay.gateway.api.prediction import count_accepted
+from relay.gateway.api.served import ServedModel
+from relay.gateway.errors import ApiError
+from relay.model.checkpoint import TOY, open_checkpoint
+
+MODEL = ServedModel(open_checkpoint())
+
+
+def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: object) -> Order:
+    body = CompletionBody.parse(json.dumps({"prompt": "def f(", **fields}).encode())
+    return order_completion(body, model, tenant)
+
+
+@pytest.mark.parametrize(
+    ("field", "fields"),
+    [
+        ("prompt", {"prompt": None}),
+        ("prompt", {"prompt": ""}),
+        ("prompt", {"prompt": []}),
+        ("prompt", {"prompt": ["a", ""]}),
+        ("prompt", {"prompt": [1, -1]}),
+        ("prompt", {"prompt": [4096]}),
+        ("prompt", {"prompt": [1] * 8192}),
+        ("max_tokens", {"prompt": [1] * 8000, "max_tokens": 193}),
+        ("max_tokens", {"max_tokens": 0}),
+        ("temperature", {"temperature": float("nan")}),
+        ("temperature", {"temperature": "0.5"}),
+        ("top_p", {"top_p": 0}),
+        ("seed", {"seed": 2**64}),
+        ("seed", {"seed": -(2**63) - 1}),
+        ("seed", {"resume": {"token_ids": [1]}}),
+        ("n", {"prompt": ["a", "b"], "n": 33}),
+        ("stop", {"stop": [""]}),
+        ("logit_bias", {"logit_bias": {"4096": 1}}),
+        ("logit_bias", {"logit_bias": {"a": 1}}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [4096]}}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "n": 2}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [1, 2]}, "max_tokens": 1}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [0, 2]}}),
+        ("suffix", {"suffix": "return"}),
+        ("echo", {"echo": True}),
+        ("guided_json", {"guided_json": {}}),
+        ("response_format", {"response_format": {"type": "json_object"}}),
+    ],
+)
+def test_a_bad_request_is_refused_by_the_name_of_its_field(field, fields):
+    with pytest.raises(ApiError) as refusal:
+        order(**fields)
+
+    assert (refusal.value.status, refusal.value.param) == (400, field)
+    assert str(refusal.value).startswith(f"{field}: ")
+
+
+def test_a_request_may_fill_the_context_exactly():
+    assert order(prompt=[1] * 8000, max_tokens=192).choices[0].job.max_tokens == 192
+
+
+def test_fields_that_cannot_change_the_output_are_ignored():
+    idle = {
+        "echo": False,
+        "best_of": 1,
+        "tools": [],
+        "store": True,
+        "stop": None,
+        "suffix": "",
+        "novel": None,
+    }
+
+    assert order(seed=1, **idle).choices[0].job == order(seed=1).choices[0].job
+
+
+def test_signed_and_unsigned_seeds_are_the_same_bits():
+    signed, unsigned = order(seed=-1, n=3), order(seed=2**64 - 1, n=3)
+
+    assert [choice.job for choice in signed.choices] == [choice.job for choice in unsigned.choices]
+    assert signed.choices[0].job.sampling.seed == 2**64 - 1
+    assert len({choice.seed for choice in signed.choices}) == 3
+
+
+def test_a_key_outranks_the_user_field_as_the_tenant():
+    assert order(user="claimed").choices[0].job.tenant == "claimed"
+    assert order(tenant="proven", user="claimed").choices[0].job.tenant == "proven"
+
+
+def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path):
+    folder = shutil.copytree(TOY, tmp_path / "coder")
+    marks = {"<|fim_prefix|>": 4093, "<|fim_suffix|>": 4094, "<|fim_middle|>": 4095}
+    spec = json.loads((folder / "tokenizer.json").read_text())
+    spec["model"]["vocab"] = {text: at for text, at in spec["model"]["vocab"].items() if at < 4093} | marks
+    spec["model"]["merges"] = spec["model"]["merges"][:-3]
+    spec["added_tokens"] += [
+        spec["added_tokens"][0] | {"id": at, "content": mark} for mark, at in marks.items()
+    ]
+    (folder / "tokenizer.json").write_text(json.dumps(spec))
+    coder = ServedModel(open_checkpoint(folder))
+
+    job = order(coder, prompt="def f(", suffix="):").choices[0].job
+
+    assert job.prompt == (4093, *coder.encode("def f("), 4094, *coder.encode("):"), 4095)
+
+
+def test_a_chat_becomes_the_prompt_that_transformers_makes():
+    messages = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "<é>"}]
+    expected = AutoTokenizer.from_pretrained(TOY).apply_chat_template(messages, add_generation_prompt=True)
+
+    job = order_chat(ChatBody.parse(json.dumps({"messages": messages}).encode()), MODEL, None).choices[0].job
+
+    assert list(job.prompt) == expected["input_ids"]
+    assert job.max_tokens == MODEL.context - len(job.prompt)
+
+
+@pytest.mark.parametrize("source", ["{{ cycler.__init__.__globals__.os }}", "{{ raise_exception('No.') }}"])
+def test_a_chat_template_that_escapes_or_objects_gives_a_refusal(source):
+    with pytest.raises(ApiError, match="chat template refuses"):
+        ChatTemplate(source, {}).render([Message(role="user", content="hi")], add_generation_prompt=True)
+
+
+@pytest.mark.parametrize(
+    ("output", "accepted"),
+    [
+        ([*range(20)], 20),
+        ([*range(8), 77, *range(9, 20)], 19),
+        ([*range(8), 77, 78, 79, *range(8, 20)], 20),
+        ([*range(5), *range(12, 20)], 13),
+        ([*range(10, 20), *range(10)], 20),
+        ([*range(10), *range(10)], 10),
+        ([77, 5, 78, 9, 79], 0),
+    ],
+)
+def test_a_prediction_finds_its_place_again_after_a_difference(output, accepted):
+    assert count_accepted(range(20), [output]) == accepted

@@ -1,0 +1,107 @@
+"""Distilling: its hand-written gradient is the loss's, and the command makes heads that serve."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from typer.testing import CliRunner
+
+from relay.cli import app
+from relay.errors import UserError
+from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
+from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
+from relay.speculation.distill.recipe import choose_shape
+from relay.speculation.distill.teacher import LESSON_VOCABULARY
+from relay.speculation.heads import load_heads
+from relay.speculation.shape import WEIGHT_LIMIT
+from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.backend.layers import LayerRange
+
+CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
+
+
+def like_logits() -> tuple[torch.Tensor, torch.Tensor]:
+    wanted, errors = torch.randn(2, 5, 100, generator=torch.Generator().manual_seed(0))
+    return 2 * wanted + errors, 2 * wanted
+
+
+def test_the_agreement_is_how_often_the_same_noise_draws_the_same_token() -> None:
+    logits, wanted = like_logits()
+    noise = np.random.default_rng(0).gumbel(size=(20_000, 1, 100))
+    same = (logits.numpy() + noise).argmax(2) == (wanted.numpy() + noise).argmax(2)
+
+    agreements = replace_by_gradient(logits.softmax(1).numpy(), wanted.softmax(1).numpy())
+
+    np.testing.assert_allclose(agreements, same.mean(0), atol=0.012)
+
+
+def test_the_gradient_is_that_of_the_loss() -> None:
+    logits, wanted = like_logits()
+    q, p = logits.requires_grad_().softmax(1), wanted.softmax(1)
+    agreement = (p / torch.maximum(p[:, None], q[:, None] * (p / q)[..., None]).sum(2)).sum()
+    (-AGREEMENT * agreement - CROSS_ENTROPY * (p * q.log()).sum()).backward()
+
+    gradient = q.detach().clone()
+    replace_by_gradient(gradient.numpy(), p.numpy())
+
+    assert (gradient - logits.grad).norm() < 0.05 * logits.grad.norm(), "tokens in one bin share a slope"
+    # The cross-entropy's part is about as small as that error, so it is looked for by itself.
+    part = CROSS_ENTROPY * (q.detach() - p)
+    assert abs(((gradient - logits.grad) * part).sum() / part.square().sum()) < 0.5
+
+
+def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:
+    tokenizer, rng = open_checkpoint().tokenizer(), np.random.default_rng(0)
+    prompts = Prompts(CORPUS, tokenizer, f"<user>{REQUEST}<model>")
+    texts = [tokenizer.decode(prompts.draw(rng, 30)) for _ in range(20)]
+    assert {text.startswith("<user>") and text.endswith("<model>") for text in texts if "fox" in text} == {
+        True,
+        False,
+    }
+
+
+def test_a_corpus_without_text_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "binary").write_bytes(bytes(1000))
+    with pytest.raises(UserError, match="no text file"):
+        read_corpus([tmp_path])
+
+
+def test_the_shipped_heads_are_not_overwritten_by_default() -> None:
+    with pytest.raises(UserError, match="--out"):
+        CliRunner().invoke(app, ["distill"], catch_exceptions=False)
+
+
+def test_a_model_too_small_for_heads_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(UserError, match="too small"):
+        choose_shape(open_checkpoint(write_random_checkpoint(tmp_path)).config, early_layers=1)
+
+
+def test_the_shipped_heads_have_the_shape_that_the_recipe_gives() -> None:
+    toy = open_checkpoint()
+    assert load_heads(toy).shape == choose_shape(toy.config, early_layers=2)
+
+
+def test_distill_leaves_trained_heads_where_a_worker_finds_them(tmp_path: Path) -> None:
+    folder = write_random_checkpoint(
+        tmp_path / "model", layers=7, vocabulary=LESSON_VOCABULARY + 4, context=1024
+    )
+    (tmp_path / "corpus.txt").write_text(CORPUS)
+    options = {
+        "model": folder,
+        "corpus": tmp_path / "corpus.txt",
+        "minutes": 0.01,
+        "stages": 3,
+        "processes": 1,
+    }
+
+    result = CliRunner().invoke(app, ["distill", *(f"--{name}={value}" for name, value in options.items())])
+
+    assert result.exit_code == 0, result.exception
+    checkpoint = open_checkpoint(folder)
+    heads = load_heads(checkpoint)
+    assert heads.early_layers == 3
+    assert heads.weights <= WEIGHT_LIMIT * checkpoint.config.weights
+    assert all(np.isfinite(tensor).all() for tensor in heads.tensors.values())
+    assert heads.tensors["early.mlps.0.down.weight"].any(), "it starts at zero"
+    heads.early(LayerRange(checkpoint, range(3), 64, extra_planes=heads.planes))
