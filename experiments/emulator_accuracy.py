@@ -18,12 +18,12 @@ from multiprocessing.synchronize import Event
 import psutil
 import uvloop
 
-from relay.transport import tcp
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.processes import LOOPBACK, Ports
 from relay.testbed.profile import Profile
+from relay.transport import tcp
 
 LOOPS = {"select": precise_loop, "epoll": asyncio.SelectorEventLoop, "uvloop": uvloop.new_event_loop}
 DELAY_MS = 20

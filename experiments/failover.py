@@ -29,8 +29,8 @@ class Counted:
     def __getattr__(self, name):
         return getattr(self._layers, name)
 
-    def open(self, limit_cells, keys):
-        return self._layers.open(limit_cells, [] if self._forgetful else keys)
+    def open(self, limit_slots, keys):
+        return self._layers.open(limit_slots, [] if self._forgetful else keys)
 
     def run(self, rows, states):
         self.rows += len(states)

@@ -11,20 +11,20 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads, warm
+from relay.model.checkpoint import open_checkpoint
 
 THREADS = (1, 2, 4)
-# (sequences open, cells in each, sequences in a step, rows for each)
+# (sequences open, slots in each, sequences in a step, rows for each)
 TOY_STEPS = [(390, 850, 100, 1), (390, 850, 100, 3), (390, 850, 20, 16), (4, 850, 1, 256), (4, 850, 1, 1)]
 TOY_STEPS += [(40, 6000, 20, 3), (4, 6000, 1, 256)]
 REAL_STEPS = [(8, 300, 1, 1), (8, 300, 6, 5), (8, 300, 1, 128)]
 
 
 def rows_of(sequences, start, count):
-    cells = np.tile(np.arange(start, start + count, dtype=np.int32), len(sequences))
-    return Rows(np.repeat(np.array(sequences, np.int32), count), cells, np.ones_like(cells))
+    slots = np.tile(np.arange(start, start + count, dtype=np.int32), len(sequences))
+    return Rows(np.repeat(np.array(sequences, np.int32), count), slots, np.ones_like(slots))
 
 
 def median_ms(action, repeats=30):
@@ -44,16 +44,16 @@ def by_threads(label, action):
     print(f"{label:52}", *figures, "ms with", THREADS, "threads", flush=True)
 
 
-def time_step(model, opened, cells, together, each):
-    sequences = [model.open(cells + each, [])[0] for _ in range(opened)]
+def time_step(model, opened, slots, together, each):
+    sequences = [model.open(slots + each, [])[0] for _ in range(opened)]
     rng = np.random.default_rng(0)
-    states = model.embed(rng.integers(model.vocabulary, size=max(cells, together * each)))
+    states = model.embed(rng.integers(model.vocabulary, size=max(slots, together * each)))
     # Pages are taken in turn, so that a sequence's lie scattered as they do in service.
-    for start in range(0, cells, 64):
+    for start in range(0, slots, 64):
         for sequence in sequences:
-            model.run(rows_of([sequence], start, min(64, cells - start)), states[: min(64, cells - start)])
-    steps = [rows_of(np.roll(sequences, turn * together)[:together], cells, each) for turn in range(30)]
-    label = f"{together} sequences of {cells} cells, {each} rows each"
+            model.run(rows_of([sequence], start, min(64, slots - start)), states[: min(64, slots - start)])
+    steps = [rows_of(np.roll(sequences, turn * together)[:together], slots, each) for turn in range(30)]
+    label = f"{together} sequences of {slots} slots, {each} rows each"
     by_threads(label, lambda turn: model.run(steps[turn], states[: together * each]))
     for sequence in sequences:
         model.close(sequence)

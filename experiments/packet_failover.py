@@ -21,8 +21,6 @@ from pathlib import Path
 import httpx
 
 from experiments.packet_cluster import PORT, Cities, join, start_gateway, start_worker
-from relay.transport.certificates import issue
-from relay.transport.tls import Credentials
 from relay.testbed.chaos.findings import examine
 from relay.testbed.chaos.stalls import stall_after
 from relay.testbed.etcd import member_command
@@ -33,6 +31,8 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.promises import Verifier
 from relay.testbed.traffic.synthetic import find_workload
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
 
 SHOWN_S = 4.0
 

@@ -11,8 +11,8 @@ from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterator, Sequence
 from hashlib import blake2b
 
-from relay.control.router import Candidate, Router
 from relay.backend.interface import Sampling
+from relay.control.router import Candidate, Router
 from relay.ring.messages import Job, RingStatus, Tally
 
 RINGS, GATEWAYS, IN_FLIGHT, REQUESTS, STALE_REQUESTS = 8, 4, 2400, 20_000, 40

@@ -5,12 +5,12 @@ from collections.abc import Iterator
 
 import pytest
 
-from relay.transport.certificates import issue
-from relay.transport.tls import Credentials
 from relay.backend.cores import cores
 from relay.testbed.layout import NODE_ENVIRONMENT
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
 
 CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
 

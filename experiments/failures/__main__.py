@@ -1,6 +1,6 @@
 """Measure the three failures and draw them into docs/plots. `make plots` runs this.
 
-Traces are recorded into results/traces if they are missing. Delete them when the guess heads change.
+Traces are recorded into results/traces if they are missing. Delete them when the drafters change.
 """
 
 import json

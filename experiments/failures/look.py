@@ -2,9 +2,7 @@
 
 from matplotlib.figure import Figure
 
-CAPTION = (
-    "The production ring in virtual time, on recorded tokens and guesses; Python's own time is left out."
-)
+CAPTION = "The production ring in virtual time, on recorded tokens and drafts; Python's own time is left out."
 NAMES = {
     "off": "speculation off",
     "repair": "fixed 8, two repair trips",

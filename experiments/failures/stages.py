@@ -1,8 +1,8 @@
 """Stages in trouble, and stages that run stale rows as if nothing could spare them."""
 
+from relay.ring.last_stage import LastStage
 from relay.ring.machine import Step, Work
 from relay.ring.stage import Stage
-from relay.ring.last_stage import LastStage
 
 SLOWNESS = 3  # Times the cost of a row.
 PAUSE_STEPS, PAUSE_EVERY_S = 200, 3.0  # Half a second, at 2.5 ms a layer's step.
@@ -47,7 +47,7 @@ def unfenced(kind: type) -> type:
         def receive(self, message, now_s):
             effects = super().receive(message, now_s)
             for window in message.windows:
-                if track := self._cache.tracks.get(window.attempt):
+                if track := self._cache.tracks.get(window.sequence):
                     track.fence_epoch = 0
             return effects
 

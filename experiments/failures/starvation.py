@@ -1,4 +1,4 @@
-"""Batch starvation: what the hot streams' doomed guesses do to the easy streams beside them."""
+"""Batch starvation: what the hot streams' doomed drafts do to the easy streams beside them."""
 
 import numpy as np
 from matplotlib.axes import Axes

@@ -29,12 +29,12 @@ def _by_delay(title: str, trial: Trial) -> Column:
 
 
 COLUMNS = (
-    _by_delay("steady, real guessers", Trial("off", "steady")),
-    _by_delay("storm, real guessers", Trial("off", "storm")),
-    _by_delay("SYNTHETIC: each guess 90% right", Trial("off", "steady", synthetic_rate=0.9)),
+    _by_delay("steady, real proposers", Trial("off", "steady")),
+    _by_delay("storm, real proposers", Trial("off", "storm")),
+    _by_delay("SYNTHETIC: each draft 90% right", Trial("off", "steady", synthetic_rate=0.9)),
     Column(
         "SYNTHETIC rates, on harbourline",
-        "chance that each guess is right",
+        "chance that each draft is right",
         RATES,
         lambda rate: Trial("off", "steady", synthetic_rate=rate),
     ),
@@ -43,7 +43,7 @@ COLUMNS = (
 
 def _trial(column: Column, x: float, arm: str, lone: bool) -> Trial:
     trial = column.trial(x)._replace(arm=arm, lone=lone)
-    return trial._replace(synthetic_rate=None) if arm == "off" else trial  # It makes no guesses.
+    return trial._replace(synthetic_rate=None) if arm == "off" else trial  # It makes no drafts.
 
 
 TRIALS = [
@@ -56,7 +56,7 @@ TRIALS = [
 
 
 def draw(results: dict[Trial, Figures]) -> Figure:
-    figure = titled("Reject storms: what a wrong guess costs", 12, 8.5)
+    figure = titled("Reject storms: what a wrong draft costs", 12, 8.5)
     grid = figure.subplots(3, len(COLUMNS), sharex="col", sharey="row")
     for column, (many, lone, rejects) in zip(COLUMNS, grid.T, strict=True):
         _speeds(many, results, column, lone=False)

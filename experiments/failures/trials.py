@@ -13,9 +13,9 @@ from experiments.failures.windows import OneSyntheticWindow, OneWindow, Repairin
 from experiments.traced.record import Trace, read
 from experiments.traced.ring import Ring, Shares
 from experiments.traced.synthetic import coin_flips
+from relay.ring.last_stage import LastStage
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
-from relay.ring.last_stage import LastStage
 from relay.testbed.profile import load_profile
 
 LONE_REQUESTS = 20
@@ -48,8 +48,8 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         profile = replace(profile, hops_ms=(trial.hop_ms,) * 4)
     machines, repairs = _later_stages(trial), Repairs(REPAIR_TRIPS.get(trial.arm, 0))
     if trial.arm in REPAIR_TRIPS:
-        guesser = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
-        speculation = SimpleNamespace(guesser=lambda *_: guesser)
+        proposer = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
+        speculation = SimpleNamespace(proposer=lambda *_: proposer)
         machines["FirstStage"] = partial(RepairingHead, repairs)
     else:
         speculation = Speculation.parse(trial.arm)
@@ -59,9 +59,9 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
     tally, (_, *loads) = outcome.statuses[-1].tally, outcome.statuses[-1].loads
     return outcome.figures() | {
         "early_rejects_a_request": repairs.early_rejects / len(traces),
-        "accepted_share": tally.accepted / max(tally.guesses, 1),
+        "accepted_share": tally.accepted / max(tally.drafts, 1),
         "windows": tally.windows,
-        "guesses": tally.guesses,
+        "drafts": tally.drafts,
         "stopped": tally.stopped,
         "abandoned_rows": tally.abandoned_rows,
         "fenced_windows": sum(load.fenced_windows for load in loads),

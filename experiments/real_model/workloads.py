@@ -2,7 +2,7 @@
 
     python experiments/real_model/workloads.py MODEL FOLDER        # needs `pip install human-eval`
 
-Benchmarks ignore end-of-text, and what a model writes after it is easy to guess. So each request asks for
+Benchmarks ignore end-of-text, and what a model writes after it is easy to draft. So each request asks for
 exactly its natural answer, and one that has not ended by MAX_ANSWER_TOKENS, as in a loop, is left out.
 """
 
@@ -13,11 +13,11 @@ import msgspec
 import typer
 from human_eval.data import read_problems
 
+from relay.backend.interface import Sampling
+from relay.backend.reference import Task, decode_all
 from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.model.checkpoint import open_checkpoint
-from relay.backend.interface import Sampling
-from relay.backend.reference import Task, decode_all
 from relay.testbed.traffic.workload import Request
 
 MAX_ANSWER_TOKENS = 320

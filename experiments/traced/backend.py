@@ -1,4 +1,4 @@
-"""The model and its guess heads, played back from traces. A draw's seed says which trace it belongs to."""
+"""The model and its drafters, played back from traces. A draw's seed says which trace it belongs to."""
 
 import numpy as np
 
@@ -15,7 +15,7 @@ class Played:
     def __init__(self, traces: list[Trace]) -> None:
         self._traces = traces
 
-    def open(self, limit_cells, keys):
+    def open(self, limit_slots, keys):
         return 0, 0
 
     def embed(self, tokens):
@@ -41,13 +41,13 @@ class Played:
 class PlayedHead:
     """An `EarlyHead` or a `LateHead`, charged as the real one is."""
 
-    def __init__(self, traces: list[Trace], which: str, guess_share: float, other_share: float) -> None:
-        self.guess_share, self.note_share, self.feedback_share = guess_share, other_share, other_share
+    def __init__(self, traces: list[Trace], which: str, draft_share: float, other_share: float) -> None:
+        self.draft_share, self.note_share, self.feedback_share = draft_share, other_share, other_share
         self._choices = Choices(*map(np.concatenate, zip(*(getattr(t, which) for t in traces), strict=True)))
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
         self._offsets = [int(start) - len(trace.prompt) for start, trace in zip(starts, traces, strict=False)]
 
-    def guess(self, *arguments):
+    def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]
         return Choices(*(column.take(indices, axis=0, mode="clip") for column in self._choices))
 

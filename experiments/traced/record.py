@@ -1,4 +1,4 @@
-"""Record what the model and its guess heads say along each request's true path.
+"""Record what the model and its drafters say along each request's true path.
 
 python -m experiments.traced.record OUT.npz WORKLOAD [STREAMS]
 """
@@ -13,12 +13,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from relay.backend.interface import Draw, Rows, Sampling
+from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
 from relay.speculation.heads import load_heads
 from relay.speculation.interface import Choices, Hints
 from relay.speculation.ngram import hints_along
-from relay.model.checkpoint import open_checkpoint
-from relay.backend.interface import Draw, Rows, Sampling
-from relay.backend.reference import decode, whole_model
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from relay.worker.loading import load
@@ -27,7 +27,7 @@ SEED = 7  # Of the workloads made for tuning.
 
 
 class Trace(NamedTuple):
-    """Choices at index i are guesses at output[i]."""
+    """Choices at index i are drafts at output[i]."""
 
     request: Request
     prompt: list[int]
@@ -50,11 +50,11 @@ def _record(request: Request) -> dict[str, np.ndarray]:
     prompt = tokenizer.encode(request.prompt).ids
     sampling = Sampling(request.seed, request.temperature, request.top_p)
     text = np.array(prompt + decode(whole, prompt, sampling, request.max_tokens), np.int32)
-    cells = np.arange(len(text), dtype=np.int32)
+    slots = np.arange(len(text), dtype=np.int32)
     ours, theirs = (part.layers.open(len(text), [])[0] for part in (first, rest))
-    rows = Rows(np.full_like(cells, ours), cells, np.ones_like(cells))
+    rows = Rows(np.full_like(slots, ours), slots, np.ones_like(slots))
     states = first.layers.run(rows, first.layers.embed(text))
-    finals = rest.layers.run(rows._replace(sequences=np.full_like(cells, theirs)), states)
+    finals = rest.layers.run(rows._replace(sequences=np.full_like(slots, theirs)), states)
     first.early_head.note(rows, states)
     followers, lengths = hints_along(text)
     early, fed = [], 0
@@ -62,14 +62,14 @@ def _record(request: Request) -> dict[str, np.ndarray]:
         one = slice(last, last + 1)
         hints, draws = Hints(followers[one], lengths[one]), [Draw(sampling, last + 1)]
         early.append(
-            first.early_head.guess(Rows(*(c[one] for c in rows)), text[one], states[one], hints, draws)
+            first.early_head.draft(Rows(*(c[one] for c in rows)), text[one], states[one], hints, draws)
         )
         if early[-1].tokens[0, 0] != text[last + 1] or last - fed > 16:  # Feedback comes with the correction.
             new = slice(fed, last + 1)
-            first.early_head.absorb(rows.sequences[new], cells[new], rest.late_head.feedback(finals[new]))
+            first.early_head.absorb(rows.sequences[new], slots[new], rest.late_head.feedback(finals[new]))
             fed = last + 1
     positions = np.arange(len(prompt), len(text))
-    late = rest.late_head.guess(
+    late = rest.late_head.draft(
         finals[positions - 2], text[positions - 1], [Draw(sampling, int(p)) for p in positions]
     )
     for part, sequence in ((first, ours), (rest, theirs)):

@@ -9,14 +9,14 @@ import numpy as np
 
 from experiments.traced.backend import Played, PlayedHead
 from experiments.traced.record import Trace
-from relay.control.plan import Peer, Plan, Seat
 from relay.backend.interface import Sampling
+from relay.control.plan import Peer, Plan, Seat
 from relay.ring.machine import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
+from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
 from relay.worker.stage_runner import StageRunner
-from relay.worker.assignment import Assignment
 
 ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 256, 40
 HOP_OVERHEAD_S = 0.0005
@@ -24,9 +24,9 @@ HOP_OVERHEAD_S = 0.0005
 
 @dataclass
 class Shares:
-    early_guess: float
+    early_draft: float
     early_note: float
-    late_guess: float
+    late_draft: float
     late_feedback: float
 
 
@@ -51,7 +51,7 @@ class Outcome:
             "slowest": np.percentile(speeds, 1),
             "total": tally.committed / span_s,
             "first_p99_s": np.percentile([self.arrivals[n][0][0] - at for n, at in self.sent_s.items()], 99),
-            "rows_a_token": (tally.committed - tally.accepted + tally.guesses) / tally.committed,
+            "rows_a_token": (tally.committed - tally.accepted + tally.drafts) / tally.committed,
             "rejects_a_request": tally.rejects / len(self.arrivals),
             "price": np.median([status.price for status in self.statuses]),
             "trip_s": np.median([status.trip_s for status in self.statuses]),
@@ -76,8 +76,8 @@ class Ring:
 
     def _loader(self, shares: Shares):
         traces = self._traces
-        early = shares.early_guess and PlayedHead(traces, "early", shares.early_guess, shares.early_note)
-        late = PlayedHead(traces, "late", shares.late_guess, shares.late_feedback)
+        early = shares.early_draft and PlayedHead(traces, "early", shares.early_draft, shares.early_note)
+        late = PlayedHead(traces, "late", shares.late_draft, shares.late_feedback)
         loaded = Loaded(Played(traces), early or None, late)
         return lambda *_: loaded
 

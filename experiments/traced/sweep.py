@@ -15,10 +15,10 @@ from pathlib import Path
 
 from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
-from relay.speculation.heads import load_heads
 from relay.model.checkpoint import open_checkpoint
-from relay.ring.guessing import budget
+from relay.ring.drafting import budget
 from relay.ring.speculation import Speculation
+from relay.speculation.heads import load_heads
 from relay.testbed.profile import load_profile
 from relay.worker.loading import load
 
@@ -30,7 +30,7 @@ def shipped_shares() -> Shares:
     heads = load_heads(checkpoint)
     early = load(checkpoint, heads, range(2), 1).early_head
     late = load(checkpoint, heads, range(6, 8), 1).late_head
-    return Shares(early.guess_share, early.note_share, late.guess_share, late.feedback_share)
+    return Shares(early.draft_share, early.note_share, late.draft_share, late.feedback_share)
 
 
 def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:

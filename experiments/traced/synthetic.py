@@ -13,7 +13,7 @@ def hit_rate(traces: list[Trace]) -> float:
 
 
 def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
-    """The same lengths and times. Each position has one guess, right at `rate`, which both heads make.
+    """The same lengths and times. Each position has one draft, right at `rate`, which both heads make.
 
     No token occurs twice in a request, so the n-gram index has nothing to add.
     """

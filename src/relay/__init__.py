@@ -1,1 +1,1 @@
-"""Relay: one language model, split across cities, made fast by guessing ahead."""
+"""Relay: one language model, split across cities, made fast by drafting ahead."""

@@ -16,10 +16,10 @@ from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Planner, Settings
 from relay.errors import UserError
-from relay.transport.certificates import issue
-from relay.transport.tls import Credentials
 from relay.testbed.etcd import Etcd, running_etcd
 from relay.testbed.processes import LOOPBACK, Ports
+from relay.transport.certificates import issue
+from relay.transport.tls import Credentials
 
 GIVE_UP_S = 60
 SETTINGS = Settings(layers=2, fingerprint="ours", stages=2, rings=1, sites=("a", "b"))

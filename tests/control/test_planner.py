@@ -111,7 +111,7 @@ def test_only_a_clear_difference_in_speed_moves_layers():
 
 
 def test_memory_limits_layers_and_capacity():
-    cluster = Cluster(layer_bytes=10**9, cell_bytes=1000)
+    cluster = Cluster(layer_bytes=10**9, slot_bytes=1000)
     cluster.join(*FIRST, memory_bytes=10**10)
     cluster.say("syd0", memory_bytes=10**9 + 16 * 10**6)
     cluster.decide()
@@ -119,7 +119,7 @@ def test_memory_limits_layers_and_capacity():
 
 
 def test_capacity_leaves_room_for_the_early_heads_memory():
-    cluster = Cluster(cell_bytes=1000, guess_bytes=500)
+    cluster = Cluster(slot_bytes=1000, draft_bytes=500)
     cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
     cluster.decide()
     assert cluster.plans[0].capacity_pages == 1000

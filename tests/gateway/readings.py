@@ -9,9 +9,9 @@ from typing import Any
 import httpx
 from prometheus_client.parser import text_string_to_metric_families
 
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Layers, Sampling
 from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
 
 TOKENIZER = open_checkpoint().tokenizer()
 PROMPT = "def parse(path):\n"

@@ -84,7 +84,7 @@ def test_every_sampling_option_is_exact(http, speculation):
     assert len(set(map(tuple, outputs))) == len(outputs), "an option changed nothing, so it was not tested"
 
 
-def test_logprobs_are_the_models_own_whatever_was_guessed(http):
+def test_logprobs_are_the_models_own_whatever_was_drafted(http):
     on, off = (
         complete(http, temperature=0, logprobs=3, max_tokens=30, speculation=speculation)["choices"][0]
         for speculation in ("on", "off")
@@ -155,7 +155,7 @@ def test_a_prediction_is_counted_and_changes_nothing(http):
     assert counts["accepted_prediction_tokens"] > 40 and counts["rejected_prediction_tokens"] >= 3
 
 
-def test_a_trace_shows_guesses_only_with_speculation_on(http):
+def test_a_trace_shows_drafts_only_with_speculation_on(http):
     on, off = (
         complete(http, max_tokens=60, temperature=0, trace=True, speculation=speculation)["choices"][0]
         for speculation in ("on", "off")
@@ -224,7 +224,7 @@ def test_a_refusal_comes_before_the_200(http, content, status, code):
     assert (response.status_code, response.json()["error"]["code"]) == (status, code)
 
 
-def test_metrics_count_requests_and_guesses_under_vllms_names(cluster, http):
+def test_metrics_count_requests_and_drafts_under_vllms_names(cluster, http):
     names = [
         "vllm:generation_tokens_total",
         "vllm:request_success_total",

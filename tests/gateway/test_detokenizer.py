@@ -6,9 +6,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from tokenizers import Tokenizer, decoders, models
 
+from relay.gateway.api.detokenizer import Detokenizer, Ending
 from relay.gateway.api.served import ServedModel
 from relay.gateway.api.spelling import spell_tokens
-from relay.gateway.api.detokenizer import Ending, Detokenizer
 from relay.model.checkpoint import open_checkpoint
 
 TOY = ServedModel(open_checkpoint())

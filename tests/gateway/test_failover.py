@@ -73,7 +73,7 @@ def test_every_option_is_exact_across_a_stage_kill(guarded, http):
     ]
     unbroken = [reading.until() for reading in start_together(http, requests)]
     tail, recoveries = guarded.stage(3), metric(http, "relay:recoveries_total")
-    guesses = metric(http, "vllm:spec_decode_num_draft_tokens_total")
+    drafts = metric(http, "vllm:spec_decode_num_draft_tokens_total")
 
     readings = start_together(http, requests)
     guarded.kill(tail)
@@ -85,7 +85,7 @@ def test_every_option_is_exact_across_a_stage_kill(guarded, http):
     assert readings[-2].outcome[1:] == (TOKENIZER.decode(reference(TOKENS)).partition(stop)[0], "stop")
     assert logprobs(readings[-1]) == logprobs(unbroken[-1])
     assert metric(http, "relay:recoveries_total") - recoveries >= len(requests) / 2
-    assert metric(http, "vllm:spec_decode_num_draft_tokens_total") >= guesses
+    assert metric(http, "vllm:spec_decode_num_draft_tokens_total") >= drafts
 
 
 def logprobs(reading):

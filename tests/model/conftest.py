@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
 from relay.backend.layers import set_threads, warm
+from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
 
 
 @pytest.fixture(scope="session")

@@ -8,12 +8,12 @@ from relay.backend.interface import Floats, Layers, Rows
 
 
 def rows_of(*rows: tuple[int, int, int]) -> Rows:
-    """From (sequence, cell, back) triples."""
+    """From (sequence, slot, back) triples."""
     return Rows(*np.array(rows, np.int32).T)
 
 
 def feed(model: Layers, sequence: int, start: int, tokens: Sequence[int]) -> Floats:
-    """Run `tokens` straight, from the cell `start`."""
+    """Run `tokens` straight, from the slot `start`."""
     rows = rows_of(*((sequence, start + offset, 1) for offset in range(len(tokens))))
     return model.run(rows, model.embed(np.array(tokens, np.int32)))
 
@@ -21,7 +21,7 @@ def feed(model: Layers, sequence: int, start: int, tokens: Sequence[int]) -> Flo
 def alone(model: Layers, tokens: Sequence[int]) -> Floats:
     """The oracle for bits: a sequence of its own, one row a step."""
     sequence, _ = model.open(len(tokens), [])
-    states = np.concatenate([feed(model, sequence, cell, [token]) for cell, token in enumerate(tokens)])
+    states = np.concatenate([feed(model, sequence, slot, [token]) for slot, token in enumerate(tokens)])
     model.close(sequence)
     return states
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from relay.backend.interface import PAGE_CELLS
-from relay.backend.kernels.cells import write_plane
+from relay.backend.interface import PAGE_SLOTS
+from relay.backend.kernels.slots import write_plane
 from relay.backend.layers import LayerRange, kernel_rows
 from relay.backend.pages import PagePool
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
@@ -14,12 +14,12 @@ KEYS = [b"a", b"b", b"c"]
 
 
 def with_pages(checkpoint, pages, **options):
-    return LayerRange(checkpoint, range(2), pages * PAGE_CELLS, poison=True, **options)
+    return LayerRange(checkpoint, range(2), pages * PAGE_SLOTS, poison=True, **options)
 
 
 def leave_in_cache(model, keys, tokens=TOKENS):
     sequence, _ = model.open(len(tokens), [])
-    feed(model, sequence, 0, tokens[: len(keys) * PAGE_CELLS])
+    feed(model, sequence, 0, tokens[: len(keys) * PAGE_SLOTS])
     model.seal(sequence, 0, keys)
     model.close(sequence)
 
@@ -35,7 +35,7 @@ def test_a_sequence_continues_exactly_from_a_cached_prefix(tiny):
     sequence, held = model.open(60, [b"a", b"b", b"other", b"c"])
     feed(model, sequence, held, TOKENS[held:])
 
-    assert held == 2 * PAGE_CELLS
+    assert held == 2 * PAGE_SLOTS
     assert same_bits(model.recall(sequence, 0, 60), alone(model, TOKENS))
 
 
@@ -60,7 +60,7 @@ def test_eviction_takes_the_deepest_pages_of_the_stalest_chain(tiny):
     leave_in_cache(model, [b"x", b"y", b"z"])
     model.close(model.open(60, KEYS)[0])
 
-    alone(model, TOKENS[: 2 * PAGE_CELLS])
+    alone(model, TOKENS[: 2 * PAGE_SLOTS])
 
     assert cached(model, [*KEYS, b"x", b"y", b"z"]) == [*KEYS, b"x"]
 
@@ -90,7 +90,7 @@ def test_a_standby_continues_exactly_from_imported_pages(tiny):
     primary, standby = with_pages(tiny, 8), with_pages(tiny, 4)
     leave_in_cache(primary, KEYS)
     branched, _ = standby.open(64, [])
-    rows = rows_of(*((branched, cell, max(cell, 1)) for cell in range(64)))
+    rows = rows_of(*((branched, slot, max(slot, 1)) for slot in range(64)))
     standby.run(rows, standby.embed(np.zeros(64, np.int32)))
     standby.close(branched)
 
@@ -115,26 +115,26 @@ def test_an_import_keeps_what_fits_and_refuses_a_wrong_size(tiny):
     assert cached(standby, KEYS) == KEYS[:2]
 
 
-def test_an_extra_plane_moves_and_travels_with_its_cells(tiny):
+def test_an_extra_plane_moves_and_travels_with_its_slots(tiny):
     primary, standby = with_pages(tiny, 4, extra_planes=1), with_pages(tiny, 4, extra_planes=1)
     sequence, _ = primary.open(32, [])
-    rows = kernel_rows(rows_of(*((sequence, cell, 1) for cell in range(15)), (sequence, 20, 6)))
+    rows = kernel_rows(rows_of(*((sequence, slot, 1) for slot in range(15)), (sequence, 20, 6)))
     primary.run(rows, primary.embed(np.zeros(16, np.int32)))
     notes = np.random.default_rng(0).random((16, 2 * tiny.config.key_width), np.float32)
-    write_plane(primary.cache.cells, rows, primary.count, notes)
+    write_plane(primary.cache.slots, rows, primary.count, notes)
 
     primary.rewind(sequence, 16, [20])
     primary.seal(sequence, 0, [b"a"])
     standby.import_pages(*primary.export_pages([b"a"]))
 
     sequence, _ = standby.open(32, [b"a"])
-    cells = standby.cache.cells
-    values, keys = cells.planes[cells.tables[sequence, 0], standby.count].swapaxes(0, 1)
-    found = [keys.reshape(-1, PAGE_CELLS).T, *(head.reshape(PAGE_CELLS, -1) for head in values)]
+    slots = standby.cache.slots
+    values, keys = slots.planes[slots.tables[sequence, 0], standby.count].swapaxes(0, 1)
+    found = [keys.reshape(-1, PAGE_SLOTS).T, *(head.reshape(PAGE_SLOTS, -1) for head in values)]
     assert same_bits(np.hstack(found), notes)
 
 
-def test_poison_shows_a_read_of_a_dropped_cell(tiny):
+def test_poison_shows_a_read_of_a_dropped_slot(tiny):
     model = with_pages(tiny, 4)
     sequence, _ = model.open(60, [])
     feed(model, sequence, 0, TOKENS[:20])

@@ -14,11 +14,11 @@ import torch
 import transformers
 
 import relay
-from relay.speculation.heads import default_path, load_heads
-from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
-from relay.model.gguf_tokenizer import build_tokenizer
 from relay.backend.layers import LayerRange
 from relay.backend.reference import whole_model
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.gguf_tokenizer import build_tokenizer
+from relay.speculation.heads import default_path, load_heads
 from tests.model.steps import feed, some_tokens
 
 TEXT = "def f(x):\n\n    return x*1234567 + 'café'  # It's ☃\r\n"
@@ -130,7 +130,7 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
 
 
-def test_one_gguf_files_guess_heads_do_not_stop_its_neighbour_from_loading(toy, tmp_path):
+def test_one_gguf_files_drafters_do_not_stop_its_neighbour_from_loading(toy, tmp_path):
     for name in ("llama", "qwen2"):
         write_gguf(tmp_path / f"{name}.gguf", random_model(name))
     llama, qwen2 = (open_checkpoint(tmp_path / f"{name}.gguf") for name in ("llama", "qwen2"))

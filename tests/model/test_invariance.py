@@ -32,14 +32,14 @@ def cuts(stop):
 
 @st.composite
 def trees(draw):
-    """Each cell's back: a straight trunk, then branches."""
+    """Each slot's back: a straight trunk, then branches."""
     trunk = draw(st.integers(1, 50))
     backs = draw(st.lists(st.one_of(st.integers(1, 3), st.integers(1, 40)), min_size=1, max_size=40))
     return [1] * trunk + [min(back, trunk + index) for index, back in enumerate(backs)]
 
 
-def path_to(backs, cell):
-    return [] if cell < 0 else [*path_to(backs, cell - backs[cell]), cell]
+def path_to(backs, slot):
+    return [] if slot < 0 else [*path_to(backs, slot - backs[slot]), slot]
 
 
 @examples
@@ -50,7 +50,7 @@ def test_bits_do_not_change_with_the_chunks_or_the_split(toy, seed, chunks, spli
     states = stages[0].embed(np.array(tokens, np.int32))
     for stage in stages:
         sequence, _ = stage.open(90, [])
-        steps = [(rows_of(*((sequence, cell, 1) for cell in range(a, b))), states[a:b]) for a, b in chunks]
+        steps = [(rows_of(*((sequence, slot, 1) for slot in range(a, b))), states[a:b]) for a, b in chunks]
         states = np.concatenate([stage.run(*step) for step in steps])
 
     assert same_bits(states, alone(whole_model(toy), tokens))
@@ -70,12 +70,12 @@ def test_bits_do_not_change_with_the_batch_or_the_tree(tiny, forest, seed, step_
     states = {}
     for start in range(0, len(order), step_rows):
         step = order[start : start + step_rows]
-        rows = rows_of(*((sequences[tree], cell, forest[tree][cell]) for tree, cell in step))
-        inputs = model.embed(np.array([tokens[tree + cell] for tree, cell in step], np.int32))
+        rows = rows_of(*((sequences[tree], slot, forest[tree][slot]) for tree, slot in step))
+        inputs = model.embed(np.array([tokens[tree + slot] for tree, slot in step], np.int32))
         states.update(zip(step, model.run(rows, inputs), strict=True))
 
-    for tree, cell in order[-8:]:
-        path = path_to(forest[tree], cell)
+    for tree, slot in order[-8:]:
+        path = path_to(forest[tree], slot)
         expected = alone(model, [tokens[tree + at] for at in path])
         assert same_bits(np.array([states[tree, at] for at in path]), expected)
 
@@ -85,18 +85,18 @@ def test_bits_do_not_change_with_the_batch_or_the_tree(tiny, forest, seed, step_
 def test_a_branch_that_is_kept_continues_as_if_it_had_been_straight(tiny, backs, seed, data):
     model = LayerRange(tiny, range(4), 512, poison=True)
     tokens, (sequence, _) = some_tokens(len(backs), seed), model.open(128, [])
-    rows = rows_of(*((sequence, cell, back) for cell, back in enumerate(backs)))
+    rows = rows_of(*((sequence, slot, back) for slot, back in enumerate(backs)))
     model.run(rows, model.embed(np.array(tokens, np.int32)))
     path = path_to(backs, len(backs) - data.draw(st.integers(1, len(backs))))
 
-    model.rewind(sequence, len(path), [cell for position, cell in enumerate(path) if cell != position])
+    model.rewind(sequence, len(path), [slot for position, slot in enumerate(path) if slot != position])
     feed(model, sequence, len(path), [1, 2, 3])
 
-    expected = alone(model, [tokens[cell] for cell in path] + [1, 2, 3])
+    expected = alone(model, [tokens[slot] for slot in path] + [1, 2, 3])
     assert same_bits(model.recall(sequence, 0, len(path) + 3), expected)
 
 
-def test_cells_that_were_never_written_do_no_harm(tiny):
+def test_slots_that_were_never_written_do_no_harm(tiny):
     model = LayerRange(tiny, range(4), 256, poison=True)
     sequence, _ = model.open(128, [])
     rows = rows_of((sequence, 0, 1), (sequence, 1, 1), (sequence, 70, 69), (sequence, 100, 30))
@@ -146,7 +146,7 @@ toy = open_checkpoint()
 print(TILE_COLUMNS, toy.fingerprint())
 model = whole_model(toy)
 print(decode(model, range(200), Sampling(seed=1, top_p=0.9), 100))
-print(model.cache.cells.outputs[:18].tobytes().hex())
+print(model.cache.slots.outputs[:18].tobytes().hex())
 """
 
 

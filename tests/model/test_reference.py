@@ -6,10 +6,10 @@ import json
 import pytest
 from typer.testing import CliRunner
 
-from relay.cli import app
-from relay.errors import UserError
 from relay.backend.interface import Draw, Sampling
 from relay.backend.reference import decode, whole_model
+from relay.cli import app
+from relay.errors import UserError
 from tests.model.steps import alone
 
 

@@ -6,8 +6,8 @@ import pytest
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.ring.cache import Cache
-from relay.ring.messages import Batch, Cost, Opening, Window
 from relay.ring.last_stage import LastStage
+from relay.ring.messages import Batch, Cost, Opening, Window
 from relay.testbed.simulator.models import tiny_checkpoint
 
 PROMPT = (5, 6, 7)
@@ -25,12 +25,12 @@ def answers(tail: LastStage, embed, windows: list[Window]) -> dict[int, int]:
     return tokens
 
 
-@pytest.mark.parametrize("guessed", [0, 2])
-def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tail(guessed):
+@pytest.mark.parametrize("drafted", [0, 2])
+def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tail(drafted):
     """The head has rebuilt, then hears the old epoch's verdict, and goes on without awaiting the new."""
     sampling, layers = Sampling(seed=1, frequency_penalty=2.0), whole_model(tiny_checkpoint())
     text = (*PROMPT, *decode(layers, PROMPT, sampling, 30))
-    first, second = len(PROMPT) + guessed, len(PROMPT) + 6
+    first, second = len(PROMPT) + drafted, len(PROMPT) + 6
     rebuilt = Window(
         0, 1, 0, text[:first], len(PROMPT), rollback=(), opening=Opening(64, sampling, len(PROMPT), PROMPT)
     )
@@ -38,8 +38,8 @@ def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tai
     tail = LastStage(1, Cache(layers), Cost(0, 0), late_head=None)
 
     tokens = answers(tail, layers.embed, [rebuilt, caught_up])
-    for cell in range(second, len(text) - 1):
-        tokens |= answers(tail, layers.embed, [Window(0, 1, cell, text[cell : cell + 1], given=cell + 1)])
+    for slot in range(second, len(text) - 1):
+        tokens |= answers(tail, layers.embed, [Window(0, 1, slot, text[slot : slot + 1], given=slot + 1)])
 
     assert tokens == {position: text[position] for position in tokens}
     assert len(text) - 1 in tokens

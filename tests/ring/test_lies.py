@@ -8,8 +8,8 @@ from contextlib import suppress
 
 import pytest
 
-from relay.control import wire
 from relay.backend.interface import Sampling
+from relay.control import wire
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
 from relay.testbed.chaos.forgery import Forger

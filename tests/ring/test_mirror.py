@@ -2,19 +2,19 @@
 
 from functools import partial
 
+from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.plan import Peer, Plan, Seat
-from relay.backend.interface import PAGE_CELLS, Sampling
 from relay.ring.machine import Mirror
 from relay.ring.messages import Cost, Job, Submit
 from relay.ring.speculation import Speculation
 from relay.testbed.simulator.models import tiny_checkpoint
+from relay.worker.assignment import Assignment
 from relay.worker.loading import load
 from relay.worker.stage_runner import MIRROR_HOLD_S, StageRunner
-from relay.worker.assignment import Assignment
 
 COST = Cost(0.01, 0)
 PROMPT_PAGES = 5
-JOB = Job("tenant", (1,) * PROMPT_PAGES * PAGE_CELLS, 400, Sampling(seed=1))
+JOB = Job("tenant", (1,) * PROMPT_PAGES * PAGE_SLOTS, 400, Sampling(seed=1))
 
 
 def start_generation(occupant: StageRunner, generation: int, now_s: float) -> None:

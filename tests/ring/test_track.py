@@ -2,15 +2,15 @@
 
 import pytest
 
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.backend.interface import Sampling
 from relay.backend.layers import LayerRange
+from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.ring.cache import Cache, StepRows
 from relay.ring.messages import Gap, Opening, Roster, Window
 
-OPENING = Opening(limit_cells=64, sampling=Sampling(seed=1), prompt_length=4, text=())
+OPENING = Opening(limit_slots=64, sampling=Sampling(seed=1), prompt_length=4, text=())
 PROMPT = Window(7, epoch=1, start=0, tokens=(1, 2, 3, 4), given=4, rollback=(), opening=OPENING)
-GUESSES = Window(7, epoch=1, start=4, tokens=(5, 6, 7), given=4, backs=(1, 2, 1))
+DRAFTS = Window(7, epoch=1, start=4, tokens=(5, 6, 7), given=4, backs=(1, 2, 1))
 
 
 class Stage:
@@ -30,20 +30,20 @@ class Stage:
 @pytest.fixture
 def stage(tmp_path) -> Stage:
     checkpoint = open_checkpoint(write_random_checkpoint(tmp_path))
-    stage = Stage(Cache(LayerRange(checkpoint, range(1), capacity_cells=96, poison=True)))
+    stage = Stage(Cache(LayerRange(checkpoint, range(1), capacity_slots=96, poison=True)))
     assert stage.runs(PROMPT)
     return stage
 
 
 def test_a_repeat_is_dropped_without_complaint(stage):
-    assert stage.runs(GUESSES)
-    assert not stage.runs(GUESSES)
+    assert stage.runs(DRAFTS)
+    assert not stage.runs(DRAFTS)
     assert not stage.runs(PROMPT)
     assert (stage.gaps, stage.cache.fenced_windows) == ([], 2)
 
 
 def test_an_older_epoch_is_fenced_even_where_it_would_fit(stage):
-    assert stage.runs(GUESSES)
+    assert stage.runs(DRAFTS)
     assert stage.runs(Window(7, epoch=2, start=4, tokens=(9, 9, 9), given=5, rollback=()))
     assert not stage.runs(Window(7, epoch=1, start=7, tokens=(8,), given=4))
     assert stage.gaps == []
@@ -52,7 +52,7 @@ def test_an_older_epoch_is_fenced_even_where_it_would_fit(stage):
 def test_a_rollback_fences_the_rows_queued_ahead_of_it(stage):
     rollback = Window(7, epoch=2, start=4, tokens=(9,), given=5, rollback=())
     stage.cache.tracks[7].raise_fence(rollback)
-    assert not stage.runs(GUESSES)
+    assert not stage.runs(DRAFTS)
     assert stage.runs(rollback)
     assert stage.cache.fenced_rows == 3
 
@@ -62,27 +62,27 @@ def test_a_gap_is_reported_with_what_is_held_and_never_computed_over(stage):
     assert stage.gaps == [Gap(7, epoch=1, held=4)]
 
 
-def test_cells_move_only_from_the_epoch_that_the_stage_knows(stage):
-    assert stage.runs(GUESSES)
+def test_slots_move_only_from_the_epoch_that_the_stage_knows(stage):
+    assert stage.runs(DRAFTS)
     assert not stage.runs(Window(7, epoch=3, start=6, tokens=(9,), given=7, rollback=(5, 6)))
     assert stage.gaps == [Gap(7, epoch=3, held=4)]
     assert stage.runs(Window(7, epoch=2, start=6, tokens=(9,), given=7, rollback=(5, 6)))
 
 
-def test_an_ended_attempt_does_not_come_back_to_life(stage):
+def test_an_ended_sequence_does_not_come_back_to_life(stage):
     stage.cache.end(7)
     assert not stage.runs(PROMPT)
-    stage.cache.take_roster(Roster(next_attempt=8, live=frozenset()))
-    stage.cache.take_roster(Roster(next_attempt=8, live=frozenset({7})))  # An older one, delayed.
+    stage.cache.take_roster(Roster(next_sequence=8, live=frozenset()))
+    stage.cache.take_roster(Roster(next_sequence=8, live=frozenset({7})))  # An older one, delayed.
     assert not stage.runs(PROMPT)
     assert stage.cache.layers.used_pages == 0
 
 
 def test_a_roster_makes_good_a_lost_ending(stage):
-    stage.cache.take_roster(Roster(next_attempt=9, live=frozenset({8})))
+    stage.cache.take_roster(Roster(next_sequence=9, live=frozenset({8})))
     assert stage.cache.layers.used_pages == stage.cache.reserved_pages == 0
 
 
-def test_an_attempt_that_does_not_fit_is_a_gap_and_not_an_exhausted_cache(stage):
+def test_a_sequence_that_does_not_fit_is_a_gap_and_not_an_exhausted_cache(stage):
     assert not stage.runs(Window(8, epoch=1, start=0, tokens=(1,), given=4, rollback=(), opening=OPENING))
     assert stage.gaps == [Gap(8, epoch=1, held=0)]

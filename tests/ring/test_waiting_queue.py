@@ -1,7 +1,7 @@
 from relay.backend.interface import Sampling
-from relay.ring.attempt import Attempt
-from relay.ring.waiting_queue import WaitingQueue
 from relay.ring.messages import Job, Submit, Tally
+from relay.ring.sequence import Sequence
+from relay.ring.waiting_queue import WaitingQueue
 
 
 def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
@@ -9,10 +9,10 @@ def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
     backlog = WaitingQueue()
     for number, prompt in enumerate([(1,)] * 200 + [(1,) * 500]):
         submit = Submit(1, number, Job("tenant", prompt, 50, Sampling(0)), committed if number == 200 else ())
-        attempt = Attempt(number, 0, submit, Tally(), now_s=0)
-        backlog.add(attempt, now_s=0)
+        sequence = Sequence(number, 0, submit, Tally(), now_s=0)
+        backlog.add(sequence, now_s=0)
     backlog.take(room=100, max_tokens=200, taken={})
-    return attempt.cells
+    return sequence.slots
 
 
 def test_committed_tokens_go_before_a_new_prompt():

@@ -25,10 +25,10 @@ PLANTED_BUGS = {
     ),
     "rollback off by one": (
         "ring/cache.py",
-        "max(window.start, track.sealed_cells)",
-        "max(window.start - 1, track.sealed_cells)",
+        "max(window.start, track.sealed_slots)",
+        "max(window.start - 1, track.sealed_slots)",
     ),
-    "resume off by one": ("ring/attempt.py", "*submit.committed]", "*submit.committed[1:]]"),
+    "resume off by one": ("ring/sequence.py", "*submit.committed]", "*submit.committed[1:]]"),
     "a dropped ending": ("ring/cache.py", "            self._roster = roster\n", ""),
 }
 

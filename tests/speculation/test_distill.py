@@ -7,16 +7,16 @@ import pytest
 import torch
 from typer.testing import CliRunner
 
+from relay.backend.layers import LayerRange
 from relay.cli import app
 from relay.errors import UserError
+from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.distill.recipe import choose_shape
 from relay.speculation.distill.teacher import LESSON_VOCABULARY
 from relay.speculation.heads import load_heads
 from relay.speculation.shape import WEIGHT_LIMIT
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
-from relay.backend.layers import LayerRange
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 

@@ -8,6 +8,9 @@ import numpy as np
 import pytest
 import torch
 
+from relay.backend.interface import Draw, Ints, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.speculation.chooser import consider
 from relay.speculation.distill.lessons import ROWS, Lesson, plain_lesson
 from relay.speculation.distill.network import Network
@@ -17,9 +20,6 @@ from relay.speculation.heads import Heads, default_path, load_heads
 from relay.speculation.interface import CHOICES, Choices, Hints
 from relay.speculation.ngram import hints_along
 from relay.speculation.shape import WEIGHT_LIMIT, Shape
-from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
-from relay.backend.interface import Draw, Ints, Rows, Sampling
-from relay.backend.layers import LayerRange
 
 TOY = open_checkpoint()
 PROMPTS = [
@@ -53,33 +53,33 @@ class Bench:
         self.all = np.arange(len(sample.tokens), dtype=np.int32)
         self.states = self.note(self.rows(self.all), self.tokens)
 
-    def rows(self, cells: Ints) -> Rows:
-        return Rows(np.full_like(cells, self.sequence), cells, np.ones_like(cells))
+    def rows(self, slots: Ints) -> Rows:
+        return Rows(np.full_like(slots, self.sequence), slots, np.ones_like(slots))
 
     def note(self, rows: Rows, tokens: Ints) -> np.ndarray:
         states = self.layers.run(rows, self.layers.embed(tokens))
         self.early.note(rows, states)
         return states
 
-    def absorb(self, cells: Ints) -> None:
-        self.early.absorb(self.rows(cells).sequences, cells, self.late.feedback(self.final[cells]))
+    def absorb(self, slots: Ints) -> None:
+        self.early.absorb(self.rows(slots).sequences, slots, self.late.feedback(self.final[slots]))
 
     def draws(self, positions: Ints) -> list[Draw]:
         return [Draw(self.sampling, int(position) + 1) for position in positions]
 
-    def guess(self, positions: Ints, rows: Rows | None = None) -> Choices:
+    def draft(self, positions: Ints, rows: Rows | None = None) -> Choices:
         hints = Hints(*(part[positions] for part in self.hints))
         rows = rows or self.rows(positions)
-        return self.early.guess(
+        return self.early.draft(
             rows, self.tokens[positions], self.states[positions], hints, self.draws(positions)
         )
 
-    def guess_in_runs(self, run: int) -> Choices:
+    def draft_in_runs(self, run: int) -> Choices:
         """After each of the last `ROWS` rows, with the feedback catching up before each run."""
         parts, fed = [], 0
         for positions in self.all[-ROWS:].reshape(-1, run):
             self.absorb(self.all[fed : (fed := positions[0])])
-            parts.append(self.guess(positions))
+            parts.append(self.draft(positions))
         return Choices(*map(np.concatenate, zip(*parts, strict=True)))
 
 
@@ -106,7 +106,7 @@ def trained_choices(lesson: Lesson, bench: Bench) -> tuple[Choices, Choices]:
 
 
 def assert_alike(served: Choices, trained: Choices) -> None:
-    """Serving drops negligible weights and rounds differently, which may swap two close guesses."""
+    """Serving drops negligible weights and rounds differently, which may swap two close drafts."""
     assert (served.tokens[:, 0] == trained.tokens[:, 0]).mean() > 0.99
     assert np.abs(served.chances - trained.chances).max(axis=1).mean() < 0.001
 
@@ -118,14 +118,14 @@ def assert_served_as_trained(bench: Bench) -> None:
     bench.early.skip(bench.rows(bench.all[5:20]))
     early, late = trained_choices(lesson, bench)
 
-    assert_alike(bench.guess_in_runs(8), early)
+    assert_alike(bench.draft_in_runs(8), early)
     positions = bench.all[-ROWS:]
     assert_alike(
-        bench.late.guess(bench.final[positions - 1], bench.tokens[positions], bench.draws(positions)), late
+        bench.late.draft(bench.final[positions - 1], bench.tokens[positions], bench.draws(positions)), late
     )
 
 
-def test_the_served_heads_guess_what_the_trained_ones_do(bench: Bench) -> None:
+def test_the_served_heads_draft_what_the_trained_ones_do(bench: Bench) -> None:
     assert_served_as_trained(bench)
 
 
@@ -144,40 +144,40 @@ def test_so_do_heads_of_other_shapes(tmp_path: Path, width: int, hindsight: bool
     assert_served_as_trained(Bench(sample, sampling, model, Heads(shape, tensors)))
 
 
-def test_a_guess_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
-    bench.guess(bench.all[:100])
+def test_a_draft_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
+    bench.draft(bench.all[:100])
     bench.absorb(bench.all[:100])
     path = bench.all[100:103]
-    straight = bench.guess(path)
+    straight = bench.draft(path)
     bench.layers.rewind(bench.sequence, 100, [])
 
     bench.note(bench.rows(bench.all[100:102]), bench.tokens[:2])
     branch = bench.rows(np.array([102, 120, 121], np.int32))._replace(backs=np.array([3, 18, 1], np.int32))
     bench.note(branch, bench.tokens[path])
 
-    branched = bench.guess(path, branch)
+    branched = bench.draft(path, branch)
     assert branched.tokens.tolist() == straight.tokens.tolist()
     np.testing.assert_allclose(branched.chances, straight.chances, atol=1e-3)
 
 
 def test_feedback_counts_once_however_often_it_arrives(bench: Bench) -> None:
-    never = bench.guess(bench.all)
+    never = bench.draft(bench.all)
     bench.absorb(bench.all[:200])
-    once = bench.guess(bench.all[200:])
+    once = bench.draft(bench.all[200:])
     bench.absorb(bench.all[:200])
 
     assert not np.array_equal(once.chances, never.chances[200:])
-    assert np.array_equal(once.chances, bench.guess(bench.all[200:]).chances)
+    assert np.array_equal(once.chances, bench.draft(bench.all[200:]).chances)
 
 
 def test_a_head_learns_from_its_own_errors(bench: Bench) -> None:
-    bench.guess(bench.all[:300])
+    bench.draft(bench.all[:300])
     bench.absorb(bench.all[:300])
-    wiser = bench.guess(bench.all[300:-1])
+    wiser = bench.draft(bench.all[300:-1])
     bench.layers.rewind(bench.sequence, 0, [])
     bench.note(bench.rows(bench.all), bench.tokens)
     bench.absorb(bench.all[:300])
-    naive = bench.guess(bench.all[300:-1])
+    naive = bench.draft(bench.all[300:-1])
 
     def chance_given_to_the_truth(choices: Choices) -> float:
         return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
@@ -192,7 +192,7 @@ def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:
 
 def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
     bench.states[:] = np.nan
-    tokens, chances = bench.guess(bench.all[:4])
+    tokens, chances = bench.draft(bench.all[:4])
     assert ((tokens >= 0) & (tokens < TOY.config.vocabulary)).all()
     assert ((chances >= 0) & (chances <= 1)).all()
 
@@ -206,10 +206,10 @@ def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
         (Sampling(seed=4, temperature=2), 0.65),
     ],
 )
-def test_guesses_are_right_as_often_as_their_chances_say(sampling: Sampling, least_hit_rate: float) -> None:
+def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, least_hit_rate: float) -> None:
     chances, right = [], []
     for sample in write(sampling, PROMPTS):
-        choices = Bench(sample, sampling).guess_in_runs(4)
+        choices = Bench(sample, sampling).draft_in_runs(4)
         chances.append(choices.chances[:-1])
         right.append(choices.tokens[:-1] == sample.tokens[1 - ROWS :, None])
     chances, right = np.concatenate(chances), np.concatenate(right)
@@ -222,7 +222,7 @@ def test_guesses_are_right_as_often_as_their_chances_say(sampling: Sampling, lea
 
 def test_the_shipped_heads_keep_to_the_weight_limit_and_own_up_to_what_they_run(bench: Bench) -> None:
     shares = (
-        bench.early.note_share + bench.early.guess_share + bench.late.feedback_share + bench.late.guess_share
+        bench.early.note_share + bench.early.draft_share + bench.late.feedback_share + bench.late.draft_share
     )
     tables = sum(tensor.size for name, tensor in HEADS.tensors.items() if ".tables." in name)
 
@@ -236,7 +236,7 @@ def test_heads_are_optional_but_must_fit_the_model(tmp_path: Path) -> None:
     assert load_heads(other) is None
     with pytest.raises(CheckpointError, match="fitted to other weights"):
         load_heads(other, default_path(TOY))
-    with pytest.raises(CheckpointError, match="cannot read the guess heads"):
+    with pytest.raises(CheckpointError, match="cannot read the drafters"):
         load_heads(other, tmp_path / "model.safetensors")
 
 

@@ -12,7 +12,7 @@ from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import Request
 
 STAGES = 2
-# Hot enough that guesses are mostly wrong, so a stream lasts many trips however quick the machine.
+# Hot enough that drafts are mostly wrong, so a stream lasts many trips however quick the machine.
 REQUESTS = [
     Request(f"r{seed}", 0, f"t{seed % 2}", "def main():\n" * 20, 120, 1.5, 1.0, seed) for seed in range(6)
 ]

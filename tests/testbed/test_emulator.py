@@ -8,12 +8,12 @@ from dataclasses import dataclass
 
 import pytest
 
-from relay.transport import tcp
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.processes import LOOPBACK, Ports
 from relay.testbed.profile import Profile
+from relay.transport import tcp
 
 pytestmark = pytest.mark.anyio
 

@@ -8,9 +8,9 @@ from pathlib import Path
 import httpx
 import pytest
 
-from relay.transport.tls import Credentials
 from relay.testbed.etcd import Etcd, EtcdError, EtcdMember, running_etcd
 from relay.testbed.processes import wait_until
+from relay.transport.tls import Credentials
 
 
 @pytest.fixture

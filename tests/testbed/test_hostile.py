@@ -13,9 +13,6 @@ from relay.control import keys, wire
 from relay.control.etcd import Etcd
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Seat, View
-from relay.transport.connection import Connection, listen
-from relay.transport.frames import header
-from relay.transport.tls import Credentials
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
 from relay.testbed.chaos.findings import tracebacks
@@ -26,6 +23,9 @@ from relay.testbed.processes import RELAY
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request
+from relay.transport.connection import Connection, listen
+from relay.transport.frames import header
+from relay.transport.tls import Credentials
 
 SEED = 0
 BURSTS = 40

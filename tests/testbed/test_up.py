@@ -13,9 +13,9 @@ import psutil
 import pytest
 from rich.console import Console
 
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
 from relay.testbed import demo, probes
 from relay.testbed.control import Control
 from relay.testbed.local import LocalCluster, local_cluster

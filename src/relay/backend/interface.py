@@ -1,8 +1,8 @@
 """All that the ring knows of a model. Another backend takes this one's place by implementing `Layers`.
 
-A *sequence* is one attempt's attention cache: an array of *cells*, each holding one row. Guesses
+A *sequence* is one sequence's attention cache: an array of *slots*, each holding one row. Drafts
 form a tree, so a row names its parent, and attends to its ancestors and itself only. A row is
-*straight* when its cell equals its position; then so are all its ancestors.
+*straight* when its slot equals its position; then so are all its ancestors.
 
 What must always hold: a row's bits are a function of the tokens on its path and of nothing else.
 """
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 Floats = NDArray[np.float32]
 Ints = NDArray[np.int32]
 
-PAGE_CELLS = 16
+PAGE_SLOTS = 16
 
 
 class Sampling(Struct, frozen=True, omit_defaults=True):
@@ -59,8 +59,8 @@ class Rows(NamedTuple):
     """The rows of one step, a column each. A parent is already in the cache, or earlier in the step."""
 
     sequences: Ints
-    cells: Ints
-    backs: Ints  # A row's parent is in cell `cell - back`. In a plain run every back is 1.
+    slots: Ints
+    backs: Ints  # A row's parent is in slot `slot - back`. In a plain run every back is 1.
 
 
 class Layers(Protocol):
@@ -89,10 +89,10 @@ class Layers(Protocol):
     def used_pages(self) -> int:
         """Pages that an open sequence holds. Those kept only for the prefix cache do not count."""
 
-    def open(self, limit_cells: int, keys: Sequence[bytes]) -> tuple[int, int]:
+    def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         """Start a sequence on the cached pages that the leading `keys` name.
 
-        Returns the sequence and how many cells it thereby holds. Those are never written again.
+        Returns the sequence and how many slots it thereby holds. Those are never written again.
         """
 
     def close(self, sequence: int) -> None: ...
@@ -101,13 +101,13 @@ class Layers(Protocol):
         """The first range's input."""
 
     def run(self, rows: Rows, states: Floats) -> Floats:
-        """Run rows through the layers, writing their cells. A cell with no descendant may be skipped."""
+        """Run rows through the layers, writing their slots. A slot with no descendant may be skipped."""
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
-        """What `run` returned for these straight cells, without running them again."""
+        """What `run` returned for these straight slots, without running them again."""
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
-        """Keep `length` straight cells. The last of them come from the cells `moved`, which ascend."""
+        """Keep `length` straight slots. The last of them come from the slots `moved`, which ascend."""
 
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
         """Offer full pages of straight, committed rows to the prefix cache. They are never written again."""

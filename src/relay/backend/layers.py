@@ -5,15 +5,15 @@ from functools import cached_property
 
 import numpy as np
 
-from relay.backend.kv_cache import PagedCache
-from relay.model.checkpoint import Checkpoint
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
-from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kernels.dense import pack
 from relay.backend.kernels.forward import Weights, forward
 from relay.backend.kernels.jit import aligned
+from relay.backend.kernels.thread_pool import set_threads, threads
+from relay.backend.kv_cache import PagedCache
 from relay.backend.rotary import rotary_table
 from relay.backend.sampler import Sampler
+from relay.model.checkpoint import Checkpoint
 
 __all__ = ["LayerRange", "set_threads", "warm"]
 
@@ -21,14 +21,14 @@ __all__ = ["LayerRange", "set_threads", "warm"]
 class LayerRange:
     """See `Layers` for what each method promises.
 
-    The cache's planes from `count` on are the `extra_planes`, for a guess head to write and attend over.
+    The cache's planes from `count` on are the `extra_planes`, for a drafter to write and attend over.
     """
 
     def __init__(
         self,
         checkpoint: Checkpoint,
         layers: range,
-        capacity_cells: int,
+        capacity_slots: int,
         *,
         extra_planes: int = 0,
         poison: bool = False,
@@ -39,7 +39,7 @@ class LayerRange:
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
         self.weights = _load_weights(checkpoint, layers)
-        self.cache = PagedCache(config, len(layers) + extra_planes, capacity_cells, poison)
+        self.cache = PagedCache(config, len(layers) + extra_planes, capacity_slots, poison)
         # The ends of the model need these, and must not wait for the disk in their first step.
         if layers.start == 0:
             self.embedding = checkpoint.embedding()
@@ -62,8 +62,8 @@ class LayerRange:
     def used_pages(self) -> int:
         return self.cache.pool.used
 
-    def open(self, limit_cells: int, keys: Sequence[bytes]) -> tuple[int, int]:
-        return self.cache.open(limit_cells, keys)
+    def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
+        return self.cache.open(limit_slots, keys)
 
     def close(self, sequence: int) -> None:
         self.cache.close(sequence)
@@ -73,10 +73,10 @@ class LayerRange:
 
     def run(self, rows: Rows, states: Floats) -> Floats:
         rows = kernel_rows(rows)
-        assert states.shape == (len(rows.cells), self.width), states.shape
+        assert states.shape == (len(rows.slots), self.width), states.shape
         outputs = np.array(states, np.float32, order="C")
         self.cache.reach(rows)
-        forward(self.weights, self.cache.cells, rows, outputs, threads())
+        forward(self.weights, self.cache.slots, rows, outputs, threads())
         return outputs
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:

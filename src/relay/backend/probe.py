@@ -7,10 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.sampler import noise
+from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 
 ROWS = 50
 SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, logprobs=2)
@@ -20,11 +20,11 @@ SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, l
 def probe_arithmetic() -> str:
     with tempfile.TemporaryDirectory() as folder:
         checkpoint = open_checkpoint(write_random_checkpoint(Path(folder), layers=2, context=ROWS))
-        model = LayerRange(checkpoint, range(2), capacity_cells=2 * ROWS)
+        model = LayerRange(checkpoint, range(2), capacity_slots=2 * ROWS)
     sequence, _ = model.open(ROWS, [])
-    cells, backs = np.arange(ROWS, dtype=np.int32), np.ones(ROWS, np.int32)
+    slots, backs = np.arange(ROWS, dtype=np.int32), np.ones(ROWS, np.int32)
     backs[-1] = 2
-    states = model.run(Rows(np.full(ROWS, sequence, np.int32), cells, backs), model.embed(cells))
+    states = model.run(Rows(np.full(ROWS, sequence, np.int32), slots, backs), model.embed(slots))
     model.rewind(sequence, ROWS - 1, [ROWS - 1])
     draws = [Draw(SAMPLING, position) for position in range(ROWS)]
     results = states.tobytes(), noise(draws, model.vocabulary).tobytes(), model.sample(states, draws)

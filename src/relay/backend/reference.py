@@ -10,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from relay.model.checkpoint import Checkpoint, cell_bytes, open_checkpoint
 from relay.backend.cores import cores
-from relay.backend.interface import PAGE_CELLS, Draw, Layers, Rows, Sampling
+from relay.backend.interface import PAGE_SLOTS, Draw, Layers, Rows, Sampling
 from relay.backend.layers import LayerRange, warm
+from relay.model.checkpoint import Checkpoint, open_checkpoint, slot_bytes
 
 PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
 
@@ -28,7 +28,7 @@ class Task(NamedTuple):
 
 def whole_model(checkpoint: Checkpoint) -> LayerRange:
     """All the layers, with room for one sequence."""
-    return LayerRange(checkpoint, range(checkpoint.config.layers), checkpoint.config.context + PAGE_CELLS)
+    return LayerRange(checkpoint, range(checkpoint.config.layers), checkpoint.config.context + PAGE_SLOTS)
 
 
 def decode(model: Layers, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
@@ -38,8 +38,8 @@ def decode(model: Layers, prompt: Sequence[int], sampling: Sampling, max_tokens:
     unread = prompt
     while len(output) < max_tokens:
         position = len(prompt) + len(output)
-        cells = np.arange(position - len(unread), position, dtype=np.int32)
-        rows = Rows(np.full_like(cells, sequence), cells, np.ones_like(cells))
+        slots = np.arange(position - len(unread), position, dtype=np.int32)
+        rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
         states = model.run(rows, model.embed(np.array(unread, np.int32)))
         unread, _ = model.sample(states[-1:], [Draw(sampling, position, prompt, output)])
         output += unread
@@ -58,7 +58,7 @@ def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None =
 def _affordable_processes(checkpoint: Checkpoint) -> int:
     config = checkpoint.config
     weight_bytes = 2 * 4 * config.weights  # In 32 bits, with room for a copy while they are packed.
-    each_bytes = PROCESS_BYTES + weight_bytes + config.context * cell_bytes(config, config.layers)
+    each_bytes = PROCESS_BYTES + weight_bytes + config.context * slot_bytes(config, config.layers)
     return max(1, min(cores(), int(psutil.virtual_memory().available) // each_bytes))
 
 

@@ -11,8 +11,8 @@ from decimal import Context, Decimal
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.model.config import Config, Llama3Scaling
 from relay.backend.interface import Floats
+from relay.model.config import Config, Llama3Scaling
 
 TAYLOR_TERMS = 12  # Exact to 1e-12 between -pi and pi.
 BLOCK_POSITIONS = 1024

@@ -8,12 +8,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.model.checkpoint import Checkpoint
 from relay.backend.interface import Draw, Floats, Logprobs
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.thread_pool import threads
 from relay.backend.kernels.dense import PANEL, matmul, pack, rms_norm
 from relay.backend.kernels.jit import aligned
+from relay.backend.kernels.thread_pool import threads
+from relay.model.checkpoint import Checkpoint
 
 # These bound the memory that sampling takes, whatever the step.
 BATCH_LOGITS = 4 * 2**20

@@ -23,7 +23,7 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 @app.callback()
 def relay() -> None:
-    """One language model, split across cities, made fast by guessing ahead."""
+    """One language model, split across cities, made fast by drafting ahead."""
 
 
 app.command()(up)
@@ -42,8 +42,8 @@ app.add_typer(fault, name="fault")
 
 
 def main() -> None:
-    from relay.transport.tls import CredentialsError
     from relay.model.config import CheckpointError
+    from relay.transport.tls import CredentialsError
 
     try:
         app(prog_name="relay")

@@ -1,4 +1,4 @@
-"""`relay distill`: fit guess heads to a model."""
+"""`relay distill`: fit drafters to a model."""
 
 import importlib.util
 import math
@@ -14,8 +14,8 @@ from relay.cli import options
 from relay.errors import UserError
 
 if TYPE_CHECKING:
-    from relay.speculation.distill.recipe import Fit, Job
     from relay.model.checkpoint import Checkpoint
+    from relay.speculation.distill.recipe import Fit, Job
 
 
 def distill(
@@ -30,7 +30,7 @@ def distill(
     resume: Annotated[Path | None, typer.Option(help="Heads to train further, on fresh samples.")] = None,
     processes: options.Processes = None,
 ) -> None:
-    """Fit guess heads to a model, on text that it writes itself. Needs gigabytes of temporary files."""
+    """Fit drafters to a model, on text that it writes itself. Needs gigabytes of temporary files."""
     if model is None and out is None:
         raise UserError(
             "give --model; or --out, to fit heads to the toy without replacing those it ships with"
@@ -38,11 +38,11 @@ def distill(
     if importlib.util.find_spec("torch") is None:
         raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
 
+    from relay.backend.cores import cores
+    from relay.model.checkpoint import open_checkpoint
     from relay.speculation.distill.corpus import read_corpus
     from relay.speculation.distill.recipe import Job, choose_shape
     from relay.speculation.heads import default_path, load_heads
-    from relay.model.checkpoint import open_checkpoint
-    from relay.backend.cores import cores
 
     checkpoint = open_checkpoint(model)
     config, out = checkpoint.config, out or default_path(checkpoint)

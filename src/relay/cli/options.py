@@ -6,7 +6,7 @@ from typing import Annotated
 from typer import Option
 
 Model = Annotated[Path | None, Option(help="A Hugging Face folder or GGUF file.", show_default="the toy")]
-Heads = Annotated[Path | None, Option(help="Guess heads from `relay distill`.", show_default="the model's")]
+Heads = Annotated[Path | None, Option(help="Drafters from `relay distill`.", show_default="the model's")]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Profile = Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")]
 Rings = Annotated[int, Option(min=1, help="Copies of the model, each across the cities.")]

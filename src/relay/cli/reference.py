@@ -36,8 +36,8 @@ def reference(
     from rich.console import Console
     from rich.progress import track
 
-    from relay.model.checkpoint import open_checkpoint
     from relay.backend.reference import decode_all
+    from relay.model.checkpoint import open_checkpoint
 
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()

@@ -65,7 +65,7 @@ def _table(*headings: str) -> "Table":
 
 
 def _ring_table(cluster: "Status") -> "Table":
-    table = _table("ring", "state", "generation", "streams", "trip", "cache", "price", "guesses accepted")
+    table = _table("ring", "state", "generation", "streams", "trip", "cache", "price", "drafts accepted")
     for ring in cluster.rings:
         table.add_row(str(ring.ring), _coloured(ring.state), str(ring.generation), *_ring_figures(ring))
     return table
@@ -76,11 +76,11 @@ def _ring_figures(ring: "Ring") -> list[str]:
         return []
     tally = report["tally"]
     return [
-        str(report["attempts"]),
+        str(report["sequences"]),
         f"{report['trip_s'] * 1000:.0f} ms",
         f"{report['reserved_pages'] / max(report['capacity_pages'], 1):.0%}",
         f"{report['price']:.2f}",
-        f"{tally['accepted']} of {tally['guesses']}",
+        f"{tally['accepted']} of {tally['drafts']}",
     ]
 
 

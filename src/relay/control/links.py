@@ -14,10 +14,10 @@ import structlog
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan
 from relay.control.silence import DEAD_LINK_S, Silence
+from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection, Dialer
 from relay.transport.tls import Credentials
 from relay.transport.warmup import WarmUp
-from relay.ring.messages import ProtocolError
 
 BEAT = wire.encode(wire.Beat())
 

@@ -11,13 +11,13 @@ from collections.abc import Sequence
 from hashlib import blake2b
 from typing import NamedTuple
 
-from relay.backend.interface import PAGE_CELLS
+from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import Job, RingStatus
 
 OVERLOAD = 1.1
-SLACK_ATTEMPTS = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
+SLACK_SEQUENCES = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
 SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
-PREFIX_STEP_TOKENS = 16 * PAGE_CELLS
+PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
 MAX_REMEMBERED_PREFIXES = 100_000
 
 
@@ -28,7 +28,7 @@ class Candidate(NamedTuple):
 
     @property
     def load(self) -> int:
-        return self.status.attempts + self.unreported
+        return self.status.sequences + self.unreported
 
     def wait_s(self, rows: int) -> float:
         """Until it has run the prompts that it has reported, and `rows` more."""
@@ -36,7 +36,7 @@ class Candidate(NamedTuple):
         return self.round_trip_s + (self.status.waiting_rows + rows) * row_s
 
     def has_room(self, job: Job) -> bool:
-        pages = (len(job.prompt) + job.max_tokens) // PAGE_CELLS + 1
+        pages = (len(job.prompt) + job.max_tokens) // PAGE_SLOTS + 1
         return self.status.reserved_pages + (self.unreported + 1) * pages <= self.status.capacity_pages
 
 
@@ -72,7 +72,7 @@ def _start_s(job: Job, ring: Candidate) -> float:
 
 def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> set[int]:
     rings = [ring for ring in rings if ring.has_room(job)] or rings
-    bound = OVERLOAD * sum(ring.load for ring in rings) / len(rings) + SLACK_ATTEMPTS
+    bound = OVERLOAD * sum(ring.load for ring in rings) / len(rings) + SLACK_SEQUENCES
     rings = [ring for ring in rings if ring.load < bound]
     soonest_s = min(_start_s(job, ring) for ring in rings)
     return {ring.status.ring for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
@@ -83,7 +83,7 @@ def _prefixes(job: Job) -> list[bytes]:
     digest = blake2b(job.tenant.encode(errors="surrogatepass") + b"\0", digest_size=16)
     names = []
     start = 0
-    for stop in (PAGE_CELLS, *range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)):
+    for stop in (PAGE_SLOTS, *range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)):
         digest.update(array("I", job.prompt[start:stop]))
         names.append(digest.digest())
         start = stop

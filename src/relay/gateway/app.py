@@ -13,11 +13,11 @@ from starlette.exceptions import HTTPException
 from relay.gateway.api.routes import BODIES, Api
 from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import ApiError
+from relay.gateway.interface import Cluster
+from relay.gateway.keys import ApiKeys, KeyGate
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.ring_metrics import RingMetrics
 from relay.gateway.monitoring.routes import insight_router
-from relay.gateway.interface import Cluster
-from relay.gateway.keys import ApiKeys, KeyGate
 
 
 def build_app(model: ServedModel, cluster: Cluster, keys: ApiKeys | None) -> FastAPI:

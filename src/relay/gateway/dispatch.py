@@ -14,8 +14,8 @@ from relay.control.router import Router
 from relay.control.silence import Silence
 from relay.control.wire import ToGateway
 from relay.gateway.interface import Reason
-from relay.gateway.ring_health import RingHealth
 from relay.gateway.record import Record
+from relay.gateway.ring_health import RingHealth
 from relay.ring.messages import Admission, Cancel, Commit, Commits, Job, RingStatus, Submit
 
 ADMISSION_LIMIT_S = 10.0
@@ -101,7 +101,7 @@ class Dispatcher:
                 outlook.hear(now_s)
 
     def on_link_lost(self, head: Peer) -> list[Effect]:
-        """A head ends the attempts of a connection that it has lost."""
+        """A head ends the sequences of a connection that it has lost."""
         effects: list[Effect] = []
         for ring, outlook in self.outlooks.items():
             if outlook.head == head:
@@ -144,7 +144,7 @@ class Dispatcher:
             record.retry_s = now_s + RETRY_S  # A newer plan is on its way to us.
             return effects
         record.full_rings.add(record.ring)
-        if (status := self.outlooks[record.ring].status) and status.attempts:
+        if (status := self.outlooks[record.ring].status) and status.sequences:
             record.unserved.hear(now_s)  # Waiting behind streams that are being served is not a stall.
         return effects + self._place(record, now_s)
 

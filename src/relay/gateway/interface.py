@@ -4,8 +4,8 @@ from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from typing import NamedTuple, Protocol
 
-from relay.control.plan import View
 from relay.backend.interface import Logprobs
+from relay.control.plan import View
 from relay.ring.messages import Job, RingStatus, TraceEvent
 
 

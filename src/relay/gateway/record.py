@@ -5,9 +5,9 @@ What must always hold: its tokens only grow, each from its own absolute offset.
 
 from dataclasses import dataclass, field
 
+from relay.backend.interface import Logprobs
 from relay.control.silence import Silence
 from relay.gateway.interface import Reason
-from relay.backend.interface import Logprobs
 from relay.ring.messages import Commit, Job, TraceEvent
 
 MAX_TRACE_EVENTS = 20_000

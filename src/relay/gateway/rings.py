@@ -23,11 +23,11 @@ from relay.errors import UserError
 from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Progress, Reason, StreamError
 from relay.gateway.record import Record
-from relay.speculation.interface import MAX_PLANES
-from relay.transport.tls import Credentials
-from relay.model.checkpoint import Checkpoint, cell_bytes
+from relay.model.checkpoint import Checkpoint, slot_bytes
 from relay.ring.checks import check_commits
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, RingStatus
+from relay.speculation.interface import MAX_PLANES
+from relay.transport.tls import Credentials
 
 log = structlog.get_logger()
 
@@ -210,6 +210,6 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         standby=settings.standby,
         sites=settings.sites,
         layer_bytes=4 * config.layer_weights,  # Weights are held in 32 bits.
-        cell_bytes=cell_bytes(config, layer_count=1),
-        guess_bytes=cell_bytes(config, 1, MAX_PLANES) - cell_bytes(config, 1),
+        slot_bytes=slot_bytes(config, layer_count=1),
+        draft_bytes=slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1),
     )

@@ -9,9 +9,9 @@ from pathlib import Path
 import msgspec
 from tokenizers import Tokenizer
 
-from relay.model.config import CheckpointError, Config, cell_bytes, unsupported
-from relay.model.hugging_face import read_folder
 from relay.backend.interface import Floats
+from relay.model.config import CheckpointError, Config, slot_bytes, unsupported
+from relay.model.hugging_face import read_folder
 from relay.model.random_model import write_random_checkpoint
 from relay.model.source import Source
 
@@ -20,8 +20,8 @@ __all__ = [
     "Checkpoint",
     "CheckpointError",
     "Config",
-    "cell_bytes",
     "open_checkpoint",
+    "slot_bytes",
     "write_random_checkpoint",
 ]
 

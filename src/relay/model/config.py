@@ -89,7 +89,7 @@ class Config(Struct, frozen=True):
         return sum(map(math.prod, self.shapes.values()))
 
 
-def cell_bytes(config: Config, layer_count: int, extra_planes: int = 0) -> int:
+def slot_bytes(config: Config, layer_count: int, extra_planes: int = 0) -> int:
     """What one cached row takes in a range of layers: keys, values, its output and its place in the tree."""
     return 4 * ((layer_count + extra_planes) * 2 * config.key_width + config.width + 2)
 

@@ -6,9 +6,9 @@ from typing import Any
 import gguf
 import numpy as np
 
+from relay.backend.interface import Floats
 from relay.model.config import ARCHITECTURES, CheckpointError, Config, unsupported
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
-from relay.backend.interface import Floats
 from relay.model.source import Source
 
 Tensors = dict[str, gguf.ReaderTensor]

@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 from tokenizers import Tokenizer
 
-from relay.model.config import CheckpointError, from_hugging_face, unsupported
 from relay.backend.interface import Floats
+from relay.model.config import CheckpointError, from_hugging_face, unsupported
 from relay.model.source import Source
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")

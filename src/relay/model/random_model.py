@@ -12,8 +12,8 @@ import numpy as np
 from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models
 
-from relay.model.config import from_hugging_face
 from relay.backend.interface import Floats
+from relay.model.config import from_hugging_face
 
 END_OF_TEXT = "<|endoftext|>"
 CHARACTERS = " \nabcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
@@ -50,7 +50,7 @@ def write_random_checkpoint(
 def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> Floats:
     noise = hashlib.shake_128(f"{seed} {name}".encode()).digest(2 * math.prod(shape))
     uniform = np.frombuffer(noise, "<i2").reshape(shape) / 2**15
-    # Large enough that the next token depends on the whole path, so that a wrong cell shows.
+    # Large enough that the next token depends on the whole path, so that a wrong slot shows.
     scaled = 1 + uniform / 4 if len(shape) == 1 else uniform * 3 / math.sqrt(shape[1])
     return np.asarray(scaled, np.float32)
 

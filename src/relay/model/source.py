@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from tokenizers import Tokenizer
 
-from relay.model.config import Config
 from relay.backend.interface import Floats
+from relay.model.config import Config
 
 
 class Source(NamedTuple):

@@ -2,8 +2,8 @@
 
 Start with `messages`, and then follow a window round:
 
-- the `head` keeps an `attempt` for each request, and fills each step from its `backlog` of committed
-  rows and then from `guessing`, as far as its `pace` allows;
+- the `head` keeps an `sequence` for each request, and fills each step from its `backlog` of committed
+  rows and then from `drafting`, as far as its `pace` allows;
 - each `stage` queues batches at its `intake`, and runs the windows that their `track` in the `cache` admits;
 - the `tail` does the same, and its `judge` answers the head with verdicts.
 

@@ -1,6 +1,6 @@
-"""A stage's attempts in one generation: admits windows, runs their rows, and frees what has ended.
+"""A stage's sequences in one generation: admits windows, runs their rows, and frees what has ended.
 
-What must always hold: an attempt that has ended never gets a track again, and the tracks' limits
+What must always hold: a sequence that has ended never gets a track again, and the tracks' limits
 add up to no more than the layers' capacity.
 """
 
@@ -10,16 +10,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.interface import PAGE_CELLS, Floats, Ints, Layers, Rows
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.ring.messages import Gap, Roster, Window
 from relay.ring.track import Fit, Track
 
-MAX_ATTEMPTS = 4096
+MAX_SEQUENCES = 4096
 MIRRORED_PAGES_A_STEP = 128
 
 
-def pages_for(cells: int) -> int:
-    return -(-cells // PAGE_CELLS)
+def pages_for(slots: int) -> int:
+    return -(-slots // PAGE_SLOTS)
 
 
 class Ran(NamedTuple):
@@ -33,35 +33,35 @@ class StepRows:
 
     def __init__(self) -> None:
         self.tracks: dict[int, Track] = {}
-        self._sequences: list[int] = []
-        self._cells: list[int] = []
+        self._handles: list[int] = []
+        self._slots: list[int] = []
         self._backs: list[int] = []
         self._recalls: list[tuple[int, int, int, int]] = []
 
     def __len__(self) -> int:
-        return len(self._cells)
+        return len(self._slots)
 
     def add(self, track: Track, window: Window, offsets: Sequence[int] | None = None) -> None:
         """Add a window's rows, or only those at `offsets`."""
-        self.tracks[window.attempt] = track
+        self.tracks[window.sequence] = track
         start, stop = window.start, window.start + len(window.tokens)
-        if start < (recalled := min(track.sealed_cells, window.given, stop)):
-            self._recalls.append((len(self), track.sequence, start, recalled))
+        if start < (recalled := min(track.sealed_slots, window.given, stop)):
+            self._recalls.append((len(self), track.handle, start, recalled))
         if offsets is None:
-            self._cells += range(start, stop)
+            self._slots += range(start, stop)
             self._backs += window.backs or repeat(1, stop - start)
         else:
-            self._cells += [start + offset for offset in offsets]
+            self._slots += [start + offset for offset in offsets]
             self._backs += [window.backs[o] for o in offsets] if window.backs else repeat(1, len(offsets))
-        self._sequences += repeat(track.sequence, len(self._cells) - len(self._sequences))
+        self._handles += repeat(track.handle, len(self._slots) - len(self._handles))
 
     def run(self, layers: Layers, inputs: Floats) -> Ran:
-        rows = Rows(*np.array([self._sequences, self._cells, self._backs], np.int32).reshape(3, -1))
-        if self._cells and not self._recalls:
+        rows = Rows(*np.array([self._handles, self._slots, self._backs], np.int32).reshape(3, -1))
+        if self._slots and not self._recalls:
             return Ran(layers.run(rows, inputs), rows, np.arange(len(self), dtype=np.int32))
         outputs, fresh = np.empty_like(inputs), np.ones(len(self), bool)
-        for index, sequence, start, stop in self._recalls:
-            outputs[index : index + stop - start] = layers.recall(sequence, start, stop)
+        for index, handle, start, stop in self._recalls:
+            outputs[index : index + stop - start] = layers.recall(handle, start, stop)
             fresh[index : index + stop - start] = False
         computed = np.flatnonzero(fresh).astype(np.int32)
         if len(computed):
@@ -70,7 +70,7 @@ class StepRows:
 
 
 def pick(rows: Rows, indices: Ints) -> Rows:
-    return Rows(rows.sequences[indices], rows.cells[indices], rows.backs[indices])
+    return Rows(rows.sequences[indices], rows.slots[indices], rows.backs[indices])
 
 
 class Cache:
@@ -83,19 +83,19 @@ class Cache:
         self._ended: set[int] = set()  # Those that the roster does not yet account for.
         self._unmirrored: dict[int, Track] | None = None  # None without a standby.
 
-    def has_room(self, limit_cells: int, capacity_pages: int) -> bool:
-        fits = self.reserved_pages + pages_for(limit_cells) <= min(capacity_pages, self.layers.capacity_pages)
-        return fits and len(self.tracks) < MAX_ATTEMPTS
+    def has_room(self, limit_slots: int, capacity_pages: int) -> bool:
+        fits = self.reserved_pages + pages_for(limit_slots) <= min(capacity_pages, self.layers.capacity_pages)
+        return fits and len(self.tracks) < MAX_SEQUENCES
 
-    def open(self, attempt: int, epoch: int, limit_cells: int, keys: Sequence[bytes]) -> Track:
-        sequence, held = self.layers.open(limit_cells, keys[: limit_cells // PAGE_CELLS])
-        self.reserved_pages += pages_for(limit_cells)
-        track = self.tracks[attempt] = Track(sequence, limit_cells, epoch, held, held, fence_epoch=epoch)
+    def open(self, sequence: int, epoch: int, limit_slots: int, keys: Sequence[bytes]) -> Track:
+        handle, held = self.layers.open(limit_slots, keys[: limit_slots // PAGE_SLOTS])
+        self.reserved_pages += pages_for(limit_slots)
+        track = self.tracks[sequence] = Track(handle, limit_slots, epoch, held, held, fence_epoch=epoch)
         return track
 
     def admit(self, window: Window, gaps: list[Gap]) -> Track | None:
-        """Make the window its attempt's latest, rolling back if it says so. None if it must not be run."""
-        track = self.tracks.get(window.attempt)
+        """Make the window its sequence's latest, rolling back if it says so. None if it must not be run."""
+        track = self.tracks.get(window.sequence)
         if track is None:
             return self._admit_first(window, gaps)
         match track.fit(window):
@@ -103,26 +103,24 @@ class Cache:
                 self._count_fenced(window)
                 return None
             case Fit.GAP:
-                gaps.append(Gap(window.attempt, window.epoch, track.held))
+                gaps.append(Gap(window.sequence, window.epoch, track.held))
                 return None
             case Fit.ROLLBACK:
-                self.layers.rewind(
-                    track.sequence, max(window.start, track.sealed_cells), window.rollback or ()
-                )
+                self.layers.rewind(track.handle, max(window.start, track.sealed_slots), window.rollback or ())
             case Fit.NEXT:
                 pass
         track.append(window)
         return track
 
     def _admit_first(self, window: Window, gaps: list[Gap]) -> Track | None:
-        if self._has_ended(window.attempt):
+        if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if not window.opening or not self.has_room(window.opening.limit_cells, self.layers.capacity_pages):
-            gaps.append(Gap(window.attempt, window.epoch, 0))
+        if not window.opening or not self.has_room(window.opening.limit_slots, self.layers.capacity_pages):
+            gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts an epoch behind, so that the opening window is a rollback like any other.
-        self.open(window.attempt, window.epoch - 1, window.opening.limit_cells, window.keys)
+        self.open(window.sequence, window.epoch - 1, window.opening.limit_slots, window.keys)
         return self.admit(window, gaps)
 
     def _count_fenced(self, window: Window) -> None:
@@ -131,44 +129,44 @@ class Cache:
 
     def run(self, rows: StepRows, inputs: Floats) -> Ran:
         ran = rows.run(self.layers, inputs)
-        for attempt, track in rows.tracks.items():
-            first, stop = track.sealed_cells // PAGE_CELLS, track.sealable_pages
+        for sequence, track in rows.tracks.items():
+            first, stop = track.sealed_slots // PAGE_SLOTS, track.sealable_pages
             if first < stop:
-                self.layers.seal(track.sequence, first, track.keys[first:stop])
-                track.sealed_cells = stop * PAGE_CELLS
+                self.layers.seal(track.handle, first, track.keys[first:stop])
+                track.sealed_slots = stop * PAGE_SLOTS
             if self._unmirrored is not None and track.mirrored_pages < stop:
-                self._unmirrored[attempt] = track
+                self._unmirrored[sequence] = track
         return ran
 
-    def end(self, attempt: int) -> None:
-        if not self._has_ended(attempt):
-            self._ended.add(attempt)
-        self._free(attempt)
+    def end(self, sequence: int) -> None:
+        if not self._has_ended(sequence):
+            self._ended.add(sequence)
+        self._free(sequence)
 
     def take_roster(self, roster: Roster) -> None:
-        # Attempts only begin and end, so of two rosters the later has more begun, or else fewer live.
-        if (roster.next_attempt, -len(roster.live)) > (self._roster.next_attempt, -len(self._roster.live)):
+        # Sequences only begin and end, so of two rosters the later has more begun, or else fewer live.
+        if (roster.next_sequence, -len(roster.live)) > (self._roster.next_sequence, -len(self._roster.live)):
             self._roster = roster
-            self._ended = {a for a in self._ended if a >= roster.next_attempt or a in roster.live}
-            for attempt in [attempt for attempt in self.tracks if self._has_ended(attempt)]:
-                self._free(attempt)
+            self._ended = {a for a in self._ended if a >= roster.next_sequence or a in roster.live}
+            for sequence in [sequence for sequence in self.tracks if self._has_ended(sequence)]:
+                self._free(sequence)
 
-    def _has_ended(self, attempt: int) -> bool:
-        return attempt in self._ended or (
-            attempt < self._roster.next_attempt and attempt not in self._roster.live
+    def _has_ended(self, sequence: int) -> bool:
+        return sequence in self._ended or (
+            sequence < self._roster.next_sequence and sequence not in self._roster.live
         )
 
-    def _free(self, attempt: int) -> None:
-        if track := self.tracks.pop(attempt, None):
-            self.layers.close(track.sequence)
-            self.reserved_pages -= pages_for(track.limit_cells)
+    def _free(self, sequence: int) -> None:
+        if track := self.tracks.pop(sequence, None):
+            self.layers.close(track.handle)
+            self.reserved_pages -= pages_for(track.limit_slots)
             if self._unmirrored:
-                self._unmirrored.pop(attempt, None)
+                self._unmirrored.pop(sequence, None)
 
     def close(self) -> None:
         """The generation is over. Committed pages stay in the prefix cache, for the next one."""
-        for attempt in list(self.tracks):
-            self._free(attempt)
+        for sequence in list(self.tracks):
+            self._free(sequence)
 
     def restart_mirror(self, *, wanted: bool) -> None:
         """The standby has changed, or may have missed some pages."""
@@ -180,11 +178,11 @@ class Cache:
         """The next few sealed pages that the standby has not been sent."""
         keys: list[bytes] = []
         while self._unmirrored and (room := MIRRORED_PAGES_A_STEP - len(keys)):
-            attempt, track = next(iter(self._unmirrored.items()))
-            sealed = min(track.sealed_cells // PAGE_CELLS, len(track.keys))
+            sequence, track = next(iter(self._unmirrored.items()))
+            sealed = min(track.sealed_slots // PAGE_SLOTS, len(track.keys))
             stop = min(sealed, track.mirrored_pages + room)
             keys += track.keys[track.mirrored_pages : stop]
             track.mirrored_pages = stop
             if stop == sealed:
-                del self._unmirrored[attempt]
+                del self._unmirrored[sequence]
         return keys

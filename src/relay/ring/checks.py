@@ -5,7 +5,7 @@ import math
 from relay.backend.interface import Layers, Logprobs, Sampling
 from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Tokens, Verdicts, Window
 
-SPARE_CELLS = 128  # Beyond its positions, for the branches of an attempt's guesses.
+SPARE_SLOTS = 128  # Beyond its positions, for the branches of a sequence's drafts.
 MAX_LOGPROBS = 20
 
 
@@ -20,17 +20,17 @@ def check_submit(submit: Submit, layers: Layers) -> None:
 def check_batch(batch: Batch, layers: Layers) -> None:
     rows = sum(len(window.tokens) for window in batch.windows)
     _require(len(batch.states) == rows * layers.width * 4, "states do not match the windows")
-    attempts = set()
+    sequences = set()
     for window in batch.windows:
         _check_window(window, layers)
-        _require(window.rollback is None or window.attempt not in attempts, "a rollback within a batch")
-        attempts.add(window.attempt)
+        _require(window.rollback is None or window.sequence not in sequences, "a rollback within a batch")
+        sequences.add(window.sequence)
 
 
 def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
     for verdict in verdicts.verdicts:
         _check_tokens(verdict.tokens, layers)
-        _require(all(token < layers.vocabulary for token, _ in verdict.guesses), "no such token")
+        _require(all(token < layers.vocabulary for token, _ in verdict.drafts), "no such token")
         _check_logprobs(verdict.logprobs, layers.vocabulary)
 
 
@@ -50,14 +50,14 @@ def _check_window(window: Window, layers: Layers) -> None:
     _check_tokens(window.tokens, layers)
     if (backs := window.backs) is not None:
         _require(len(backs) == len(window.tokens), "backs do not match the tokens")
-        for cell, back in enumerate(backs, window.start):
-            _require(back == 1 or back <= cell - window.given + 1, "a parent outside the tree")
+        for slot, back in enumerate(backs, window.start):
+            _require(back == 1 or back <= slot - window.given + 1, "a parent outside the tree")
     if moved := window.rollback:
-        _require(list(moved) == sorted(set(moved)), "moved cells do not ascend")
-        _require(0 <= window.start - len(moved) <= moved[0], "cells move only towards the start")
+        _require(list(moved) == sorted(set(moved)), "moved slots do not ascend")
+        _require(0 <= window.start - len(moved) <= moved[0], "slots move only towards the start")
     if opening := window.opening:
         _require(window.rollback is not None, "an opening within an epoch")
-        _require(0 < opening.limit_cells <= layers.context + SPARE_CELLS, "longer than the context")
+        _require(0 < opening.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
         _check_tokens(opening.text, layers)
         _check_sampling(opening.sampling, layers)
 

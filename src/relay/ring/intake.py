@@ -1,4 +1,4 @@
-"""The queue in front of every stage but the head. Fences rise, and attempts end, as a batch arrives."""
+"""The queue in front of every stage but the head. Fences rise, and sequences end, as a batch arrives."""
 
 from collections import deque
 from dataclasses import dataclass, field
@@ -49,10 +49,10 @@ class Intake:
         rows = len(batch.states) // (4 * self._cache.layers.width)
         self._gauge.link.observe(rows, batch.sent_s, now_s)
         for window in batch.windows:
-            if window.rollback is not None and (track := self._cache.tracks.get(window.attempt)):
+            if window.rollback is not None and (track := self._cache.tracks.get(window.sequence)):
                 track.raise_fence(window)
-        for attempt in batch.ended:
-            self._cache.end(attempt)
+        for sequence in batch.ended:
+            self._cache.end(sequence)
         if batch.roster:
             self._cache.take_roster(batch.roster)
         if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
@@ -79,11 +79,12 @@ class Intake:
     def _can_merge(taken: Taken, batch: Batch, rows: int) -> bool:
         if taken.rows + rows > batch.step_rows:
             return False
-        # A rollback moves and cuts cells, so the rows before it must have been run.
-        waiting = {window.attempt for _, window, _ in taken.admitted}
+        # A rollback moves and cuts slots, so the rows before it must have been run.
+        waiting = {window.sequence for _, window, _ in taken.admitted}
         # Penalties read the tokens so far, so committed rows must not overtake a sample that is still due.
-        sampled = {w.attempt for _, w, _ in taken.admitted if w.start + len(w.tokens) >= w.given}
+        sampled = {w.sequence for _, w, _ in taken.admitted if w.start + len(w.tokens) >= w.given}
         return not any(
-            (w.rollback is not None and w.attempt in waiting) or (w.start < w.given and w.attempt in sampled)
+            (w.rollback is not None and w.sequence in waiting)
+            or (w.start < w.given and w.sequence in sampled)
             for w in batch.windows
         )

@@ -1,12 +1,12 @@
 """The last stage: runs only rows that may still be true, samples, and answers the head directly."""
 
-from relay.speculation.interface import LateHead
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken
-from relay.ring.verifier import Verifier, Judgement
 from relay.ring.later_stage import LaterStage
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Cost, Verdicts
+from relay.ring.verifier import Judgement, Verifier
+from relay.speculation.interface import LateHead
 
 
 class LastStage(LaterStage):

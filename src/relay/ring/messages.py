@@ -23,45 +23,45 @@ class ProtocolError(Exception):
 
 
 class Opening(Struct, frozen=True, array_like=True):
-    """What a stage needs to take on an attempt."""
+    """What a stage needs to take on a sequence."""
 
-    limit_cells: Count
+    limit_slots: Count
     sampling: Sampling
     prompt_length: Count
     text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
 
 
 class Window(Struct, frozen=True, omit_defaults=True, gc=False):
-    """Rows of one attempt, for consecutive cells. Prompts, guesses and recovery all travel as windows."""
+    """Rows of one sequence, for consecutive slots. Prompts, drafts and recovery all travel as windows."""
 
-    attempt: Id
+    sequence: Id
     epoch: Count
-    start: Count  # The cell of tokens[0].
+    start: Count  # The slot of tokens[0].
     tokens: Tokens
-    given: Count  # The committed offset: in this epoch, cells below it hold committed tokens, not guesses.
+    given: Count  # The committed offset: in this epoch, slots below it hold committed tokens, not drafts.
     backs: tuple[Back, ...] | None = None  # From each row to its parent. None for a plain run.
-    # Set on an epoch's first window, which is the rollback: keep `start` cells, the last of them
-    # moved up from these cells of the epoch before.
+    # Set on an epoch's first window, which is the rollback: keep `start` slots, the last of them
+    # moved up from these slots of the epoch before.
     rollback: Tokens | None = None
     opening: Opening | None = None
     keys_from: Count = 0
     keys: tuple[bytes, ...] = ()  # Prefix-cache keys of committed pages, from page `keys_from` on.
-    wants_guess: bool = False  # The tail's guess at the token after its last sample.
+    wants_draft: bool = False  # The tail's draft at the token after its last sample.
     wants_feedback: bool = False
 
 
 class Gap(Struct, frozen=True, array_like=True):
     """A stage lacks what a window builds on. It does hold the first `held` committed rows."""
 
-    attempt: Id
+    sequence: Id
     epoch: Count
     held: Count
 
 
 class Roster(Struct, frozen=True, array_like=True):
-    """Every attempt below `next_attempt` that is not listed has ended. It makes good lost endings."""
+    """Every sequence below `next_sequence` that is not listed has ended. It makes good lost endings."""
 
-    next_attempt: Id
+    next_sequence: Id
     live: frozenset[Id]
 
 
@@ -86,7 +86,7 @@ class Load(Struct, frozen=True, array_like=True):
     used_pages: Count = 0
     fenced_windows: Id = 0
     fenced_rows: Id = 0  # Rows that the fence saved this stage from running.
-    skipped_rows: Id = 0  # Rows that descend from a wrong guess, and were not run.
+    skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
 
 
 class Batch(Struct, frozen=True, tag=True):
@@ -105,21 +105,21 @@ class Batch(Struct, frozen=True, tag=True):
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False):
-    """True tokens: the accepted guesses' samples, ending in one that no guess so far has matched."""
+    """True tokens: the accepted drafts' samples, ending in one that no draft so far has matched."""
 
-    attempt: Id
+    sequence: Id
     position: Count  # Of tokens[0], counting the prompt.
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
-    guesses: tuple[tuple[Count, Chance], ...] = ()  # At the token after the last of `tokens`.
+    drafts: tuple[tuple[Count, Chance], ...] = ()  # At the token after the last of `tokens`.
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):
-    """Cells that the tail found to be on the true path."""
+    """Slots that the tail found to be on the true path."""
 
-    attempt: Id
+    sequence: Id
     epoch: Count
-    cells: Tokens
+    slots: Tokens
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -129,7 +129,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     serial: Id
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
-    feedback: bytes  # For the early head: an equal share for each cell in `verified`.
+    feedback: bytes  # For the early head: an equal share for each slot in `verified`.
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
 
@@ -178,7 +178,7 @@ class Admission(Struct, frozen=True, tag=True):
 class TraceEvent(Struct, frozen=True):
     """What became of some rows of a traced request. The `abandoned` were in flight as their epoch ended."""
 
-    at_ms: float  # Since the attempt began.
+    at_ms: float  # Since the sequence began.
     kind: Literal["sent", "accepted", "rejected", "abandoned"]
     epoch: Count
     position: Count
@@ -203,10 +203,10 @@ class Tally(Struct):
     prompt_rows: Id = 0
     cached_rows: Id = 0  # Prompt rows that the prefix cache spared.
     committed: Id = 0
-    windows: Id = 0  # That held a guess.
-    guesses: Id = 0
+    windows: Id = 0  # That held a draft.
+    drafts: Id = 0
     accepted: Id = 0
-    stopped: Id = 0  # Guesses that the early head kept from leaving.
+    stopped: Id = 0  # Drafts that the early head kept from leaving.
     rejects: Id = 0
     abandoned_rows: Id = 0  # In flight when their epoch ended.
     rebuilds: Id = 0  # Epochs opened by a gap or an overdue verdict.
@@ -218,12 +218,12 @@ class RingStatus(Struct, frozen=True, tag=True):
     ring: Count
     generation: Id
     closed: bool  # Batches are coming back round.
-    attempts: Count = 0
+    sequences: Count = 0
     waiting_prompts: Count = 0
     waiting_rows: Id = 0
     reserved_pages: Count = 0
     capacity_pages: Count = 0
-    price: float = 0  # The tokens that a guess must be expected to gain, to be sent.
+    price: float = 0  # The tokens that a draft must be expected to gain, to be sent.
     trip_s: Seconds = 0
     loads: tuple[Load, ...] = ()
     tally: Tally = field(default_factory=Tally)

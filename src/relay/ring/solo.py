@@ -4,9 +4,9 @@ import numpy as np
 
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
-from relay.ring.verifier import Verifier
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Batch, Verdicts
+from relay.ring.verifier import Verifier
 
 
 class Solo:

@@ -3,12 +3,12 @@
 import re
 from typing import Literal, NamedTuple
 
-from relay.speculation.interface import EarlyHead
 from relay.ring.cache import Cache
-from relay.ring.guessing.budget import Budget
-from relay.ring.guessing.fixed import Fixed
-from relay.ring.guessing.guesser import Guesser
+from relay.ring.drafting.budget import Budget
+from relay.ring.drafting.fixed import Fixed
+from relay.ring.drafting.proposer import Proposer
 from relay.ring.token_budget import TokenBudget
+from relay.speculation.interface import EarlyHead
 
 MAX_FIXED_DEPTH = 64
 
@@ -17,10 +17,10 @@ class Speculation(NamedTuple):
     mode: Literal["adaptive", "off", "fixed"] = "adaptive"
     depth: int | None = None  # If fixed.
 
-    def guesser(self, cache: Cache, early_head: EarlyHead | None, pace: TokenBudget) -> Guesser:
+    def proposer(self, cache: Cache, early_head: EarlyHead | None, pace: TokenBudget) -> Proposer:
         if self.depth:
             return Fixed(self.depth)
-        return Budget(pace, cache, early_head) if self.mode == "adaptive" else Guesser()
+        return Budget(pace, cache, early_head) if self.mode == "adaptive" else Proposer()
 
     @classmethod
     def parse(cls, text: str) -> "Speculation":

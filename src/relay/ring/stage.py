@@ -36,7 +36,7 @@ class Stage(LaterStage):
             step_rows=last.step_rows,
             windows=tuple(window for _, window, _ in taken.admitted),
             states=ran.outputs.tobytes(),
-            ended=tuple(attempt for batch in taken.batches for attempt in batch.ended),
+            ended=tuple(sequence for batch in taken.batches for sequence in batch.ended),
             roster=next((batch.roster for batch in reversed(taken.batches) if batch.roster), None),
             gaps=tuple(taken.gaps),
             loads=(*last.loads, self._gauge.load(self._cache, now_s)),

@@ -24,13 +24,13 @@ _PATIENCE_TRIPS = 3
 _MAX_UNANSWERED = 4096
 _EVENNESS = 1.4  # Times a step's share of the streams.
 _BLEND = 0.1
-_PRICE_SCALE = 1.4  # A guess also costs the early head's look at it, which `row_s` leaves out.
+_PRICE_SCALE = 1.4  # A draft also costs the early head's look at it, which `row_s` leaves out.
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98
-_PROMPT_PATIENCE_S = 0.3  # If a prompt must wait this long, no guess is worth its delay.
-# Guesses may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
+_PROMPT_PATIENCE_S = 0.3  # If a prompt must wait this long, no draft is worth its delay.
+# Drafts may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
 # when the bottleneck is further on: a link has no fixed cost to share.
-_GUESS_RIDE = 0.6
+_DRAFT_RIDE = 0.6
 _CLEARLY_SLOWER = 1.5
 _RATE_SPAN_S = 1.0
 
@@ -76,11 +76,11 @@ class TokenBudget:
         """A step's rows, less what the slowest stage or link has yet to get through."""
         return step_rows - int(max(self._clear_s - now_s, 0) / self.row_s)
 
-    def guess_room(self, room: int, left: int) -> int:
+    def draft_room(self, room: int, left: int) -> int:
         """Of a step's `room`, committed rows have `left` this much."""
         if not self._has_carried_rows:
-            return 0  # Nothing is known of the links yet, and guesses would flood a thin one.
-        return max(left, int(_GUESS_RIDE * room)) if self.head_is_slowest else left
+            return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
+        return max(left, int(_DRAFT_RIDE * room)) if self.head_is_slowest else left
 
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
@@ -90,11 +90,11 @@ class TokenBudget:
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
     def price(self, backlog_s: float, now_s: float) -> float:
-        """The worth at which a guess gains as many tokens as its delay costs all other streams.
+        """The worth at which a draft gains as many tokens as its delay costs all other streams.
 
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
-        Waiting prompts and queues add to it. At one or more, no guess can pay.
+        Waiting prompts and queues add to it. At one or more, no draft can pay.
         """
         load = min(self.rows.per_s(now_s) * self.row_s, _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)

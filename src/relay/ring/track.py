@@ -1,13 +1,13 @@
-"""One attempt's cache on one stage, and the rules for which window may touch it.
+"""One sequence's cache on one stage, and the rules for which window may touch it.
 
-What must always hold: the first `length` cells are the first `length` cells that the head sent in
+What must always hold: the first `length` slots are the first `length` slots that the head sent in
 `epoch`. A window that would break this is stale, and dropped, or follows a gap, which is reported.
 """
 
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from relay.backend.interface import PAGE_CELLS
+from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import Window
 
 
@@ -20,11 +20,11 @@ class Fit(Enum):
 
 @dataclass(slots=True, eq=False)
 class Track:
-    sequence: int
-    limit_cells: int
+    handle: int
+    limit_slots: int
     epoch: int
-    sealed_cells: int  # Committed, and shared with the prefix cache. They may run ahead of `length`.
-    found_cells: int  # Those of them that it found there.
+    sealed_slots: int  # Committed, and shared with the prefix cache. They may run ahead of `length`.
+    found_slots: int  # Those of them that it found there.
     length: int = 0
     given: int = 0
     keys: list[bytes] = field(default_factory=list)
@@ -35,8 +35,8 @@ class Track:
 
     @property
     def held(self) -> int:
-        """Cells that hold committed rows, whatever epochs this stage has missed."""
-        return max(self.sealed_cells, min(self.given, self.length))
+        """Slots that hold committed rows, whatever epochs this stage has missed."""
+        return max(self.sealed_slots, min(self.given, self.length))
 
     def raise_fence(self, window: Window) -> None:
         if window.rollback is not None and window.epoch > self.fence_epoch:
@@ -47,7 +47,7 @@ class Track:
             window.epoch < self.fence_epoch and window.start >= self.fence_start
         ):
             return Fit.STALE
-        if window.start + len(window.tokens) > self.limit_cells:
+        if window.start + len(window.tokens) > self.limit_slots:
             return Fit.GAP
         if window.epoch > self.epoch:
             return Fit.ROLLBACK if self._can_roll_back(window) else Fit.GAP
@@ -59,11 +59,11 @@ class Track:
         moved = window.rollback
         if moved is None:
             return False
-        if window.epoch != self.epoch + 1:  # Its cell numbers are those of an epoch that we never saw.
+        if window.epoch != self.epoch + 1:  # Its slot numbers are those of an epoch that we never saw.
             return not moved and window.start <= self.held
         if not moved:
-            return window.start <= max(self.length, self.sealed_cells)
-        return moved[-1] < self.length and window.start - len(moved) >= self.sealed_cells
+            return window.start <= max(self.length, self.sealed_slots)
+        return moved[-1] < self.length and window.start - len(moved) >= self.sealed_slots
 
     def append(self, window: Window) -> None:
         self.epoch, self.given = window.epoch, window.given
@@ -73,4 +73,4 @@ class Track:
 
     @property
     def sealable_pages(self) -> int:
-        return min(len(self.keys), self.length // PAGE_CELLS)
+        return min(len(self.keys), self.length // PAGE_SLOTS)

@@ -1,7 +1,7 @@
 """The tail's verification: which rows lie on the true path, and the tokens that follow them.
 
-What must always hold: a guess is accepted only if its parent is the last accepted row and its token
-is the one sampled there. So the output is plain decoding's, whatever was guessed.
+What must always hold: a draft is accepted only if its parent is the last accepted row and its token
+is the one sampled there. So the output is plain decoding's, whatever was drafted.
 """
 
 from collections.abc import Container
@@ -10,23 +10,23 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.speculation.interface import LateHead
 from relay.backend.interface import Draw, Floats, Layers, Logprobs
 from relay.ring.machine import Work
 from relay.ring.messages import Opening, Tokens, Verdict, Verified, Window
+from relay.speculation.interface import LateHead
 
-LATE_GUESSES = 2
+LATE_DRAFTS = 2
 
 
 @dataclass(slots=True, eq=False)
 class _Case:
-    """How far one attempt has been verified."""
+    """How far one sequence has been verified."""
 
     opening: Opening
     text: list[int]  # The true tokens, if the sampling reads them.
-    awaited: tuple[int, int] | None = None  # The last accepted cell, and the token sampled there.
+    awaited: tuple[int, int] | None = None  # The last accepted slot, and the token sampled there.
     position: int = 0  # Of that token.
-    # The step's rows that may yet prove true: by cell, their position and the guesses that lead to them.
+    # The step's rows that may yet prove true: by slot, their position and the drafts that lead to them.
     open_rows: dict[int, tuple[int, Tokens]] = field(default_factory=dict)
 
 
@@ -34,8 +34,8 @@ class _Row(NamedTuple):
     output: int  # Its index in the step's outputs.
     case: _Case
     window: Window
-    cell: int
-    claim: tuple[int, int] | None  # A guess's parent and token. None for a committed token.
+    slot: int
+    claim: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
 
 
 class Judgement(NamedTuple):
@@ -57,22 +57,22 @@ class Verifier:
         self._count = 0
         self._rows: list[_Row] = []  # Those to sample at.
         self._draws: list[Draw] = []
-        self._fed: list[tuple[Window, range, range]] = []  # Cells known to be true, and their indices.
+        self._fed: list[tuple[Window, range, range]] = []  # Slots known to be true, and their indices.
 
-    def keep_only(self, attempts: Container[int]) -> None:
-        self._cases = {attempt: case for attempt, case in self._cases.items() if attempt in attempts}
+    def keep_only(self, sequences: Container[int]) -> None:
+        self._cases = {sequence: case for sequence, case in self._cases.items() if sequence in sequences}
 
     def sift(self, window: Window) -> list[int]:
         """The offsets of the window's rows that are not already known to be wrong."""
         if opening := window.opening:
-            self._cases[window.attempt] = _Case(opening, list(opening.text))
-        if (case := self._cases.get(window.attempt)) is None:
+            self._cases[window.sequence] = _Case(opening, list(opening.text))
+        if (case := self._cases.get(window.sequence)) is None:
             return []
         offsets = list(range(min(window.given - window.start, len(window.tokens))))
         if offsets:
             self._sift_given(case, window, len(offsets))
         for offset in range(len(offsets), len(window.tokens)):
-            if self._sift_guess(case, window, offset):
+            if self._sift_draft(case, window, offset):
                 offsets.append(offset)
         return offsets
 
@@ -88,9 +88,9 @@ class Verifier:
             del case.text[stop:]
             self._sample_at(_Row(self._count - 1, case, window, stop - 1, None), stop - 1, ())
 
-    def _sift_guess(self, case: _Case, window: Window, offset: int) -> bool:
-        cell, token = window.start + offset, window.tokens[offset]
-        parent = cell - (window.backs[offset] if window.backs else 1)
+    def _sift_draft(self, case: _Case, window: Window, offset: int) -> bool:
+        slot, token = window.start + offset, window.tokens[offset]
+        parent = slot - (window.backs[offset] if window.backs else 1)
         if (parent, token) == case.awaited:
             position, path = case.position, tuple[int, ...]()
         elif parent in case.open_rows:
@@ -100,13 +100,13 @@ class Verifier:
             return False
         if position >= self._layers.context:
             return False
-        self._sample_at(_Row(self._count, case, window, cell, (parent, token)), position, path)
+        self._sample_at(_Row(self._count, case, window, slot, (parent, token)), position, path)
         self._count += 1
         return True
 
     def _sample_at(self, row: _Row, position: int, path: Tokens) -> None:
         case, split = row.case, row.case.opening.prompt_length
-        case.open_rows[row.cell] = position, path
+        case.open_rows[row.slot] = position, path
         self._rows.append(row)
         self._draws.append(
             Draw(case.opening.sampling, position + 1, case.text[:split], [*case.text[split:], *path])
@@ -119,11 +119,11 @@ class Verifier:
         states = outputs[[row.output for row in self._rows]]
         tokens, logprobs = self._layers.sample(states, self._draws) if self._rows else ([], [])
         runs = self._accept(tokens)
-        guesses = self._guess_after([run[-1] for run in runs], states, tokens)
-        verdicts = tuple(self._verdict(run, tokens, logprobs, guesses.get(run[-1], ())) for run in runs)
+        drafts = self._draft_after([run[-1] for run in runs], states, tokens)
+        verdicts = tuple(self._verdict(run, tokens, logprobs, drafts.get(run[-1], ())) for run in runs)
         verified, feedback, work = self._feed_back(outputs)
         if self._late_head:
-            work = work.plus(self._late_head.guess_share, len(guesses))
+            work = work.plus(self._late_head.draft_share, len(drafts))
         self._begin_step()
         return Judgement(verdicts, verified, feedback, work)
 
@@ -140,12 +140,12 @@ class Verifier:
                 latest[case] = []
                 runs.append(latest[case])
             latest[case].append(number)
-            case.awaited, case.position = (row.cell, token), draw.position
+            case.awaited, case.position = (row.slot, token), draw.position
             if case.text:
                 case.text[draw.position :] = [token]
             if row.claim and row.window.wants_feedback:
                 self._fed.append(
-                    (row.window, range(row.cell, row.cell + 1), range(row.output, row.output + 1))
+                    (row.window, range(row.slot, row.slot + 1), range(row.output, row.output + 1))
                 )
         return runs
 
@@ -154,31 +154,31 @@ class Verifier:
         run: list[int],
         tokens: list[int],
         logprobs: list[Logprobs | None],
-        guesses: tuple[tuple[int, float], ...],
+        drafts: tuple[tuple[int, float], ...],
     ) -> Verdict:
         return Verdict(
-            self._rows[run[0]].window.attempt,
+            self._rows[run[0]].window.sequence,
             self._draws[run[0]].position,
             tuple([tokens[number] for number in run]),
             tuple([found for number in run if (found := logprobs[number])]),
-            guesses,
+            drafts,
         )
 
-    def _guess_after(
+    def _draft_after(
         self, numbers: list[int], states: Floats, tokens: list[int]
     ) -> dict[int, tuple[tuple[int, float], ...]]:
-        numbers = [number for number in numbers if self._rows[number].window.wants_guess]
+        numbers = [number for number in numbers if self._rows[number].window.wants_draft]
         if not self._late_head or not numbers:
             return {}
         draws = [Draw(self._draws[n].sampling, self._draws[n].position + 1) for n in numbers]
-        choices = self._late_head.guess(
+        choices = self._late_head.draft(
             states[numbers], np.array([tokens[n] for n in numbers], np.int32), draws
         )
-        chances = np.nan_to_num(choices.chances[:, :LATE_GUESSES]).clip(0, 1).tolist()
+        chances = np.nan_to_num(choices.chances[:, :LATE_DRAFTS]).clip(0, 1).tolist()
         return {
-            number: tuple(zip(guessed, chance, strict=True))
-            for number, guessed, chance in zip(
-                numbers, choices.tokens[:, :LATE_GUESSES].tolist(), chances, strict=True
+            number: tuple(zip(drafted, chance, strict=True))
+            for number, drafted, chance in zip(
+                numbers, choices.tokens[:, :LATE_DRAFTS].tolist(), chances, strict=True
             )
         }
 
@@ -186,7 +186,7 @@ class Verifier:
         if not self._late_head or not self._fed:
             return (), b"", Work()
         verified = tuple(
-            Verified(window.attempt, window.epoch, tuple(cells)) for window, cells, _ in self._fed
+            Verified(window.sequence, window.epoch, tuple(slots)) for window, slots, _ in self._fed
         )
         indices = [index for _, _, indices in self._fed for index in indices]
         feedback = self._late_head.feedback(outputs[indices])

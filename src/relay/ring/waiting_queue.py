@@ -7,7 +7,7 @@ prompts delays another's by a step at most.
 import heapq
 import math
 
-from relay.ring.attempt import Attempt
+from relay.ring.sequence import Sequence
 
 # Among one tenant's prompts, each row counts as arriving this much later: a short one passes a long
 # one, but not for ever.
@@ -19,10 +19,10 @@ _TOKEN_SHARE_IN_RECOVERY = 0.1
 
 class WaitingQueue:
     def __init__(self) -> None:
-        self._tokens: dict[Attempt, None] = {}
-        self._prompts: dict[Attempt, float] = {}  # Since when each has waited.
-        # Entries of attempts that have left `_prompts` are dropped as they surface.
-        self._turns: dict[str, list[tuple[float, int, Attempt]]] = {}
+        self._tokens: dict[Sequence, None] = {}
+        self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
+        # Entries of sequences that have left `_prompts` are dropped as they surface.
+        self._turns: dict[str, list[tuple[float, int, Sequence]]] = {}
 
     @property
     def prompts(self) -> int:
@@ -30,48 +30,48 @@ class WaitingQueue:
 
     @property
     def rows(self) -> int:
-        return len(self._tokens) + sum(attempt.unsent for attempt in self._prompts)
+        return len(self._tokens) + sum(sequence.unsent for sequence in self._prompts)
 
     def longest_wait_s(self, now_s: float) -> float:
         """Of any prompt."""
         return now_s - next(iter(self._prompts.values()), now_s)
 
-    def add(self, attempt: Attempt, now_s: float) -> None:
-        if attempt in self._prompts:
+    def add(self, sequence: Sequence, now_s: float) -> None:
+        if sequence in self._prompts:
             return
-        if attempt.unsent == 1:
-            self._tokens[attempt] = None
+        if sequence.unsent == 1:
+            self._tokens[sequence] = None
             return
-        self._tokens.pop(attempt, None)
-        self._prompts[attempt] = now_s
-        entry = (now_s + attempt.unsent * _ROW_HANDICAP_S, attempt.number, attempt)
-        heapq.heappush(self._turns.setdefault(attempt.job.tenant, []), entry)
+        self._tokens.pop(sequence, None)
+        self._prompts[sequence] = now_s
+        entry = (now_s + sequence.unsent * _ROW_HANDICAP_S, sequence.number, sequence)
+        heapq.heappush(self._turns.setdefault(sequence.job.tenant, []), entry)
 
-    def discard(self, attempt: Attempt) -> None:
-        self._tokens.pop(attempt, None)
-        self._prompts.pop(attempt, None)
+    def discard(self, sequence: Sequence) -> None:
+        self._tokens.pop(sequence, None)
+        self._prompts.pop(sequence, None)
 
-    def take(self, room: int, max_tokens: int, taken: dict[Attempt, None]) -> int:
-        """Put up to `room` rows into their attempts' next windows. Returns the room that is left."""
-        if any(attempt.has_begun for attempt in self._prompts):
+    def take(self, room: int, max_tokens: int, taken: dict[Sequence, None]) -> int:
+        """Put up to `room` rows into their sequences' next windows. Returns the room that is left."""
+        if any(sequence.has_begun for sequence in self._prompts):
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
         for _ in range(min(len(self._tokens), max_tokens, room)):
-            attempt = next(iter(self._tokens))
-            del self._tokens[attempt]
-            attempt.take_committed(1)
-            taken[attempt] = None
+            sequence = next(iter(self._tokens))
+            del self._tokens[sequence]
+            sequence.take_committed(1)
+            taken[sequence] = None
             room -= 1
         while self._turns and room > 0:
             tenant = next(iter(self._turns))
             turn = self._turns.pop(tenant)
-            attempt = turn[0][2]
-            if attempt in self._prompts:
-                rows = min(attempt.unsent, room)
-                attempt.take_committed(rows)
-                taken[attempt] = None
+            sequence = turn[0][2]
+            if sequence in self._prompts:
+                rows = min(sequence.unsent, room)
+                sequence.take_committed(rows)
+                taken[sequence] = None
                 room -= rows
-            if attempt not in self._prompts or not attempt.unsent:
-                self._prompts.pop(attempt, None)
+            if sequence not in self._prompts or not sequence.unsent:
+                self._prompts.pop(sequence, None)
                 heapq.heappop(turn)
             if turn:
                 self._turns[tenant] = turn

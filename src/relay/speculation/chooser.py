@@ -1,4 +1,4 @@
-"""The last step of either head: from its features to guesses, each with its chance of being right.
+"""The last step of either head: from its features to drafts, each with its chance of being right.
 
 The model's own output matrix gives logits, the request's noise makes a shortlist of them, and a
 small network shares the chance out between those tokens and "none of these".
@@ -9,15 +9,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.kernels.dense import matmul
+from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.thread_pool import threads
+from relay.backend.sampler import BATCH_LOGITS, Sampler, padded
 from relay.speculation.interface import CHOICES, Choices
 from relay.speculation.parts import Linear, Tensors, project
 from relay.speculation.shape import MAX_LOG_SHARPNESS
 from relay.speculation.shortlist import EVIDENCE, MARGIN, SHORTLIST, UNIT, shortlist
-from relay.backend.interface import Draw, Floats, Ints
-from relay.backend.kernels.thread_pool import threads
-from relay.backend.kernels.dense import matmul
-from relay.backend.kernels.jit import inner, kernel
-from relay.backend.sampler import BATCH_LOGITS, Sampler, padded
 
 # The network gives log-odds for each token, then for none of them, then how much their margins count.
 NONE, SHARPNESS = SHORTLIST, SHORTLIST + 1

@@ -1,9 +1,9 @@
-"""The early head, which guesses the next token from the first stage's output.
+"""The early head, which drafts the next token from the first stage's output.
 
 A row's state, its token and the n-gram index's *hint* go through MLPs, with attention over the head's
 `memory` between each and the next. What comes out are *features*, which stand in for the model's own
 final state, and a *boost* for the hinted token's logit. `hindsight` corrects the features, and the
-`Chooser` makes guesses of them.
+`Chooser` makes drafts of them.
 """
 
 from collections.abc import Sequence
@@ -11,6 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.interface import Draw, Floats, Ints, Rows
+from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.slots import Slots
+from relay.backend.kernels.thread_pool import threads
+from relay.backend.layers import LayerRange, kernel_rows
 from relay.speculation.attention import Attention, add_attention
 from relay.speculation.chooser import Chooser
 from relay.speculation.hindsight import Hindsight, correct, learn
@@ -29,11 +34,6 @@ from relay.speculation.parts import (
 )
 from relay.speculation.plane import clear, clear_flags
 from relay.speculation.shape import MATCH_CLASS, Shape
-from relay.backend.interface import Draw, Floats, Ints, Rows
-from relay.backend.kernels.cells import Cells
-from relay.backend.kernels.thread_pool import threads
-from relay.backend.kernels.jit import kernel
-from relay.backend.layers import LayerRange, kernel_rows
 
 
 class Tables(NamedTuple):
@@ -69,7 +69,7 @@ class Weights(NamedTuple):
 
 
 class Inputs(NamedTuple):
-    """A row of each for every guess."""
+    """A row of each for every draft."""
 
     states: Floats
     token_codes: Floats  # From the head's token table.
@@ -91,35 +91,35 @@ class Early:
         layer_weights = layers.checkpoint.config.layer_weights
         noting, looked_up = count_weights(under(tensors, "memory")), count_weights(under(tensors, "tables"))
         self.note_share = noting / layer_weights
-        self.guess_share = (count_weights(tensors) - noting - looked_up) / layer_weights
+        self.draft_share = (count_weights(tensors) - noting - looked_up) / layer_weights
 
     def note(self, rows: Rows, states: Floats) -> None:
-        assert states.shape == (len(rows.cells), self._layers.width), states.shape
-        cache, rows = self._layers.cache.cells, kernel_rows(rows)
+        assert states.shape == (len(rows.slots), self._layers.width), states.shape
+        cache, rows = self._layers.cache.slots, kernel_rows(rows)
         note(self._memory, cache, rows, kernel_floats(states), threads())
         if self._hindsight:
             clear_flags(self._hindsight.plane, cache, rows)
 
     def skip(self, rows: Rows) -> None:
-        cache, rows = self._layers.cache.cells, kernel_rows(rows)
+        cache, rows = self._layers.cache.slots, kernel_rows(rows)
         clear(self._memory.plane, cache, rows)
         if self._hindsight:
             clear_flags(self._hindsight.plane, cache, rows)
 
-    def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
         memory_bytes = len(self._memory.feedback_gain)
         row_bytes = memory_bytes + (len(self._hindsight.error_gain) if self._hindsight else 0)
-        if len(feedback) != len(cells) * row_bytes:
-            raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(cells)} rows")
-        cache, rows = self._layers.cache.cells, kernel_rows(Rows(sequences, cells, np.ones_like(cells)))
+        if len(feedback) != len(slots) * row_bytes:
+            raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(slots)} rows")
+        cache, rows = self._layers.cache.slots, kernel_rows(Rows(sequences, slots, np.ones_like(slots)))
         levels = np.frombuffer(feedback, np.int8).reshape(-1, row_bytes)
         absorb(self._memory, cache, rows, levels[:, :memory_bytes].copy())
         if self._hindsight:
             learn(self._hindsight, cache, rows, levels[:, memory_bytes:].copy())
 
-    def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        assert states.shape == (len(rows.cells), self._layers.width), states.shape
-        cache, rows, embed = self._layers.cache.cells, kernel_rows(rows), self._layers.embed
+    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+        assert states.shape == (len(rows.slots), self._layers.width), states.shape
+        cache, rows, embed = self._layers.cache.slots, kernel_rows(rows), self._layers.embed
         match = MATCH_CLASS.take(hints.lengths, mode="clip")
         hinted = hints.tokens * (match > 0)
         codes = self._weights.tables.token.take(tokens, axis=0)
@@ -132,7 +132,7 @@ class Early:
 
 @kernel
 def _run(
-    weights: Weights, memory: Memory, cache: Cells, rows: Rows, inputs: Inputs, threads: int
+    weights: Weights, memory: Memory, cache: Slots, rows: Rows, inputs: Inputs, threads: int
 ) -> tuple[Floats, Floats]:
     """Each row's features and boost."""
     x = _blend(weights, inputs, threads)

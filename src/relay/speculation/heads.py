@@ -1,4 +1,4 @@
-"""A model's guess heads on disk: one safetensors file, which names the weights it was fitted to."""
+"""A model's drafters on disk: one safetensors file, which names the weights it was fitted to."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,14 +8,14 @@ import numpy as np
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
+from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint, CheckpointError
 from relay.speculation.early import Early
 from relay.speculation.interface import MAX_PLANES, EarlyHead, Hints, LateHead
 from relay.speculation.late import Late
 from relay.speculation.parts import Tensors, count_weights, under
 from relay.speculation.shape import Shape
-from relay.model.checkpoint import Checkpoint, CheckpointError
-from relay.backend.interface import PAGE_CELLS, Draw, Rows, Sampling
-from relay.backend.layers import LayerRange
 
 FILE_NAME = "heads.safetensors"
 
@@ -47,16 +47,16 @@ class Heads:
     def early(self, layers: LayerRange) -> EarlyHead:
         """Its kernels are loaded by the time it returns. That borrows a page of the cache."""
         assert layers.layers == range(self.early_layers), (layers.layers, self.early_layers)
-        assert layers.cache.cells.planes.shape[1] == layers.count + self.planes
+        assert layers.cache.slots.planes.shape[1] == layers.count + self.planes
         head = Early(under(self.tensors, "early"), self.shape, layers)
-        sequence, _ = layers.open(PAGE_CELLS, [])
+        sequence, _ = layers.open(PAGE_SLOTS, [])
         zero = np.zeros(1, np.int32)
         rows = Rows(zero + sequence, zero, zero + 1)
         states = layers.run(rows, layers.embed(zero))
         head.skip(rows)
         head.note(rows, states)
         head.absorb(zero[:0], zero[:0], b"")
-        head.guess(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
+        head.draft(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
         layers.close(sequence)
         return head
 
@@ -64,7 +64,7 @@ class Heads:
         """Its kernels are loaded by the time it returns."""
         head = Late(under(self.tensors, "late"), self.shape, layers)
         states = np.zeros((1, layers.width), np.float32)
-        head.guess(states, np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)])
+        head.draft(states, np.zeros(1, np.int32), [Draw(Sampling(seed=0), 1)])
         head.feedback(states)
         return head
 
@@ -90,7 +90,7 @@ def load_heads(checkpoint: Checkpoint, path: Path | None = None) -> Heads | None
             label = msgspec.json.decode((file.metadata() or {})["relay"], type=_Label)
             tensors = {name: file.get_tensor(name).astype(np.float32) for name in file.keys()}  # noqa: SIM118
     except (OSError, SafetensorError, KeyError, msgspec.DecodeError) as error:
-        raise CheckpointError(f"cannot read the guess heads at {path}: {error!r}") from error
+        raise CheckpointError(f"cannot read the drafters at {path}: {error!r}") from error
     if label.model != checkpoint.digest():
         raise CheckpointError(
             f"{path} was fitted to other weights than {checkpoint.name}: run `relay distill`"

@@ -1,6 +1,6 @@
-"""All that the ring knows of the guess heads.
+"""All that the ring knows of the drafters.
 
-Nothing here can change an answer: a bad guess costs a row, and that is all. Guesses use the
+Nothing here can change an answer: a bad draft costs a row, and that is all. Drafts use the
 request's own sampling noise, so a head that knew the model's logits would never miss.
 """
 
@@ -21,34 +21,34 @@ class Hints(NamedTuple):
 
 
 class Choices(NamedTuple):
-    """For each row, `CHOICES` guesses at the next token, best first, and the chance that each is right."""
+    """For each row, `CHOICES` drafts at the next token, best first, and the chance that each is right."""
 
     tokens: Ints
     chances: Floats
 
 
 class EarlyHead(Protocol):
-    """Guesses the token after a row from the first stage's output. Its memory lives in the stage's pages."""
+    """Drafts the token after a row from the first stage's output. Its memory lives in the stage's pages."""
 
     @property
     def note_share(self) -> float:
         """The share of one layer's weights that `note` runs."""
 
     @property
-    def guess_share(self) -> float:
-        """The share of one layer's weights that `guess` runs."""
+    def draft_share(self) -> float:
+        """The share of one layer's weights that `draft` runs."""
 
     def note(self, rows: Rows, states: Floats) -> None:
-        """Remember rows that the stage has just run, for later guesses to attend to."""
+        """Remember rows that the stage has just run, for later drafts to attend to."""
 
     def skip(self, rows: Rows) -> None:
-        """Instead of `note`, at no cost: later guesses do without these rows."""
+        """Instead of `note`, at no cost: later drafts do without these rows."""
 
-    def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
-        """Add the tail's feedback to the memory of these cells. Raises ValueError if the size is wrong."""
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
+        """Add the tail's feedback to the memory of these slots. Raises ValueError if the size is wrong."""
 
-    def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        """Guess after some of the rows just noted."""
+    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+        """Draft after some of the rows just noted."""
 
 
 class LateHead(Protocol):
@@ -59,11 +59,11 @@ class LateHead(Protocol):
         """The share of one layer's weights that `feedback` runs."""
 
     @property
-    def guess_share(self) -> float:
-        """The share of one layer's weights that `guess` runs."""
+    def draft_share(self) -> float:
+        """The share of one layer's weights that `draft` runs."""
 
     def feedback(self, states: Floats) -> bytes:
         """What the early head should learn from these verified rows: the same number of bytes for each."""
 
-    def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
-        """Guess the token after the one just drawn from each state."""
+    def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
+        """Draft the token after the one just drawn from each state."""

@@ -1,9 +1,12 @@
-"""The late head, on the last stage: feedback for the early head, and a guess to go with each correction."""
+"""The late head, on the last stage: feedback for the early head, and a draft to go with each correction."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
+from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.kernels.thread_pool import threads
+from relay.backend.layers import LayerRange
 from relay.speculation.chooser import Chooser
 from relay.speculation.interface import Choices
 from relay.speculation.parts import (
@@ -18,9 +21,6 @@ from relay.speculation.parts import (
     under,
 )
 from relay.speculation.shape import FEEDBACK_STEPS, TRUTH_RANGE, Shape, truth_bytes
-from relay.backend.interface import Draw, Floats, Ints
-from relay.backend.kernels.thread_pool import threads
-from relay.backend.layers import LayerRange
 
 
 class Late:
@@ -34,7 +34,7 @@ class Late:
         self._mlp = Mlp.load(under(tensors, "mlp"))
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
         self.feedback_share = count_weights(under(tensors, "feedback")) / layer_weights
-        self.guess_share = count_weights(tensors) / layer_weights - self.feedback_share
+        self.draft_share = count_weights(tensors) / layer_weights - self.feedback_share
 
     def feedback(self, states: Floats) -> bytes:
         final = normed(kernel_floats(states))
@@ -43,7 +43,7 @@ class Late:
         levels = np.fmin(np.fmax(levels, -1), 1)  # Unlike `clip`, this leaves no NaN.
         return bytes(np.rint(levels * FEEDBACK_STEPS).astype(np.int8))
 
-    def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
+    def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
         tensors = self._tensors
         x = normed(kernel_floats(states)) * tensors["state_gain"]
         x += normed(self._embedding[drawn]) * tensors["token_gain"]

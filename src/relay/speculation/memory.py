@@ -1,7 +1,7 @@
 """The early head's memory: keys and values for every row, which its attention reads.
 
 The last key head is made from the row's *parent*, so that one look can find what followed a like
-context. Neighbouring key heads may be *joined* into one wider head, which guesses better. The tail's
+context. Neighbouring key heads may be *joined* into one wider head, which drafts better. The tail's
 feedback is added once the row is verified; the last value says whether it has been, so it is never
 added twice.
 """
@@ -11,13 +11,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.interface import Floats, Rows
+from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.slots import Slots, locate, rotate
+from relay.backend.layers import LayerRange
 from relay.speculation.parts import Linear, Tensors, normed, project
 from relay.speculation.plane import Plane, blank_entries, read_entry, write_entry
 from relay.speculation.shape import FEEDBACK_STEPS, Shape
-from relay.backend.interface import Floats, Rows
-from relay.backend.kernels.cells import Cells, locate, rotate
-from relay.backend.kernels.jit import kernel
-from relay.backend.layers import LayerRange
 
 
 class Memory(NamedTuple):
@@ -40,10 +40,10 @@ class Memory(NamedTuple):
 
 
 @kernel
-def note(memory: Memory, cache: Cells, rows: Rows, states: Floats, threads: int) -> None:
+def note(memory: Memory, cache: Slots, rows: Rows, states: Floats, threads: int) -> None:
     own = project(memory.own, normed(states), threads)
     parents = project(memory.parent, normed(_parent_outputs(cache, rows)), threads)
-    entries, head_width = blank_entries(memory.plane, len(rows.cells)), parents.shape[1]
+    entries, head_width = blank_entries(memory.plane, len(rows.slots)), parents.shape[1]
     own_keys = entries.shape[1] // 2 - head_width
     for row in range(len(entries)):
         for at in range(own.shape[1]):
@@ -56,8 +56,8 @@ def note(memory: Memory, cache: Cells, rows: Rows, states: Floats, threads: int)
 
 
 @kernel
-def absorb(memory: Memory, cache: Cells, rows: Rows, feedback: NDArray[np.int8]) -> None:
-    changes = blank_entries(memory.plane, len(rows.cells))
+def absorb(memory: Memory, cache: Slots, rows: Rows, feedback: NDArray[np.int8]) -> None:
+    changes = blank_entries(memory.plane, len(rows.slots))
     unreached = changes.shape[1] - feedback.shape[1]
     for row in range(len(changes)):
         for at in range(feedback.shape[1]):
@@ -74,13 +74,13 @@ def absorb(memory: Memory, cache: Cells, rows: Rows, feedback: NDArray[np.int8])
 
 
 @kernel
-def _parent_outputs(cache: Cells, rows: Rows) -> Floats:
+def _parent_outputs(cache: Slots, rows: Rows) -> Floats:
     """What the stage returned for each row's parent; zeros for a sequence's first row."""
-    out = np.zeros((len(rows.cells), cache.outputs.shape[2]), np.float32)
+    out = np.zeros((len(rows.slots), cache.outputs.shape[2]), np.float32)
     for row in range(len(out)):
-        parent = rows.cells[row] - rows.backs[row]
+        parent = rows.slots[row] - rows.backs[row]
         if parent >= 0:
-            page, slot = locate(cache.tables, rows.sequences[row], parent)
+            page, offset = locate(cache.tables, rows.sequences[row], parent)
             for at in range(out.shape[1]):
-                out[row, at] = cache.outputs[page, slot, at]
+                out[row, at] = cache.outputs[page, offset, at]
     return out

@@ -1,6 +1,6 @@
 """An incremental index of one request's committed text, which answers: what followed this last time?
 
-Only committed tokens are indexed, so a reject has nothing to undo. Guesses in flight are written
+Only committed tokens are indexed, so a reject has nothing to undo. Drafts in flight are written
 after them for each question.
 """
 

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.speculation.shape import EPSILON
 from relay.backend.interface import Floats
 from relay.backend.kernels.dense import add, matmul, pack, rms_norm, swiglu
 from relay.backend.kernels.jit import kernel
+from relay.speculation.shape import EPSILON
 
 Tensors = Mapping[str, Floats]
 

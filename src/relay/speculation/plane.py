@@ -1,8 +1,8 @@
-"""How the early head stores things for each cell: in extra planes of the stage's cache.
+"""How the early head stores things for each slot: in extra planes of the stage's cache.
 
 They have the layout of the model's own planes, so they are rewound, shared and exported with them.
-But reading them is most of a guess's time, so each float is a *word* that holds two bfloat16s: a
-column from the first half of a head, and one from the second. A cell's *entry* is all its keys and
+But reading them is most of a draft's time, so each float is a *word* that holds two bfloat16s: a
+column from the first half of a head, and one from the second. A slot's *entry* is all its keys and
 then all its values, unpacked.
 """
 
@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.interface import PAGE_CELLS, Floats, Rows
-from relay.backend.kernels.cells import KEYS, VALUES, Cells, locate
+from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.simd import Vector, from_bits, to_bits
+from relay.backend.kernels.slots import KEYS, VALUES, Slots, locate
 
 HALF_BITS = 16
 UPPER_HALF, ROUNDING = 0xFFFF0000, 0x8000
@@ -23,7 +23,7 @@ class Plane(NamedTuple):
     number: int  # Among the cache's planes.
     heads: int
     spacing: int  # In the model's key heads, from one of these heads to the next.
-    words: int  # In one head of a cell's keys, or of its values.
+    words: int  # In one head of a slot's keys, or of its values.
 
 
 @kernel
@@ -32,49 +32,49 @@ def blank_entries(plane: Plane, count: int) -> Floats:
 
 
 @kernel
-def clear(plane: Plane, cache: Cells, rows: Rows) -> None:
+def clear(plane: Plane, cache: Slots, rows: Rows) -> None:
     entry = blank_entries(plane, 1)[0]
-    for row in range(len(rows.cells)):
+    for row in range(len(rows.slots)):
         write_entry(plane, cache, rows, row, entry)
 
 
 @inner
-def write_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats) -> None:
-    page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
+def write_entry(plane: Plane, cache: Slots, rows: Rows, row: int, entry: Floats) -> None:
+    page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
     for head in range(plane.heads):
         parts = cache.planes[page, plane.number, head * plane.spacing]
-        first_value = slot * (parts.shape[1] // PAGE_CELLS)
+        first_value = offset * (parts.shape[1] // PAGE_SLOTS)
         for at in range(plane.words):
             key, value = _columns(plane, head, at)
-            parts[KEYS, at * PAGE_CELLS + slot] = _to_word(entry[key], entry[key + plane.words])
+            parts[KEYS, at * PAGE_SLOTS + offset] = _to_word(entry[key], entry[key + plane.words])
             parts[VALUES, first_value + at] = _to_word(entry[value], entry[value + plane.words])
 
 
 @inner
-def read_entry(plane: Plane, cache: Cells, rows: Rows, row: int, entry: Floats) -> None:
-    page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
+def read_entry(plane: Plane, cache: Slots, rows: Rows, row: int, entry: Floats) -> None:
+    page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
     for head in range(plane.heads):
         parts = cache.planes[page, plane.number, head * plane.spacing]
-        first_value = slot * (parts.shape[1] // PAGE_CELLS)
+        first_value = offset * (parts.shape[1] // PAGE_SLOTS)
         for at in range(plane.words):
             key, value = _columns(plane, head, at)
-            entry[key], entry[key + plane.words] = _from_word(parts[KEYS, at * PAGE_CELLS + slot])
+            entry[key], entry[key + plane.words] = _from_word(parts[KEYS, at * PAGE_SLOTS + offset])
             entry[value], entry[value + plane.words] = _from_word(parts[VALUES, first_value + at])
 
 
 @inline
-def read_flag(plane: Plane, cache: Cells, sequence: int, cell: int) -> float:
+def read_flag(plane: Plane, cache: Slots, sequence: int, slot: int) -> float:
     """The last column of the first head's key, without the cost of reading the whole entry."""
-    page, slot = locate(cache.tables, sequence, cell)
-    return float(_from_word(cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, slot)])[1])
+    page, offset = locate(cache.tables, sequence, slot)
+    return float(_from_word(cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, offset)])[1])
 
 
 @kernel
-def clear_flags(plane: Plane, cache: Cells, rows: Rows) -> None:
+def clear_flags(plane: Plane, cache: Slots, rows: Rows) -> None:
     """The rest of these entries then means nothing."""
-    for row in range(len(rows.cells)):
-        page, slot = locate(cache.tables, rows.sequences[row], rows.cells[row])
-        cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, slot)] = 0
+    for row in range(len(rows.slots)):
+        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+        cache.planes[page, plane.number, 0, KEYS, _flag_word(plane, offset)] = 0
 
 
 @inline
@@ -91,8 +91,8 @@ def _columns(plane: Plane, head: int, word: int) -> tuple[int, int]:
 
 
 @inline
-def _flag_word(plane: Plane, slot: int) -> int:
-    return (plane.words - 1) * PAGE_CELLS + slot
+def _flag_word(plane: Plane, offset: int) -> int:
+    return (plane.words - 1) * PAGE_SLOTS + offset
 
 
 @inline

@@ -2,16 +2,14 @@
 
 Their time goes on reading, so queries share each read in twos, and values of negligible weight are
 not read at all (journal/guess-time.md). Nothing here need be exact, so sums run in the order of the
-cells, not of the path. `distill.recall` holds the plain version, which is the test oracle.
+slots, not of the path. `distill.recall` holds the plain version, which is the test oracle.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from relay.speculation.plane import Plane, unpack
-from relay.backend.interface import PAGE_CELLS, Floats, Ints
-from relay.backend.kernels.cells import KEYS, VALUES, Cells, locate
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import exp
 from relay.backend.kernels.simd import (
@@ -29,13 +27,15 @@ from relay.backend.kernels.simd import (
     store,
     sum_lanes,
 )
+from relay.backend.kernels.slots import KEYS, VALUES, Slots, locate
+from relay.speculation.plane import Plane, unpack
 
 NEGLIGIBLE = 1e-4  # A weight, as a share of its query's largest.
 PREFETCH_PAGES, PREFETCH_VALUES = 3, 24
 
 
 class Lookup(NamedTuple):
-    """Finds one head's keys and values in a run of one sequence's pages. Cells count from the first."""
+    """Finds one head's keys and values in a run of one sequence's pages. Slots count from the first."""
 
     planes: Floats
     table: Ints
@@ -46,44 +46,44 @@ class Lookup(NamedTuple):
 class Scratch(NamedTuple):
     """One thread's memory for a pair of queries."""
 
-    seen: Floats  # For each cell, whether it is on the row's path.
-    weights: Floats  # [query, cell]
-    heavy: Ints  # The cells whose values are worth reading.
+    seen: Floats  # For each slot, whether it is on the row's path.
+    weights: Floats  # [query, slot]
+    heavy: Ints  # The slots whose values are worth reading.
     sums: Floats  # [query, column]
 
 
 @kernel
-def new_scratch(plane: Plane, most_cells: int) -> Scratch:
-    cells = -(-most_cells // PAGE_CELLS) * PAGE_CELLS
+def new_scratch(plane: Plane, most_slots: int) -> Scratch:
+    slots = -(-most_slots // PAGE_SLOTS) * PAGE_SLOTS
     return Scratch(
-        np.empty(cells, np.float32),
-        np.empty((2, cells), np.float32),
-        np.empty(cells, np.int32),
+        np.empty(slots, np.float32),
+        np.empty((2, slots), np.float32),
+        np.empty(slots, np.int32),
         np.empty((2, 2 * plane.words), np.float32),
     )
 
 
 @kernel
-def look_up(plane: Plane, cache: Cells, sequence: int, head: int, first_page: int) -> Lookup:
+def look_up(plane: Plane, cache: Slots, sequence: int, head: int, first_page: int) -> Lookup:
     place = plane.number * cache.planes.shape[2] + head * plane.spacing
     return Lookup(cache.planes, cache.tables[sequence, first_page:], place, plane.words)
 
 
 @inner
-def mark_path(cache: Cells, sequence: int, first_page: int, cell: int, scratch: Scratch) -> int:
-    """Mark the cell and its ancestors as seen: the rest may hold anything. Returns the count of pages."""
-    first, pages = first_page * PAGE_CELLS, cell // PAGE_CELLS + 1 - first_page
-    scratch.seen[: pages * PAGE_CELLS] = 0
-    while cell >= first and cache.lags[locate(cache.tables, sequence, cell)]:
-        scratch.seen[cell - first] = 1
-        cell -= cache.backs[locate(cache.tables, sequence, cell)]
-    scratch.seen[: max(cell + 1 - first, 0)] = 1
+def mark_path(cache: Slots, sequence: int, first_page: int, slot: int, scratch: Scratch) -> int:
+    """Mark the slot and its ancestors as seen: the rest may hold anything. Returns the count of pages."""
+    first, pages = first_page * PAGE_SLOTS, slot // PAGE_SLOTS + 1 - first_page
+    scratch.seen[: pages * PAGE_SLOTS] = 0
+    while slot >= first and cache.lags[locate(cache.tables, sequence, slot)]:
+        scratch.seen[slot - first] = 1
+        slot -= cache.backs[locate(cache.tables, sequence, slot)]
+    scratch.seen[: max(slot + 1 - first, 0)] = 1
     return pages
 
 
 @inner
 def score(lookup: Lookup, a: Floats, b: Floats, scale: float, pages: int, scratch: Scratch) -> None:
-    """Score each cell against the queries `a` and `b`. One that is not seen gets minus infinity."""
+    """Score each slot against the queries `a` and `b`. One that is not seen gets minus infinity."""
     planes, words = lookup.planes, lookup.words
     for page in range(pages):
         keys, ahead = _start(lookup, page, KEYS), _start(lookup, min(page + PREFETCH_PAGES, pages - 1), KEYS)
@@ -113,19 +113,19 @@ def exponentiate(scores: Floats, pages: int, top: float) -> float:
 
 @inner
 def list_heavy(scratch: Scratch, pages: int) -> int:
-    """List the cells to which either query gives any weight, and return their count."""
+    """List the slots to which either query gives any weight, and return their count."""
     a, b, count = scratch.weights[0], scratch.weights[1], 0
     for first in range(0, pages * LANES, LANES):
         if max_lanes(maximum(load(a, first, LANES), load(b, first, LANES))) > 0:
-            for cell in range(first, first + LANES):
-                scratch.heavy[np.uint64(count)] = cell
-                count += peek(a, cell) + peek(b, cell) > 0  # Without a branch, which could not be predicted.
+            for slot in range(first, first + LANES):
+                scratch.heavy[np.uint64(count)] = slot
+                count += peek(a, slot) + peek(b, slot) > 0  # Without a branch, which could not be predicted.
     return count
 
 
 @inner
 def mix(lookup: Lookup, count: int, scratch: Scratch) -> None:
-    """Sum the values of the first `count` heavy cells."""
+    """Sum the values of the first `count` heavy slots."""
     planes, a, b = lookup.planes, scratch.weights[0], scratch.weights[1]
     for column in range(0, lookup.words, PAIR):
         a0 = a1 = b0 = b1 = splat(0.0, PAIR)
@@ -134,10 +134,10 @@ def mix(lookup: Lookup, count: int, scratch: Scratch) -> None:
             prefetch(planes, ahead)
             prefetch(planes, ahead + LANES)
             # A narrower head reads on into its neighbour, in lanes that nobody uses.
-            cell = peek(scratch.heavy, index)
-            first, second = unpack(load(planes, _value(lookup, cell) + column, PAIR))
-            a0, a1 = fma(first, peek(a, cell), a0), fma(second, peek(a, cell), a1)
-            b0, b1 = fma(first, peek(b, cell), b0), fma(second, peek(b, cell), b1)
+            slot = peek(scratch.heavy, index)
+            first, second = unpack(load(planes, _value(lookup, slot) + column, PAIR))
+            a0, a1 = fma(first, peek(a, slot), a0), fma(second, peek(a, slot), a1)
+            b0, b1 = fma(first, peek(b, slot), b0), fma(second, peek(b, slot), b1)
         for query, (first, second) in enumerate(((a0, a1), (b0, b1))):
             for at in range(min(PAIR, lookup.words - column)):
                 scratch.sums[query, column + at] = lane(first, at)
@@ -153,6 +153,6 @@ def _start(lookup: Lookup, page: int, part: int) -> int:
 
 
 @inline
-def _value(lookup: Lookup, cell: int) -> int:
-    stride: int = lookup.planes.shape[4] // PAGE_CELLS
-    return _start(lookup, cell // PAGE_CELLS, VALUES) + cell % PAGE_CELLS * stride
+def _value(lookup: Lookup, slot: int) -> int:
+    stride: int = lookup.planes.shape[4] // PAGE_SLOTS
+    return _start(lookup, slot // PAGE_SLOTS, VALUES) + slot % PAGE_SLOTS * stride

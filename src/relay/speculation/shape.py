@@ -1,16 +1,16 @@
-"""The sizes of a pair of guess heads: what serving and distilling must agree on besides the weights."""
+"""The sizes of a pair of drafters: what serving and distilling must agree on besides the weights."""
 
 import numpy as np
 from msgspec import Struct
 
-from relay.speculation.ngram import LONGEST_MATCH
 from relay.model.config import Config
+from relay.speculation.ngram import LONGEST_MATCH
 
 WEIGHT_LIMIT = 0.15  # Of the model's weights, for both heads together.
 MAX_FEEDBACK_BYTES = 256
 FEEDBACK_STEPS = 127  # Feedback is from -1 to 1, and travels as signed bytes.
 TRUTH_RANGE = 5.0  # A normed state is cut to within this of zero, to travel likewise.
-HINDSIGHT_CELLS = 512  # How far back hindsight looks, give or take a page.
+HINDSIGHT_SLOTS = 512  # How far back hindsight looks, give or take a page.
 MAX_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.
 EPSILON = 1e-5
 

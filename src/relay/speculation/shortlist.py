@@ -8,7 +8,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from relay.backend.interface import Draw, Floats, Ints
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, threads, together
 from relay.backend.kernels.gumbel import GREEDY_BELOW, THREADED_LOGITS, Settings, noise_key, noise_lanes
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import exp, largest
@@ -23,6 +22,7 @@ from relay.backend.kernels.simd import (
     store,
     sum_lanes,
 )
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, threads, together
 from relay.backend.sampler import adjust, settings
 
 SHORTLIST = 6

@@ -31,7 +31,7 @@ def show(console: Console, url: str, api_keys: Path | None) -> None:
         on_tokens, on_rate = _complete(console, client, "on")
     verdict = "The same tokens" if on_tokens == off_tokens else "[red]DIFFERENT tokens[/red]"
     console.print(f"\n[bold]{verdict}, {on_rate / off_rate:.1f} times as fast.[/bold]")
-    console.print("This code repeats itself, as edits do, so it is easy to guess. Fresh text gains less.\n")
+    console.print("This code repeats itself, as edits do, so it is easy to draft. Fresh text gains less.\n")
 
 
 def _complete(console: Console, client: Client, speculation: str) -> tuple[list[int], float]:

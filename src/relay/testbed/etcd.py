@@ -16,8 +16,8 @@ from typing import Any
 import httpx
 
 from relay.errors import UserError
-from relay.transport.tls import Credentials
 from relay.testbed.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
+from relay.transport.tls import Credentials
 
 MEMBERS = 3
 HEARTBEAT_MS = 50

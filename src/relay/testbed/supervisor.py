@@ -14,7 +14,6 @@ from pathlib import Path
 import msgspec
 
 from relay.errors import UserError
-from relay.transport.certificates import issue
 from relay.testbed import control, faults, preflight, probes
 from relay.testbed.control import NodeState
 from relay.testbed.emulator.network import Host, Topology
@@ -24,6 +23,7 @@ from relay.testbed.layout import NODE_ENVIRONMENT, Layout
 from relay.testbed.options import Options
 from relay.testbed.processes import LOOPBACK, Ports, ProcessGroup, last_line, wait_until
 from relay.testbed.profile import load_profile
+from relay.transport.certificates import issue
 
 DEFAULT_PORT = 8000
 START_TIMEOUT_S = 300.0  # After the kernels are compiled.

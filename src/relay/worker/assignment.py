@@ -27,7 +27,7 @@ class Assignment(NamedTuple):
         return seats[(self.stage + offset) % len(seats)] if len(seats) > 1 else None
 
 
-class Assignment:
+class Assignments:
     def __init__(self, me: Peer, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
         self.sentry = FailureDetector(suspect_after_s)

@@ -11,8 +11,8 @@ from relay.control import wire
 from relay.control.links import BEAT
 from relay.control.plan import Peer
 from relay.control.silence import DEAD_LINK_S, Silence
-from relay.transport.connection import Connection
 from relay.ring.messages import ProtocolError
+from relay.transport.connection import Connection
 
 log = structlog.get_logger()
 

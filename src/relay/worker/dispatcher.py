@@ -7,14 +7,14 @@ No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of wh
 from collections.abc import Container, Sequence
 from typing import Protocol
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.model.config import Config, cell_bytes
-from relay.backend.interface import PAGE_CELLS
+from relay.model.config import Config, slot_bytes
 from relay.ring.machine import Announce, Effect, Forward, Mirror, Reply
 from relay.ring.messages import Batch, Cancel, Pages, ProtocolError, Submit, Verdicts
+from relay.worker.assignment import Assignment, Assignments
 from relay.worker.stage_runner import StageRunner
-from relay.worker.assignment import Assignment, Assignment
 
 # Far below what costs a link its connection, which would start the mirroring all over again.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
@@ -58,7 +58,9 @@ class Shell(Protocol):
 
 
 class Dispatcher:
-    def __init__(self, shell: Shell, me: Member, config: Config, post: Assignment, occupant: StageRunner) -> None:
+    def __init__(
+        self, shell: Shell, me: Member, config: Config, post: Assignments, occupant: StageRunner
+    ) -> None:
         self._shell, self._me, self._config = shell, me, config
         self._post, self._occupant = post, occupant
 
@@ -137,6 +139,6 @@ def _check_plan(plan: Plan, me: Member, config: Config) -> None:
     if plan.seats and not (tiled and edges[-1] == config.layers):
         raise ProtocolError("the plan's seats are not this model's layers")
     for seat in plan.seats:
-        cache_bytes = plan.capacity_pages * PAGE_CELLS * cell_bytes(config, len(seat.layers))
+        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(seat.layers))
         if me.peer in (seat.worker, seat.standby) and not 0 < cache_bytes <= me.memory_bytes:
             raise ProtocolError("the plan's cache does not fit this worker")

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from relay.control.wire import ToStage
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import ProtocolError
-from relay.worker.stage_runner import StageRunner
 from relay.worker.assignment import Assignment
+from relay.worker.stage_runner import StageRunner
 
 MAX_WAITING = 65536  # Past this, a peer that sends more loses its connection.
 _LONGEST_WAIT_S = 1.0

@@ -1,16 +1,16 @@
-"""Loads what a seat needs: its layers, and the guess head that belongs at its end of the model."""
+"""Loads what a seat needs: its layers, and the drafter that belongs at its end of the model."""
 
 import time
 from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.interface import PAGE_SLOTS, Layers, Rows
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint
+from relay.ring.messages import Cost
 from relay.speculation.heads import Heads
 from relay.speculation.interface import EarlyHead, LateHead
-from relay.model.checkpoint import Checkpoint
-from relay.backend.interface import PAGE_CELLS, Layers, Rows
-from relay.backend.layers import LayerRange
-from relay.ring.messages import Cost
 
 _TIMED_ROWS = 128
 _TIMINGS = 5
@@ -30,7 +30,7 @@ def load(
     # The early head reads the output of the layers that it was fitted to, and is of no use after others.
     early = heads if heads and not last and layers == range(heads.early_layers) else None
     planes = early.planes if early else 0
-    loaded = LayerRange(checkpoint, layers, capacity_pages * PAGE_CELLS, extra_planes=planes, poison=poison)
+    loaded = LayerRange(checkpoint, layers, capacity_pages * PAGE_SLOTS, extra_planes=planes, poison=poison)
     return Loaded(loaded, early.early(loaded) if early else None, late.late(loaded) if late else None)
 
 
@@ -42,8 +42,8 @@ def time_one_layer(checkpoint: Checkpoint) -> Cost:
     sequence, _ = layers.open(most, [])
 
     def seconds(count: int) -> float:
-        cells = np.arange(count, dtype=np.int32)
-        rows = Rows(np.full_like(cells, sequence), cells, np.ones_like(cells))
+        slots = np.arange(count, dtype=np.int32)
+        rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
         states = np.ones((count, layers.width), np.float32)
         began_s = time.perf_counter()
         layers.run(rows, states)

@@ -15,26 +15,26 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
+from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.silence import BEAT_S
 from relay.errors import UserError
+from relay.model.checkpoint import Config, open_checkpoint
+from relay.ring.messages import Cost
+from relay.ring.speculation import Speculation
 from relay.speculation.heads import load_heads
 from relay.transport.connection import listen
 from relay.transport.tls import Credentials
-from relay.model.checkpoint import Config, open_checkpoint
-from relay.backend.layers import set_threads
-from relay.ring.messages import Cost
-from relay.ring.speculation import Speculation
+from relay.worker.assignment import Assignment, Assignments
 from relay.worker.callers import Caller, Callers
+from relay.worker.dispatcher import Dispatcher
 from relay.worker.engine import Engine
 from relay.worker.loading import load, time_one_layer
 from relay.worker.stage_runner import StageRunner
-from relay.worker.assignment import Assignment, Assignment
 from relay.worker.survey import survey
-from relay.worker.dispatcher import Dispatcher
 from relay.worker.warm import warm
 
 DRAIN_LIMIT_S = 600.0
@@ -100,7 +100,7 @@ class Worker:
         config: Config,
     ) -> None:
         self._settings, self._credentials = settings, credentials
-        self._post = Assignment(me.peer, settings.suspect_after_s)
+        self._post = Assignments(me.peer, settings.suspect_after_s)
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
         self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)

@@ -10,14 +10,14 @@ from functools import partial
 from relay.control.wire import ToStage
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
+from relay.ring.last_stage import LastStage
 from relay.ring.machine import Effect, GatewayId, Machine, Mirror, Reply, Work
 from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.ring.solo import Solo
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
-from relay.ring.last_stage import LastStage
-from relay.worker.loading import Loaded
 from relay.worker.assignment import Assignment
+from relay.worker.loading import Loaded
 
 # After a failover every page is mirrored again. Getting the streams back comes first.
 MIRROR_HOLD_S = 2.0
@@ -49,7 +49,7 @@ class StageRunner:
                 self.loaded = self._load(*wanted)
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
-        """Call after `prepare`. A new generation starts with no attempts: the gateways place them again."""
+        """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""
         before, self._assignment = self._assignment, assignment
         if assignment is None or assignment.standing_by:
             self._leave()
@@ -73,8 +73,10 @@ class StageRunner:
         cache = self._cache = Cache(self.loaded.layers)
         if assignment.stage == 0:
             costs = [seat.cost for seat in plan.seats]
-            guesser = partial(self._speculation.guesser, cache, self.loaded.early_head)
-            self._head = FirstStage(plan.ring, plan.generation, cache, costs, plan.capacity_pages, guesser, now_s)
+            proposer = partial(self._speculation.proposer, cache, self.loaded.early_head)
+            self._head = FirstStage(
+                plan.ring, plan.generation, cache, costs, plan.capacity_pages, proposer, now_s
+            )
             self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache)
         elif assignment.stage == len(plan.seats) - 1:
             self._machine = LastStage(plan.generation, cache, cost, self.loaded.late_head)
@@ -120,7 +122,7 @@ class StageRunner:
 
     @property
     def idle(self) -> bool:
-        """It holds no attempt. Safe to read from another thread."""
+        """It holds no sequence. Safe to read from another thread."""
         cache = self._cache
         return cache is None or not cache.tracks
 

@@ -1,14 +1,14 @@
 """Loads every compiled kernel, compiling it the first time, so that no step has to wait for one."""
 
-from relay.speculation.heads import load_heads
 from relay.backend import layers
 from relay.model.checkpoint import open_checkpoint
-from relay.ring.guessing import warm as guessing
+from relay.ring.drafting import warm as drafting
+from relay.speculation.heads import load_heads
 
 
 def warm() -> None:
     layers.warm()
-    guessing.warm()
+    drafting.warm()
     # Kernels do not depend on a model's shape, so the toy's heads serve for any.
     toy = open_checkpoint()
     if heads := load_heads(toy):

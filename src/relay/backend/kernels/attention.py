@@ -1,8 +1,8 @@
-"""Attention over a tree of cells.
+"""Attention over a tree of slots.
 
-A query scores every cell up to its own. Its ancestors' scores are then gathered into position order,
+A query scores every slot up to its own. Its ancestors' scores are then gathered into position order,
 and the softmax and the sum of values run in that order. So its bits do not depend on where the
-cells lie, and unrelated cells may hold anything.
+slots lie, and unrelated slots may hold anything.
 
 Queries of one sequence that share a key head go four at a time, sharing each read of the cache.
 """
@@ -12,9 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.backend.interface import PAGE_CELLS, Floats, Ints, Rows
-from relay.backend.kernels.cells import KEYS, VALUES, Cells, locate
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import exp, largest
 from relay.backend.kernels.simd import (
@@ -28,13 +26,15 @@ from relay.backend.kernels.simd import (
     store,
     sum_lanes,
 )
+from relay.backend.kernels.slots import KEYS, VALUES, Slots, locate
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 
-assert PAGE_CELLS == LANES
+assert PAGE_SLOTS == LANES
 
 TILE = 4  # Queries.
 TASK_ROWS = 16
 PREFETCH_PAGES = 2
-# Below this many cells times query floats, waking threads costs more than it saves.
+# Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
 
 
@@ -42,9 +42,9 @@ class Scratch(NamedTuple):
     """One thread's memory for a tile, a row for each query."""
 
     queries: Floats
-    weights: Floats  # By cell at first, then by position.
-    paths: Ints  # The cell at each position, past the straight ones.
-    spans: NDArray[np.int64]  # How many of the path's cells are straight, and how many there are in all.
+    weights: Floats  # By slot at first, then by position.
+    paths: Ints  # The slot at each position, past the straight ones.
+    spans: NDArray[np.int64]  # How many of the path's slots are straight, and how many there are in all.
     totals: Floats
     sums: Floats
 
@@ -62,7 +62,7 @@ class Lookup(NamedTuple):
 @inline
 def _start(lookup: Lookup, page: int, part: int) -> int:
     base: int = peek(lookup.table, page) * lookup.page_floats + lookup.offset
-    return base + part * PAGE_CELLS * lookup.head_width
+    return base + part * PAGE_SLOTS * lookup.head_width
 
 
 @inner
@@ -87,14 +87,14 @@ def _score(lookup: Lookup, queries: Floats, last_page: int, scores: Floats) -> N
 
 
 @inner
-def _gather(cache: Cells, sequence: int, cell: int, scratch: Scratch, query: int) -> None:
-    """Find the path to `cell`, and bring its scores into position order."""
-    length = cell - cache.lags[locate(cache.tables, sequence, cell)] + 1
+def _gather(cache: Slots, sequence: int, slot: int, scratch: Scratch, query: int) -> None:
+    """Find the path to `slot`, and bring its scores into position order."""
+    length = slot - cache.lags[locate(cache.tables, sequence, slot)] + 1
     straight = length
-    while straight > 0 and cell >= straight:
+    while straight > 0 and slot >= straight:
         straight -= 1
-        scratch.paths[query, straight] = cell
-        cell -= cache.backs[locate(cache.tables, sequence, cell)]
+        scratch.paths[query, straight] = slot
+        slot -= cache.backs[locate(cache.tables, sequence, slot)]
     for position in range(straight, length):
         scratch.weights[query, position] = scratch.weights[query, scratch.paths[query, position]]
     scratch.spans[query, 0], scratch.spans[query, 1] = straight, length
@@ -117,16 +117,16 @@ def _exponentiate(scores: Floats, start: int, stop: int) -> float:
 def _mix_shared(lookup: Lookup, weights: Floats, length: int, column: int, sums: Floats) -> None:
     """Sum `PAIR` columns of the straight values that all the tile's queries see."""
     planes, width, stride = lookup.planes, lookup.head_width, weights.shape[1]
-    last_page = (length - 1) // PAGE_CELLS
+    last_page = (length - 1) // PAGE_SLOTS
     s0 = s1 = s2 = s3 = splat(0.0, PAIR)
     for page in range(last_page + 1):
         values = _start(lookup, page, VALUES) + column
         ahead = _start(lookup, min(page + 2 * PREFETCH_PAGES, last_page), VALUES) + column
-        for slot in range(min(PAGE_CELLS, length - page * PAGE_CELLS)):
-            prefetch(planes, ahead + slot * width)
-            prefetch(planes, ahead + slot * width + LANES)
+        for offset in range(min(PAGE_SLOTS, length - page * PAGE_SLOTS)):
+            prefetch(planes, ahead + offset * width)
+            prefetch(planes, ahead + offset * width + LANES)
             # A narrower head reads on into its neighbour, in lanes that nobody uses.
-            v, at = load(planes, values + slot * width, PAIR), page * PAGE_CELLS + slot
+            v, at = load(planes, values + offset * width, PAIR), page * PAGE_SLOTS + offset
             s0, s1 = fma(v, peek(weights, at), s0), fma(v, peek(weights, stride + at), s1)
             s2, s3 = fma(v, peek(weights, 2 * stride + at), s2), fma(v, peek(weights, 3 * stride + at), s3)
     for query, total in enumerate((s0, s1, s2, s3)):
@@ -139,15 +139,15 @@ def _mix_rest(lookup: Lookup, scratch: Scratch, query: int, start: int, column: 
     at = query * scratch.sums.shape[1] + column
     total = load(scratch.sums, at, PAIR)
     for position in range(start, scratch.spans[query, 1]):
-        cell = position if position < scratch.spans[query, 0] else scratch.paths[query, position]
-        values = _start(lookup, cell // PAGE_CELLS, VALUES) + cell % PAGE_CELLS * lookup.head_width
+        slot = position if position < scratch.spans[query, 0] else scratch.paths[query, position]
+        values = _start(lookup, slot // PAGE_SLOTS, VALUES) + slot % PAGE_SLOTS * lookup.head_width
         total = fma(load(lookup.planes, values + column, PAIR), scratch.weights[query, position], total)
     store(scratch.sums, at, total / scratch.totals[query])
 
 
 @inner
 def _attend_rows(
-    cache: Cells,
+    cache: Slots,
     rows: Rows,
     plane: int,
     x: Floats,
@@ -158,20 +158,20 @@ def _attend_rows(
 ) -> None:
     """For a span of rows of one sequence, all the queries that share one key head."""
     _, planes, heads, _, part_floats = cache.planes.shape
-    width, sequence, stride = part_floats // PAGE_CELLS, rows.sequences[span[0]], scratch.weights.shape[1]
+    width, sequence, stride = part_floats // PAGE_SLOTS, rows.sequences[span[0]], scratch.weights.shape[1]
     offset, page_floats = (plane * heads + head) * 2 * part_floats, planes * heads * 2 * part_floats
     lookup = Lookup(cache.planes, cache.tables[sequence], offset, page_floats, width)
     group, scale = out.shape[1] // (heads * width), np.float32(1 / np.sqrt(width))
     for first in range(span[0] * group, span[1] * group, TILE):
-        count, last_cell, shared = min(TILE, span[1] * group - first), 0, stride
+        count, last_slot, shared = min(TILE, span[1] * group - first), 0, stride
         for query in range(count):
             row, column = (first + query) // group, (head * group + (first + query) % group) * width
-            last_cell = max(last_cell, rows.cells[row])
+            last_slot = max(last_slot, rows.slots[row])
             for at in range(width):
                 scratch.queries[query, at] = peek(x, row * x.shape[1] + column + at) * scale
-        _score(lookup, scratch.queries, last_cell // PAGE_CELLS, scratch.weights)
+        _score(lookup, scratch.queries, last_slot // PAGE_SLOTS, scratch.weights)
         for query in range(count):
-            _gather(cache, sequence, rows.cells[(first + query) // group], scratch, query)
+            _gather(cache, sequence, rows.slots[(first + query) // group], scratch, query)
             shared = min(shared, scratch.spans[query, 0])
             stop = query * stride + scratch.spans[query, 1]
             scratch.totals[query] = _exponentiate(scratch.weights, query * stride, stop)
@@ -187,10 +187,10 @@ def _attend_rows(
 
 @kernel
 def _new_scratch(rows: Rows, head_width: int) -> Scratch:
-    last_cell = 0
-    for cell in rows.cells:
-        last_cell = max(last_cell, cell)
-    stride = (last_cell // PAIR + 2) * PAIR
+    last_slot = 0
+    for slot in rows.slots:
+        last_slot = max(last_slot, slot)
+    stride = (last_slot // PAIR + 2) * PAIR
     return Scratch(
         np.zeros((TILE, head_width), np.float32),
         np.empty((TILE, stride), np.float32),
@@ -202,9 +202,9 @@ def _new_scratch(rows: Rows, head_width: int) -> Scratch:
 
 
 @together
-def _attend_tasks(cache: Cells, rows: Rows, plane: int, x: Floats, out: Floats, tickets: Tickets) -> None:
+def _attend_tasks(cache: Slots, rows: Rows, plane: int, x: Floats, out: Floats, tickets: Tickets) -> None:
     """Every thread walks the same list of tasks, and does those whose ticket it draws."""
-    scratch = _new_scratch(rows, cache.planes.shape[4] // PAGE_CELLS)
+    scratch = _new_scratch(rows, cache.planes.shape[4] // PAGE_SLOTS)
     task, ticket, start = 0, take_ticket(tickets), 0
     for stop in range(1, len(out) + 1):
         if stop < min(len(out), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
@@ -218,10 +218,10 @@ def _attend_tasks(cache: Cells, rows: Rows, plane: int, x: Floats, out: Floats, 
 
 
 @kernel
-def attend(cache: Cells, rows: Rows, plane: int, x: Floats, out: Floats, threads: int) -> None:
-    """Each row of `x` starts with its queries, as wide as `out`. The rows' own cells are already written."""
+def attend(cache: Slots, rows: Rows, plane: int, x: Floats, out: Floats, threads: int) -> None:
+    """Each row of `x` starts with its queries, as wide as `out`. The rows' own slots are already written."""
     tickets, seen = np.zeros(1, np.int64), 0
-    for cell in rows.cells:
-        seen += cell
+    for slot in rows.slots:
+        seen += slot
     worthwhile = seen * out.shape[1] >= THREADED_PRODUCTS
     _attend_tasks(threads if worthwhile else 1, (cache, rows, plane, x, out, tickets))

@@ -8,7 +8,6 @@ import numpy as np
 from numba.core.registry import cpu_target
 
 from relay.backend.interface import Floats
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.backend.kernels.jit import aligned, inline, kernel
 from relay.backend.kernels.maths import silu
 from relay.backend.kernels.simd import (
@@ -24,6 +23,7 @@ from relay.backend.kernels.simd import (
     store,
     sum_lanes,
 )
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 
 PANEL = PAIR  # Columns of weights that are stored together.
 TILE_ROWS = 6

@@ -4,11 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.interface import PAGE_CELLS, Floats, Rows
+from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kernels.attention import attend
-from relay.backend.kernels.cells import Cells, link_rows, rotate, write_outputs, write_plane
 from relay.backend.kernels.dense import add, matmul, rms_norm, swiglu
 from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.slots import Slots, link_rows, rotate, write_outputs, write_plane
 
 
 class Weights(NamedTuple):
@@ -26,11 +26,11 @@ class Weights(NamedTuple):
 
 
 @kernel
-def forward(weights: Weights, cache: Cells, rows: Rows, x: Floats, threads: int) -> None:
+def forward(weights: Weights, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
     """Turn the rows' inputs `x` into their outputs."""
     count, width = x.shape
     query_width, mlp_width = weights.attention_out.shape[2], weights.down.shape[2]
-    turned_heads = query_width // (cache.planes.shape[4] // PAGE_CELLS) + cache.planes.shape[2]
+    turned_heads = query_width // (cache.planes.shape[4] // PAGE_SLOTS) + cache.planes.shape[2]
     normed = np.empty((count, width), np.float32)
     change = np.empty((count, width), np.float32)
     qkv = np.empty((count, weights.qkv_bias.shape[2]), np.float32)

@@ -8,7 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Ints
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import exp, largest, log
 from relay.backend.kernels.simd import (
@@ -27,6 +26,7 @@ from relay.backend.kernels.simd import (
     sum_lanes,
     to_float,
 )
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 
 SETTINGS = np.dtype(
     [

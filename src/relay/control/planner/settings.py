@@ -12,8 +12,8 @@ class Settings:
     standby: bool = False
     sites: tuple[str, ...] = ()  # The order to visit them in, unless another is clearly shorter.
     layer_bytes: int = 0  # One layer's weights.
-    cell_bytes: int = 0  # One cell of one layer's cache.
-    guess_bytes: int = 0  # What the early head adds to a cell. Any worker may become a head.
+    slot_bytes: int = 0  # One slot of one layer's cache.
+    draft_bytes: int = 0  # What the early head adds to a slot. Any worker may become a head.
     capacity_pages: int = 75_000  # Less if memory demands.
 
     def __post_init__(self) -> None:

@@ -3,14 +3,14 @@
 from collections.abc import Sequence
 from itertools import accumulate
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Seat
 from relay.control.planner.settings import Settings
-from relay.backend.interface import PAGE_CELLS
 from relay.ring.messages import Cost
 
 TYPICAL_STEP_ROWS = 128
 MIN_CAPACITY_PAGES = 512
-# Guess heads are fitted to the first range, so noise in a measurement must not move its end.
+# Drafters are fitted to the first range, so noise in a measurement must not move its end.
 CLEARLY_SLOWER = 1.3
 
 
@@ -18,7 +18,7 @@ def affordable_pages(worker: Member, layers: int, settings: Settings) -> int:
     if not worker.memory_bytes:
         return settings.capacity_pages
     left_bytes = worker.memory_bytes - layers * settings.layer_bytes
-    page_bytes = PAGE_CELLS * (layers * settings.cell_bytes + settings.guess_bytes)
+    page_bytes = PAGE_SLOTS * (layers * settings.slot_bytes + settings.draft_bytes)
     return min(settings.capacity_pages, left_bytes // max(1, page_bytes))
 
 

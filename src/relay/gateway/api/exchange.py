@@ -13,11 +13,11 @@ from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from relay.gateway.api.parsing import Choice, Order
-from relay.gateway.api.writers import EventOutlet, Outlet, WholeOutlet
 from relay.gateway.api.replies import Piece, Reply
+from relay.gateway.api.writers import EventOutlet, Outlet, WholeOutlet
 from relay.gateway.errors import ApiError, error_for
-from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
 from relay.gateway.interface import Cluster, Stream, StreamError
+from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
 
 KEEP_ALIVE_S = 5.0
 

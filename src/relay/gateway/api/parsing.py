@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import cast
 
-from relay.gateway.api.bodies import MAX_CHOICES, ChatBody, CompletionBody, GenerationBody, flatten
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.detokenizer import Ending, Detokenizer
-from relay.gateway.errors import bad_field
 from relay.backend.interface import Sampling
+from relay.gateway.api.bodies import MAX_CHOICES, ChatBody, CompletionBody, GenerationBody, flatten
+from relay.gateway.api.detokenizer import Detokenizer, Ending
+from relay.gateway.api.served import ServedModel
+from relay.gateway.errors import bad_field
 from relay.ring.messages import Job
 
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.

@@ -1,6 +1,6 @@
 """How much of a predicted output came true.
 
-The count depends only on the two texts. What the ring happened to guess varies with its load.
+The count depends only on the two texts. What the ring happened to draft varies with its load.
 """
 
 from bisect import bisect_left

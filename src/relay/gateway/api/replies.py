@@ -7,10 +7,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import ClassVar
 
+from relay.backend.interface import Logprobs
 from relay.gateway.api.parsing import Choice, Order
 from relay.gateway.api.prediction import count_accepted
 from relay.gateway.api.served import ServedModel
-from relay.backend.interface import Logprobs
 from relay.ring.messages import TraceEvent
 
 Json = dict[str, object]

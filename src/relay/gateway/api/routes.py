@@ -12,8 +12,8 @@ from relay.gateway.api.replies import ChatReply, CompletionReply
 from relay.gateway.api.served import ServedModel
 from relay.gateway.api.uploads import Uploads
 from relay.gateway.errors import bad_field
-from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.interface import Cluster
+from relay.gateway.monitoring.request_metrics import RequestMetrics
 
 BODIES: tuple[type[Body], ...] = (CompletionBody, ChatBody, TokenizeBody, DetokenizeBody)
 

@@ -16,14 +16,14 @@ from relay.ring.messages import Load, RingStatus
 SAMPLE_S = 0.25  # What a generation does in its last such period may go uncounted.
 
 _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
-    "vllm:spec_decode_num_drafts": ("Windows that held a guess.", lambda ring: ring.tally.windows),
-    "vllm:spec_decode_num_draft_tokens": ("Guesses sent.", lambda ring: ring.tally.guesses),
-    "vllm:spec_decode_num_accepted_tokens": ("Guesses accepted.", lambda ring: ring.tally.accepted),
+    "vllm:spec_decode_num_drafts": ("Windows that held a draft.", lambda ring: ring.tally.windows),
+    "vllm:spec_decode_num_draft_tokens": ("Drafts sent.", lambda ring: ring.tally.drafts),
+    "vllm:spec_decode_num_accepted_tokens": ("Drafts accepted.", lambda ring: ring.tally.accepted),
     "vllm:prefix_cache_queries": ("Prompt rows asked for.", lambda ring: ring.tally.prompt_rows),
     "vllm:prefix_cache_hits": ("Prompt rows found in the prefix cache.", lambda ring: ring.tally.cached_rows),
     "relay:committed_tokens": ("Tokens verified, for all gateways.", lambda ring: ring.tally.committed),
-    "relay:stopped_guesses": ("Guesses that the head kept from leaving.", lambda ring: ring.tally.stopped),
-    "relay:rejects": ("Wrong guesses that ended an epoch.", lambda ring: ring.tally.rejects),
+    "relay:stopped_drafts": ("Drafts that the head kept from leaving.", lambda ring: ring.tally.stopped),
+    "relay:rejects": ("Wrong drafts that ended an epoch.", lambda ring: ring.tally.rejects),
     "relay:abandoned_rows": (
         "Rows in flight when their epoch ended.",
         lambda ring: ring.tally.abandoned_rows,
@@ -38,14 +38,14 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
         lambda ring: sum(load.fenced_rows for load in ring.loads),
     ),
     "relay:skipped_rows": (
-        "Rows past a wrong guess, not run.",
+        "Rows past a wrong draft, not run.",
         lambda ring: sum(load.skipped_rows for load in ring.loads),
     ),
 }
 _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
     "vllm:num_requests_running": (
         "Requests past their prompt.",
-        lambda ring: ring.attempts - ring.waiting_prompts,
+        lambda ring: ring.sequences - ring.waiting_prompts,
     ),
     "vllm:num_requests_waiting": ("Requests whose prompt is waiting.", lambda ring: ring.waiting_prompts),
     "vllm:kv_cache_usage_perc": (
@@ -55,7 +55,7 @@ _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
     "relay:ring_up": ("Whether batches are coming back round.", lambda ring: ring.closed),
     "relay:ring_generation": ("Rises when a ring's workers change.", lambda ring: ring.generation),
     "relay:ring_trip_seconds": ("Time once round the ring.", lambda ring: ring.trip_s),
-    "relay:price": ("The chance of surviving that a guess needs to be sent.", lambda ring: ring.price),
+    "relay:price": ("The chance of surviving that a draft needs to be sent.", lambda ring: ring.price),
 }
 _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:stage_busy_ratio": ("Share of its time that a stage is running.", lambda load: load.busy_share),

@@ -6,9 +6,9 @@ from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
 from relay.gateway.errors import error_for
+from relay.gateway.interface import Cluster, Reason
 from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
-from relay.gateway.interface import Cluster, Reason
 
 
 def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistry) -> APIRouter:

@@ -1,1 +1,1 @@
-"""Fits guess heads to a frozen model, on text that the model writes itself. Only here is PyTorch imported."""
+"""Fits drafters to a frozen model, on text that the model writes itself. Only here is PyTorch imported."""

@@ -21,12 +21,12 @@ TINY = np.float32(1e-20)
 
 
 @njit(cache=True, fastmath=True, error_model="numpy")
-def replace_by_gradient(guessed: Floats, true: Floats) -> Floats:
-    """Overwrite each row of chances in `guessed` with the gradient of its logits. Returns the agreements."""
+def replace_by_gradient(drafted: Floats, true: Floats) -> Floats:
+    """Overwrite each row of chances in `drafted` with the gradient of its logits. Returns the agreements."""
     agreements, ratios = np.empty(len(true), np.float32), np.empty(true.shape[1], np.float32)
     bins = ratios.view(np.uint32)
     for row in range(len(true)):
-        q, p = guessed[row], true[row]
+        q, p = drafted[row], true[row]
         for token in range(len(p)):
             ratios[token] = min(max(q[token] / (p[token] + TINY), 2.0**-OCTAVES), 2.0**OCTAVES - 1)
         for token in range(len(p)):
@@ -46,14 +46,14 @@ def _agreement(masses: Floats) -> tuple[float, Floats]:
     """Also, for each bin, the loss's slope by a logit over that token's `q`, leaving out the term in `p`."""
     slopes = np.empty(BINS, np.float32)
     agreement = true_below = harm_below = 0.0
-    guessed_above = masses[:, 1].sum()
+    drafted_above = masses[:, 1].sum()
     for at in range(BINS):
         p, q = masses[at, 0], masses[at, 1]
         inverse_ratio = p / (q + TINY) if at else min(p / (q + TINY), 4.0**OCTAVES)
-        true_below, guessed_above = true_below + p, max(guessed_above - q, 0.0)
-        divisor = max(true_below + guessed_above * inverse_ratio, 1.0)
+        true_below, drafted_above = true_below + p, max(drafted_above - q, 0.0)
+        divisor = max(true_below + drafted_above * inverse_ratio, 1.0)
         agreement += p / divisor
         # Raising a logit takes draws from the bins below its own, and wins some back from those above.
-        slopes[at] = AGREEMENT * (harm_below - guessed_above * (inverse_ratio / divisor) ** 2) + CROSS_ENTROPY
+        slopes[at] = AGREEMENT * (harm_below - drafted_above * (inverse_ratio / divisor) ** 2) + CROSS_ENTROPY
         harm_below += p * inverse_ratio / divisor**2
     return agreement, slopes

@@ -8,14 +8,14 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.sampler import Sampler
+from relay.model.checkpoint import Checkpoint
 from relay.speculation.chooser import NONE, consider
 from relay.speculation.distill.lessons import ROWS, random_lesson
 from relay.speculation.distill.network import Network
 from relay.speculation.distill.parts import Chooser, normed
 from relay.speculation.distill.samples import Sample, random_sampling, random_temperature
-from relay.model.checkpoint import Checkpoint
-from relay.backend.interface import Draw, Floats, Ints
-from relay.backend.sampler import Sampler
 
 OTHER_TEMPERATURE_SHARE = 0.15  # Of samples, tried at another temperature than they were written at.
 LATE_ROWS = 256
@@ -23,7 +23,7 @@ MAX_STEPS, MAX_EPOCHS, STEP_ROWS, RATE = 4000, 20, 1024, 0.01
 
 
 class Trials(NamedTuple):
-    """Guesses whose outcome is known."""
+    """Drafts whose outcome is known."""
 
     features: Floats
     evidence: Floats

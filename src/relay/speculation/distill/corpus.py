@@ -83,6 +83,6 @@ class Prompts:
 def _table(rng: np.random.Generator, count: int) -> str:
     """Random numbers, from which a head learns that a match can be worthless."""
     columns, limit = int(rng.integers(2, 14)), rng.choice([2, 10, 10, 100, 256, 1000, 65536])
-    cell, line = rng.choice(["{}", "{}", "{:#x}", "0.{}"]), rng.choice(["    [{}],", "    {},"])
+    slot, line = rng.choice(["{}", "{}", "{:#x}", "0.{}"]), rng.choice(["    [{}],", "    {},"])
     rows = rng.integers(limit, size=(count // columns + 1, columns))
-    return "\n".join(["table = [", *(line.format(", ".join(map(cell.format, row))) for row in rows)])
+    return "\n".join(["table = [", *(line.format(", ".join(map(slot.format, row))) for row in rows)])

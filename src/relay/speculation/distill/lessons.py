@@ -1,7 +1,7 @@
 """Lessons: a sample as the early head would have met it on a ring.
 
-There, feedback is a trip behind the guesses, and under load the head goes without feedback, or
-without guessing after some rows, or without noting rows at all.
+There, feedback is a trip behind the drafts, and under load the head goes without feedback, or
+without drafting after some rows, or without noting rows at all.
 """
 
 from typing import NamedTuple
@@ -17,22 +17,22 @@ from relay.speculation.shape import MATCH_CLASS
 ROWS = OUTPUT_TOKENS
 MAX_LAG = 32
 HIT_RATES = (0.6, 0.72, 0.72, 0.8, 0.8, 0.95)
-GUESSED_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.5)
+DRAFTED_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.5)
 LENGTH_STEP = 64  # PyTorch compiles a product for each new length, which would take half of the time.
 PROMPT_SHARE = 0.05  # Of lessons, that start in the prompt.
 UNFED_SHARE, SKIPPED_SHARE = 0.1, 0.05  # Of lessons, with a stretch that lacks feedback; that lacks notes.
 
 
 class Lesson(NamedTuple):
-    """Guess after each of the last `len(lags)` rows."""
+    """Draft after each of the last `len(lags)` rows."""
 
     tokens: Tensor
     early: Tensor
     final: Tensor
     noted: Tensor  # Whether each row was.
     fed: Tensor  # Whether each row gets feedback in the end.
-    guessed: Tensor  # For each guess, whether the ring asked for it, so that hindsight has it.
-    lags: Tensor  # For each guess, how many rows before its own still await their feedback.
+    drafted: Tensor  # For each draft, whether the ring asked for it, so that hindsight has it.
+    lags: Tensor  # For each draft, how many rows before its own still await their feedback.
     hinted: Tensor
     match: Tensor  # The class of the hint's match.
 
@@ -48,12 +48,12 @@ def plain_lesson(sample: Sample, lags: Tensor, stop: int | None = None) -> Lesso
     early, final = torch.from_numpy(sample.early[:stop]), torch.from_numpy(sample.final[:stop])
     noted, fed = torch.ones(2, len(tokens), dtype=torch.bool)
     match = torch.from_numpy(MATCH_CLASS[lengths])
-    guessed, hints = torch.ones(len(lags), dtype=torch.bool), torch.tensor(hinted).long()
-    return Lesson(torch.tensor(tokens).long(), early, final, noted, fed, guessed, lags, hints, match)
+    drafted, hints = torch.ones(len(lags), dtype=torch.bool), torch.tensor(hinted).long()
+    return Lesson(torch.tensor(tokens).long(), early, final, noted, fed, drafted, lags, hints, match)
 
 
 def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
-    """The lag grows with each right guess, and a wrong one lets the feedback catch up."""
+    """The lag grows with each right draft, and a wrong one lets the feedback catch up."""
     rows = np.arange(ROWS)
     last_miss = np.maximum.accumulate(np.where(rng.random(ROWS) > hit_rate, rows, 0))
     return torch.from_numpy(np.minimum(rows - last_miss, MAX_LAG))
@@ -63,7 +63,7 @@ def random_lesson(sample: Sample, rng: np.random.Generator) -> Lesson:
     length = len(sample.tokens)
     stop = int(rng.integers(ROWS, length)) + 1 if rng.random() < PROMPT_SHARE else length
     lesson = plain_lesson(sample, random_lags(rng, rng.choice(HIT_RATES)), stop - stop % LENGTH_STEP)
-    lesson.guessed.bernoulli_(rng.choice(GUESSED_SHARES))
+    lesson.drafted.bernoulli_(rng.choice(DRAFTED_SHARES))
     if rng.random() < UNFED_SHARE:
         lesson.fed[_stretch(rng, lesson.start, stop)] = False
     if rng.random() < SKIPPED_SHARE:

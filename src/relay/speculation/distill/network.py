@@ -4,6 +4,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from relay.model.config import Config
 from relay.speculation.distill.lessons import Lesson
 from relay.speculation.distill.parts import Chooser, Mlp, as_sent, filled, linear, normed
 from relay.speculation.distill.recall import Attention, Hindsight, Memory
@@ -12,7 +13,6 @@ from relay.speculation.shape import (
     Shape,
     feedback_bytes,
 )
-from relay.model.config import Config
 
 
 class Tables(nn.Module):
@@ -39,7 +39,7 @@ class Early(nn.Module):
         self.chooser = Chooser(width)
 
     def forward(self, lesson: Lesson, feedback: Tensor, embedding: Tensor) -> tuple[Tensor, Tensor]:
-        """Each guess's features, and its hint's boost."""
+        """Each draft's features, and its hint's boost."""
         tables, tokens, match = self.tables, lesson.tokens[lesson.start :], lesson.match
         views = self.memory(lesson, feedback)
         x = lesson.early[lesson.start :] * self.state_gain + self.widen(
@@ -78,7 +78,7 @@ class Network(nn.Module):
     def forward(self, lesson: Lesson, embedding: Tensor, late_rows: Tensor) -> tuple[Tensor, Tensor, Tensor]:
         """The early head's features and boosts, and the late head's features.
 
-        The late head makes the same guesses, at `late_rows` only. `embedding` is the model's, normed.
+        The late head makes the same drafts, at `late_rows` only. `embedding` is the model's, normed.
         """
         final, rows = lesson.final.float(), lesson.start + late_rows
         features, boosts = self.early(lesson, as_sent(self.late.feedback(final).tanh()), embedding)

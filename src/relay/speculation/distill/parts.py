@@ -1,4 +1,4 @@
-"""The pieces that the trained heads are built from: twins of `guess.parts` and `guess.chooser`."""
+"""The pieces that the trained heads are built from: twins of `draft.parts` and `draft.chooser`."""
 
 import torch
 from torch import Tensor, nn
@@ -35,7 +35,7 @@ def as_sent(feedback: Tensor) -> Tensor:
 
 
 def as_stored(memory: Tensor) -> Tensor:
-    """Rounded as in a `guess.plane`."""
+    """Rounded as in a `draft.plane`."""
     return memory.bfloat16().to(memory.dtype)
 
 

@@ -1,6 +1,6 @@
-"""How the trained early head looks back: twins of `guess.memory`, `guess.attention` and `guess.hindsight`.
+"""How the trained early head looks back: twins of `draft.memory`, `draft.attention` and `draft.hindsight`.
 
-They take a whole lesson at once, so masks stand for what a ring would not yet have told each guess.
+They take a whole lesson at once, so masks stand for what a ring would not yet have told each draft.
 """
 
 from typing import NamedTuple
@@ -9,6 +9,8 @@ import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
+from relay.backend.rotary import rotary_table
+from relay.model.config import Config
 from relay.speculation.distill.lessons import MAX_LAG, Lesson
 from relay.speculation.distill.parts import as_sent, as_stored, filled, linear, normed
 from relay.speculation.hindsight import GATE, KNOBS, NOTHING, RECENCY, SHARPEN
@@ -19,8 +21,6 @@ from relay.speculation.shape import (
     feedback_bytes,
     truth_bytes,
 )
-from relay.model.config import Config
-from relay.backend.rotary import rotary_table
 
 CHUNK_ROWS = 128  # Rows attend this many at a time, which spares most of the masked scores.
 MASKED = -1e4
@@ -32,7 +32,7 @@ class View(NamedTuple):
 
     keys: Tensor  # [joined head, row, column]
     values: Tensor
-    mask: Tensor  # For the last rows only. It leaves each guess one version of each.
+    mask: Tensor  # For the last rows only. It leaves each draft one version of each.
 
 
 class Memory(nn.Module):
@@ -113,14 +113,14 @@ class Hindsight(nn.Module):
         keys, knobs = functional.normalize(self.key(features).float()), self.knobs(features).float()
         rows, columns = torch.arange(len(features)), len(self.error_gain)
         ages = rows[:, None] - rows
-        known = (ages > lesson.lags[:, None]) & lesson.guessed & lesson.fed[lesson.start :]
+        known = (ages > lesson.lags[:, None]) & lesson.drafted & lesson.fed[lesson.start :]
         sharpness = knobs[:, SHARPEN, None].clamp(max=MAX_LOG_SHARPNESS).exp()
         scores = (keys * sharpness) @ as_stored(keys).T - knobs[:, RECENCY, None] * ages.clamp(min=1).log()
         nothing = knobs[:, NOTHING, None] * sharpness
         weights = torch.cat([scores + ~known * MASKED, nothing], 1).softmax(1)[:, :-1]
         final = lesson.final[lesson.start :, :columns].float()
         truth = TRUTH_RANGE * as_sent((final / TRUTH_RANGE).clamp(-1, 1))
-        guesses = (features[:, :columns] * self.guess_gain).clamp(-TRUTH_RANGE, TRUTH_RANGE)
-        change = weights @ as_stored(truth - as_stored(guesses))
+        drafts = (features[:, :columns] * self.guess_gain).clamp(-TRUTH_RANGE, TRUTH_RANGE)
+        change = weights @ as_stored(truth - as_stored(drafts))
         change = change * self.error_gain * 2 * knobs[:, GATE, None].sigmoid()
         return features + functional.pad(change, (0, features.shape[1] - columns))

@@ -14,7 +14,10 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
+from relay.backend.kernels.simd import LANES
+from relay.backend.layers import warm
 from relay.errors import UserError
+from relay.model.checkpoint import Config, open_checkpoint
 from relay.speculation.distill.calibration import Examiner, Trials, calibrate
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.distill.network import Network
@@ -22,9 +25,6 @@ from relay.speculation.distill.samples import OUTPUT_TOKENS, Sample, Writer, stu
 from relay.speculation.distill.training import Course, train
 from relay.speculation.heads import Heads
 from relay.speculation.shape import WEIGHT_LIMIT, Shape
-from relay.model.checkpoint import Config, open_checkpoint
-from relay.backend.kernels.simd import LANES
-from relay.backend.layers import warm
 
 Result = TypeVar("Result")
 
@@ -65,7 +65,7 @@ def choose_shape(config: Config, early_layers: int) -> Shape:
     shape = Shape(early_layers, mlps, joined, table_width=1, late_mlp=mlp(LATE_MLP), hindsight=True)
     spare = WEIGHT_LIMIT * config.weights - sum(p.numel() for p in Network(config, shape).parameters())
     if spare < 0:
-        raise UserError(f"this model is too small for guess heads within {WEIGHT_LIMIT:.0%} of its weights")
+        raise UserError(f"this model is too small for drafters within {WEIGHT_LIMIT:.0%} of its weights")
     return replace(shape, table_width=min(1 + int(spare / (config.vocabulary + config.width)), WIDEST_TABLE))
 
 

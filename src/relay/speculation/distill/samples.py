@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from safetensors.numpy import load_file, save_file
 
+from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint, slot_bytes
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.parts import normed
-from relay.model.checkpoint import Checkpoint, cell_bytes
-from relay.backend.interface import PAGE_CELLS, Draw, Floats, Ints, Rows, Sampling
-from relay.backend.layers import LayerRange
 
 OUTPUT_TOKENS = 512
 MEDIAN_PROMPT_TOKENS = 300  # Lengths are log-normal, so that a few prompts are very long.
@@ -72,18 +72,18 @@ class Writer:
     def __init__(self, checkpoint: Checkpoint, early_layers: int) -> None:
         config = checkpoint.config
         self._longest_prompt = min(config.context, LONGEST_SAMPLE) - OUTPUT_TOKENS
-        self._cells = max(CACHE_BYTES // cell_bytes(config, config.layers), LONGEST_SAMPLE + PAGE_CELLS)
+        self._slots = max(CACHE_BYTES // slot_bytes(config, config.layers), LONGEST_SAMPLE + PAGE_SLOTS)
         cuts = range(early_layers), range(early_layers, config.layers)
-        self._first, self._rest = (LayerRange(checkpoint, layers, self._cells) for layers in cuts)
+        self._first, self._rest = (LayerRange(checkpoint, layers, self._slots) for layers in cuts)
 
     def write_some(self, source: Prompts, rng: np.random.Generator) -> list[Sample]:
         """As many as go in the cache together."""
         prompts: list[list[int]] = []
-        cells = 0
+        slots = 0
         while len(prompts) < MAX_AT_ONCE:
             length = min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal()) + 1, self._longest_prompt)
             prompt = source.draw(rng, length)[-self._longest_prompt :]
-            if (cells := cells + len(prompt) + OUTPUT_TOKENS + PAGE_CELLS) > self._cells:
+            if (slots := slots + len(prompt) + OUTPUT_TOKENS + PAGE_SLOTS) > self._slots:
                 break
             prompts.append(prompt)
         return self.write(prompts, [random_sampling(rng, random_temperature(rng)) for _ in prompts])
@@ -106,13 +106,13 @@ class Writer:
                 text.append(token)
         return list(map(self._finish, sequences.tolist(), texts, samplings))
 
-    def _open(self, cells: int) -> int:
-        (sequence, _), (twin, _) = self._first.open(cells, []), self._rest.open(cells, [])
+    def _open(self, slots: int) -> int:
+        (sequence, _), (twin, _) = self._first.open(slots, []), self._rest.open(slots, [])
         assert sequence == twin, (sequence, twin)
         return sequence
 
-    def _run(self, sequences: Ints, cells: Ints, tokens: list[int]) -> Floats:
-        rows = Rows(sequences, cells, np.ones_like(cells))
+    def _run(self, sequences: Ints, slots: Ints, tokens: list[int]) -> Floats:
+        rows = Rows(sequences, slots, np.ones_like(slots))
         return self._rest.run(rows, self._first.run(rows, self._first.embed(np.array(tokens, np.int32))))
 
     def _finish(self, sequence: int, text: list[int], sampling: Sampling) -> Sample:

@@ -3,11 +3,11 @@
 import torch
 from torch import Tensor
 
+from relay.model.checkpoint import Checkpoint
 from relay.speculation.distill.agreement import replace_by_gradient
 from relay.speculation.distill.lessons import ROWS, Lesson
 from relay.speculation.distill.network import Network
 from relay.speculation.distill.parts import normed
-from relay.model.checkpoint import Checkpoint
 
 TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
 LESSON_VOCABULARY = 4096
@@ -32,18 +32,18 @@ class Teacher:
         late_rows = torch.randint(ROWS, (LATE_ROWS,))
         with torch.autocast("cpu", torch.bfloat16, enabled=self._dtype == torch.bfloat16):
             early, boosts, late = network(lesson, self._embedding, late_rows)
-        guessed = torch.cat([early * network.early.chooser.gain, late * network.late.chooser.gain])
-        guessed, boosts = (guessed * sharpness).to(self._dtype), (boosts * sharpness).to(self._dtype)
+        drafted = torch.cat([early * network.early.chooser.gain, late * network.late.chooser.gain])
+        drafted, boosts = (drafted * sharpness).to(self._dtype), (boosts * sharpness).to(self._dtype)
         with torch.no_grad():
             true = (lesson.final[lesson.start :] * sharpness).to(self._dtype)
-            *gradients, agreement = self._compare(lesson, torch.cat([true, true[late_rows]]), guessed, boosts)
-        torch.autograd.backward([guessed, boosts], gradients)
+            *gradients, agreement = self._compare(lesson, torch.cat([true, true[late_rows]]), drafted, boosts)
+        torch.autograd.backward([drafted, boosts], gradients)
         return float(agreement)
 
-    def _compare(self, lesson: Lesson, true: Tensor, guessed: Tensor, boosts: Tensor) -> tuple[Tensor, ...]:
-        """The gradients of `guessed` and `boosts`, and the agreement."""
+    def _compare(self, lesson: Lesson, true: Tensor, drafted: Tensor, boosts: Tensor) -> tuple[Tensor, ...]:
+        """The gradients of `drafted` and `boosts`, and the agreement."""
         matrix, hinted = self._vocabulary(lesson)
-        wanted, logits, rows = true @ matrix.T, guessed @ matrix.T, torch.arange(ROWS)
+        wanted, logits, rows = true @ matrix.T, drafted @ matrix.T, torch.arange(ROWS)
         logits[rows, hinted] += boosts
         blocks = map(_compare_block, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
         agreement = torch.cat(list(blocks))[:ROWS].mean()
@@ -61,7 +61,7 @@ class Teacher:
 
 def _compare_block(logits: Tensor, wanted: Tensor) -> Tensor:
     """Overwrite `logits` with the loss's gradient, sparing autograd the work. Returns the agreements."""
-    guessed, true = logits.softmax(1, torch.float32), wanted.softmax(1, torch.float32)
-    agreements = replace_by_gradient(guessed.numpy(), true.numpy())
-    logits.copy_(guessed)
+    drafted, true = logits.softmax(1, torch.float32), wanted.softmax(1, torch.float32)
+    agreements = replace_by_gradient(drafted.numpy(), true.numpy())
+    logits.copy_(drafted)
     return torch.from_numpy(agreements)

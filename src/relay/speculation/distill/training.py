@@ -15,12 +15,12 @@ from torch import Tensor, nn
 from torch.multiprocessing.spawn import start_processes
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.speculation.distill.lessons import random_lesson
 from relay.speculation.distill.network import Network
 from relay.speculation.distill.samples import Sample, studied_and_held_out
 from relay.speculation.distill.teacher import Teacher
 from relay.speculation.shape import Shape
-from relay.model.checkpoint import Checkpoint, open_checkpoint
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.005, 0.003, 0.024  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128

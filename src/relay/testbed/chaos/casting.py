@@ -8,10 +8,10 @@ from typing import Any
 import httpx
 
 from relay.control.keys import PLANNER
-from relay.transport.tls import Credentials
 from relay.testbed.chaos.script import Part
 from relay.testbed.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways
+from relay.transport.tls import Credentials
 
 
 class Cast:

@@ -1,6 +1,6 @@
 """Messages that decode, yet that no correct node would send. They are drawn from the types themselves.
 
-Most numbers are tiny, so that attempts, epochs and cells often collide and a message gets past the
+Most numbers are tiny, so that sequences, epochs and slots often collide and a message gets past the
 first checks. The rest sit on the edges of their ranges.
 """
 

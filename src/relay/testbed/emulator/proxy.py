@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
-from relay.transport import tcp
 from relay.testbed.emulator.network import Network
 from relay.testbed.emulator.pipe import End, Pipe
 from relay.testbed.processes import LOOPBACK
+from relay.transport import tcp
 
 MAX_REQUEST_BYTES = 4096
 # Left to itself the kernel would take megabytes on our behalf, and hide a full line from its sender.

@@ -8,12 +8,14 @@ from functools import partial
 from relay.control.wire import ToStage
 from relay.ring.machine import Effect
 from relay.testbed.simulator.world import Action, Process
-from relay.worker.stage_runner import StageRunner
 from relay.worker.assignment import Assignment
+from relay.worker.stage_runner import StageRunner
 
 
 class Engine:
-    def __init__(self, process: Process, occupant: StageRunner, perform: Callable[[list[Effect]], None]) -> None:
+    def __init__(
+        self, process: Process, occupant: StageRunner, perform: Callable[[list[Effect]], None]
+    ) -> None:
         self._process, self._clock = process, process.clock
         self._occupant, self._perform = occupant, perform
         self._inbox: deque[Action] = deque()

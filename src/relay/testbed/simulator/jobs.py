@@ -4,8 +4,8 @@ from random import Random
 
 from msgspec.structs import replace
 
-from relay.model.checkpoint import Checkpoint
 from relay.backend.interface import Sampling
+from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Job
 from relay.testbed.simulator.models import unsplit
 

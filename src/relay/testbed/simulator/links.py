@@ -6,9 +6,9 @@ from functools import partial
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan
 from relay.control.silence import DEAD_LINK_S, Silence
-from relay.transport.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
 from relay.testbed.simulator.network import End, Network
 from relay.testbed.simulator.world import Process
+from relay.transport.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
 
 HANDSHAKE_DELAYS = 4  # A round trip for TCP, and one for TLS.
 

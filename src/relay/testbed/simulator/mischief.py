@@ -23,7 +23,7 @@ class Mischief:
         self.chance = 0.0  # That a batch or its verdicts are tampered with.
         self._rng = rng
         self._said: dict[str, deque[bytes]] = defaultdict(lambda: deque(maxlen=REMEMBERED_FRAMES))
-        self._by_start: dict[tuple[str, int, int, int], bytes] = {}  # Sender, generation, attempt and cell.
+        self._by_start: dict[tuple[str, int, int, int], bytes] = {}  # Sender, generation, sequence and slot.
 
     def fate(self, sender: str, message: wire.Message, frame: bytes) -> Fate:
         if not self.chance or not isinstance(message, Batch | Verdicts):
@@ -47,7 +47,7 @@ class Mischief:
         """An old frame with a window that would fit right behind one of these, but for its epoch."""
         found = None
         for window in batch.windows:
-            whose = sender, batch.generation, window.attempt
+            whose = sender, batch.generation, window.sequence
             found = self._by_start.pop((*whose, window.start + len(window.tokens)), found)
             self._by_start[*whose, window.start] = frame
         return found

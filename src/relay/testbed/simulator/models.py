@@ -6,15 +6,15 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
 from relay.ring.messages import Job
 
 
 @functools.cache
 def tiny_checkpoint() -> Checkpoint:
-    """Small enough for thousands of runs, and sensitive to every cell. It has no guess heads."""
+    """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
     return open_checkpoint(write_random_checkpoint(folder, context=512))

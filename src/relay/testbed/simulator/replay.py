@@ -7,8 +7,8 @@ however busy the machine is. They bound what real processes can do, and are neve
 from collections import Counter
 from collections.abc import Sequence
 
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
+from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job, RingStatus
 from relay.ring.speculation import Speculation
 from relay.testbed.profile import Profile

@@ -6,14 +6,14 @@ from functools import partial
 from random import Random
 from typing import Literal
 
+from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Planner, Settings
 from relay.gateway.dispatch import Dispatcher
-from relay.speculation.heads import load_heads
 from relay.model.checkpoint import Checkpoint
-from relay.backend.interface import Sampling
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.ring.speculation import Speculation
+from relay.speculation.heads import load_heads
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd

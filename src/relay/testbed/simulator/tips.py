@@ -1,7 +1,7 @@
-"""Guess heads that have been told the answers, and give them away only some of the time.
+"""Drafters that have been told the answers, and give them away only some of the time.
 
 Heads with random weights are hardly ever right. The hard paths of the protocol are those that follow a
-right guess, a second choice above all, so a random run needs guesses that are right at a chosen rate.
+right draft, a second choice above all, so a random run needs drafts that are right at a chosen rate.
 """
 
 from collections.abc import Sequence
@@ -9,8 +9,8 @@ from random import Random
 
 import numpy as np
 
-from relay.speculation.interface import CHOICES, Choices, Hints
 from relay.backend.interface import Draw, Floats, Ints, Rows
+from relay.speculation.interface import CHOICES, Choices, Hints
 
 SHARE = 0.25  # Of a layer, for any of their work.
 
@@ -22,22 +22,22 @@ class Tips:
         self._chances = [hit_rate * (1 - hit_rate) ** rank for rank in range(CHOICES)]
 
     def choices(self, draws: Sequence[Draw]) -> Choices:
-        tokens = np.array([self._guesses(draw) for draw in draws], np.int32).reshape(-1, CHOICES)
+        tokens = np.array([self._drafts(draw) for draw in draws], np.int32).reshape(-1, CHOICES)
         return Choices(tokens, np.tile(np.array(self._chances, np.float32), (len(draws), 1)))
 
-    def _guesses(self, draw: Draw) -> list[int]:
+    def _drafts(self, draw: Draw) -> list[int]:
         answer = self.answers[draw.sampling.seed]
         right = answer[min(draw.position, len(answer) - 1)]
-        guesses = [
+        drafts = [
             (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CHOICES)
         ]
         (rank,) = self._rng.choices(range(CHOICES + 1), [*self._chances, 1 - sum(self._chances)])
-        guesses.insert(rank, right)
-        return guesses[:CHOICES]
+        drafts.insert(rank, right)
+        return drafts[:CHOICES]
 
 
 class TippedEarlyHead:
-    note_share = guess_share = SHARE
+    note_share = draft_share = SHARE
 
     def __init__(self, tips: Tips) -> None:
         self._tips = tips
@@ -48,15 +48,15 @@ class TippedEarlyHead:
     def skip(self, rows: Rows) -> None:
         """Likewise."""
 
-    def absorb(self, sequences: Ints, cells: Ints, feedback: bytes) -> None:
-        assert len(sequences) == len(cells) == len(feedback)
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
+        assert len(sequences) == len(slots) == len(feedback)
 
-    def guess(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
         return self._tips.choices(draws)
 
 
 class TippedLateHead:
-    feedback_share = guess_share = SHARE
+    feedback_share = draft_share = SHARE
 
     def __init__(self, tips: Tips) -> None:
         self._tips = tips
@@ -64,5 +64,5 @@ class TippedLateHead:
     def feedback(self, states: Floats) -> bytes:
         return bytes(len(states))
 
-    def guess(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
+    def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
         return self._tips.choices(draws)

@@ -21,7 +21,7 @@ from relay.testbed.simulator.tips import TippedEarlyHead, TippedLateHead, Tips
 from relay.testbed.simulator.world import SimulationError
 from relay.worker.loading import Loaded
 
-TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real guess heads, whose memory shares the cache.
+TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
 PROVOKING_S = 120.0

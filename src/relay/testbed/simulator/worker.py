@@ -14,9 +14,9 @@ from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Callers, Links
 from relay.testbed.simulator.watchdog import Watchdog
 from relay.testbed.simulator.world import Process
-from relay.worker.stage_runner import StageRunner
-from relay.worker.assignment import Assignment, Assignment
+from relay.worker.assignment import Assignment, Assignments
 from relay.worker.dispatcher import Dispatcher
+from relay.worker.stage_runner import StageRunner
 
 
 class Worker:
@@ -27,7 +27,7 @@ class Worker:
     ) -> None:
         network = etcd.network
         self.process = Process(network.clock, me.peer.name, me.peer.site)
-        self.occupant, self.post = occupant, Assignment(me.peer, suspect_after_s)
+        self.occupant, self.post = occupant, Assignments(me.peer, suspect_after_s)
         self.session = Session(etcd, self.process, me, self._on_view)
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self.post, occupant)
         self.engine = Engine(self.process, occupant, self._perform)

@@ -10,8 +10,8 @@ import httpx
 import msgspec
 
 from relay.errors import UserError
-from relay.gateway.monitoring.status import Status
 from relay.gateway.keys import read_keys
+from relay.gateway.monitoring.status import Status
 
 ANSWER_S = 1.0
 FIRST_ANSWER_S = 10.0

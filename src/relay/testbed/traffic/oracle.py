@@ -15,10 +15,10 @@ from msgspec import Struct
 from rich.console import Console
 from rich.progress import track
 
-from relay.errors import UserError
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
 from relay.backend.reference import Task, decode_all
+from relay.errors import UserError
+from relay.model.checkpoint import open_checkpoint
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
 

@@ -41,9 +41,9 @@ function drawThroughput() {
 
 function drawFigures(status, report) {
   const figures = {
-    "streams": report && whole(report.attempts),
-    "guesses accepted": report?.tally.guesses ? percent(report.tally.accepted / report.tally.guesses) : null,
-    "price of a guess": report?.price.toFixed(2),
+    "streams": report && whole(report.sequences),
+    "drafts accepted": report?.tally.drafts ? percent(report.tally.accepted / report.tally.drafts) : null,
+    "price of a draft": report?.price.toFixed(2),
     "cache reserved": report && percent(report.reserved_pages / report.capacity_pages),
     "windows fenced": report && whole(sum(report.loads.map((load) => load.fenced_windows))),
     "streams recovered": whole(status.recoveries),

@@ -33,7 +33,7 @@ function drawLink(stages, stage, ring) {
   const roundTripMs = from.site === to.site ? 0 : from.round_trips_ms[to.site] ?? to.round_trips_ms[from.site];
   return svg("g", {},
     svg("path", { d, class: broken ? "link down" : "link" }),
-    ring.state !== "down" && ring.report.attempts ? svg("path", { d, class: "flow" }) : "",
+    ring.state !== "down" && ring.report.sequences ? svg("path", { d, class: "flow" }) : "",
     svg("rect", { x: middle.x - 30, y: middle.y - 11, width: 60, height: 22, rx: 11, class: "tag" }),
     svg("text", { x: middle.x, y: middle.y + 1 }, roundTripMs === undefined ? "? ms" : `${whole(roundTripMs / 2)} ms`),
   );

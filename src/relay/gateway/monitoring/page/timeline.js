@@ -11,7 +11,7 @@ class Timeline {
   #windows = []; // The marks of the current epoch's windows.
   #epoch = null;
   #startedMs = performance.now();
-  #attemptMs = 0; // When the current attempt began. A failover starts another, with its own clock.
+  #sequenceMs = 0; // When the current sequence began. A failover starts another, with its own clock.
   #latestMs = 0;
   #frame = 0;
 
@@ -22,10 +22,10 @@ class Timeline {
   }
 
   #add({ at_ms, kind, epoch, position, rows }) {
-    const restarted = this.#attemptMs + at_ms < this.#latestMs;
-    if (restarted) this.#attemptMs = Math.max(this.#latestMs, performance.now() - this.#startedMs - at_ms);
+    const restarted = this.#sequenceMs + at_ms < this.#latestMs;
+    if (restarted) this.#sequenceMs = Math.max(this.#latestMs, performance.now() - this.#startedMs - at_ms);
     if (restarted || epoch !== this.#epoch) [this.#epoch, this.#windows] = [epoch, []];
-    const toMs = (this.#latestMs = this.#attemptMs + at_ms);
+    const toMs = (this.#latestMs = this.#sequenceMs + at_ms);
     if (kind === "sent") {
       this.#windows.push({ kind, position, rows, fromMs: toMs, toMs });
       this.#marks.push(this.#windows.at(-1));
@@ -46,7 +46,7 @@ function drawTimeline(marks, spanMs) {
   );
   const judged = [...byKind.accepted, ...byKind.rejected].map((mark) => mark.position);
   if (!judged.length) {
-    const hint = marks.length ? "No guess has come back yet." : "Start a race to see its windows.";
+    const hint = marks.length ? "No draft has come back yet." : "Start a race to see its windows.";
     byId("timeline").replaceChildren(svg("text", { x: 650, y: 125, "text-anchor": "middle" }, hint));
     return;
   }

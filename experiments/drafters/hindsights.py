@@ -1,7 +1,7 @@
 """Kinds of hindsight that were tried beside the shipped one (journal/hindsight.md), each on one core.
 
-    python -m experiments.guessers.variants write FOLDER --minutes 10
-    python -m experiments.guessers.hindsights FOLDER '{"delta": true}' [--steps 400]
+    python -m experiments.drafters.variants write FOLDER --minutes 10
+    python -m experiments.drafters.hindsights FOLDER '{"delta": true}' [--steps 400]
 
 Each takes the place of the shipped heads' own, and is then trained together with the rest of them.
 """
@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 from torch.nn.utils import parameters_to_vector
 
+from relay.model.checkpoint import open_checkpoint
 from relay.speculation.distill.lessons import ROWS, Lesson, plain_lesson, random_lags, random_lesson
 from relay.speculation.distill.network import Network
 from relay.speculation.distill.parts import Mlp, filled, linear
@@ -24,7 +25,6 @@ from relay.speculation.distill.samples import Sample, studied_and_held_out
 from relay.speculation.distill.teacher import Teacher
 from relay.speculation.distill.training import Optimizer
 from relay.speculation.heads import load_heads
-from relay.model.checkpoint import open_checkpoint
 
 TOY = open_checkpoint()
 WIDTH = TOY.config.width
@@ -35,7 +35,7 @@ class Variant(msgspec.Struct, forbid_unknown_fields=True):
     heads: int = 1
     key_width: int = 64  # For all the heads together.
     own_query: bool = False  # A matrix for queries, besides the one for keys.
-    knobs: bool = True  # Otherwise every guess has the same sharpness, bar and recency.
+    knobs: bool = True  # Otherwise every draft has the same sharpness, bar and recency.
     delta: bool = False  # Keep the error that is left after the correction, as the delta rule does.
     mlp: int = 0  # The width of an MLP after the correction.
 
@@ -60,7 +60,7 @@ class Hindsight(nn.Module):
         knobs = self.usual + variant.knobs * self.knobs(features).T.view(4, -1, ROWS, 1)
         gate, sharpen, nothing, recency = knobs
         ages = rows[:, None] - rows
-        known = (ages > lesson.lags[:, None]) & lesson.guessed & lesson.fed[lesson.start :]
+        known = (ages > lesson.lags[:, None]) & lesson.drafted & lesson.fed[lesson.start :]
         likeness = (keys + variant.own_query * own / 8) @ keys.transpose(1, 2)
         scores = (likeness - nothing) * sharpen.exp() - recency * ages.clamp(min=1).log() + ~known * MASKED
         weights = functional.pad(scores, (0, 1)).softmax(2)[..., :-1]

@@ -8,17 +8,17 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.speculation.interface import EarlyHead
 from relay.backend.interface import Ints
 from relay.ring.cache import Cache, Ran, pick
-from relay.ring.guessing.forest import Forest
-from relay.ring.guessing.guesser import Review
+from relay.ring.drafting.forest import Forest
+from relay.ring.drafting.proposer import Review
 from relay.ring.machine import Work
 from relay.ring.messages import ProtocolError, Verdicts, Window
 from relay.ring.token_budget import TokenBudget
+from relay.speculation.interface import EarlyHead
 
-LOOK_PRICE = 0.6  # Above this, hardly any of its guesses could be afforded.
-_NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for guesses long after its queue has gone.
+LOOK_PRICE = 0.6  # Above this, hardly any of its drafts could be afforded.
+_NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for drafts long after its queue has gone.
 # A look that averts a reject gains a whole trip, which is worth several of the tokens that `doubt` counts.
 _LOOK_DISCOUNT = 0.3
 _BLEND = 0.2
@@ -35,11 +35,13 @@ class Drafter:
 
     def review(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Review:
         noting = self._note(windows, ran, price)
-        worth_a_look = price < LOOK_PRICE and self._forest.attempts
-        return Review(noting, self._guess(windows, tokens, ran, price) if worth_a_look else Work())
+        worth_a_look = price < LOOK_PRICE and self._forest.sequences
+        return Review(noting, self._draft(windows, tokens, ran, price) if worth_a_look else Work())
 
     def _note(self, windows: Sequence[Window], ran: Ran, price: float) -> Work:
-        speculating = [price < _NOTE_PRICE and window.attempt in self._forest.attempts for window in windows]
+        speculating = [
+            price < _NOTE_PRICE and window.sequence in self._forest.sequences for window in windows
+        ]
         wanted = np.repeat(speculating, [len(window.tokens) for window in windows])[ran.computed]
         noted, skipped = ran.computed[wanted], ran.computed[~wanted]
         if len(noted):
@@ -48,9 +50,9 @@ class Drafter:
             self._head.skip(pick(ran.rows, skipped))
         return Work().plus(self._head.note_share, len(noted))
 
-    def _guess(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
+    def _draft(self, windows: Sequence[Window], tokens: Ints, ran: Ran, price: float) -> Work:
         # In tokens: a row of this stage is worth the price, and the head is a share of such a row.
-        row_cost = price * self._head.guess_share / self._cache.layers.count
+        row_cost = price * self._head.draft_share / self._cache.layers.count
         looks = self._forest.choose_looks(windows, _LOOK_DISCOUNT * row_cost)
         surplus = looks.gain - row_cost * self._pace.step_s / self._pace.row_s
         if looks.offered:
@@ -58,29 +60,29 @@ class Drafter:
         if surplus <= 0:
             return Work()
         at, draws = looks.rows, self._forest.draws(looks)
-        choices = self._head.guess(pick(ran.rows, at), tokens[at], ran.outputs[at], looks.hints, draws)
+        choices = self._head.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], looks.hints, draws)
         self._forest.take_choices(looks, choices)
-        return Work().plus(self._head.guess_share, len(at))
+        return Work().plus(self._head.draft_share, len(at))
 
     def absorb(self, verdicts: Verdicts) -> None:
-        """Feedback names cells, which mean nothing once their epoch is over. Shared pages have had theirs."""
-        sequences: list[int] = []
-        cells: list[int] = []
+        """Feedback names slots, which mean nothing once their epoch is over. Shared pages have had theirs."""
+        handles: list[int] = []
+        slots: list[int] = []
         kept: list[int] = []
         count = 0
         for verified in verdicts.verified:
-            track = self._cache.tracks.get(verified.attempt)
+            track = self._cache.tracks.get(verified.sequence)
             if track and track.epoch == verified.epoch:
-                for index, cell in enumerate(verified.cells, count):
-                    if track.found_cells <= cell < track.length:
-                        sequences.append(track.sequence)
-                        cells.append(cell)
+                for index, slot in enumerate(verified.slots, count):
+                    if track.found_slots <= slot < track.length:
+                        handles.append(track.handle)
+                        slots.append(slot)
                         kept.append(index)
-            count += len(verified.cells)
+            count += len(verified.slots)
         if not kept:
             return
         try:
             feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(count, -1)[kept].tobytes()
-            self._head.absorb(np.array(sequences, np.int32), np.array(cells, np.int32), feedback)
+            self._head.absorb(np.array(handles, np.int32), np.array(slots, np.int32), feedback)
         except ValueError as error:
             raise ProtocolError(f"the tail's feedback does not fit the early head: {error}") from None

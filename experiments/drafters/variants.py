@@ -1,7 +1,7 @@
 """Early heads that were tried beside the shipped one (journal/guess-heads.md), each trained on one core.
 
-    python experiments/guessers/variants.py write FOLDER --minutes 10 [--layers 2]
-    python experiments/guessers/variants.py train FOLDER '{"pointer": true}' [--steps 1200]
+    python experiments/drafters/variants.py write FOLDER --minutes 10 [--layers 2]
+    python experiments/drafters/variants.py train FOLDER '{"pointer": true}' [--steps 1200]
 
 Samples written with `--layers 4` or `--layers 6` give a head for a middle stage.
 """
@@ -16,6 +16,7 @@ import typer
 from torch import Tensor, nn
 from torch.nn.utils import parameters_to_vector
 
+from relay.model.checkpoint import open_checkpoint
 from relay.speculation.distill import recipe
 from relay.speculation.distill.corpus import read_corpus
 from relay.speculation.distill.lessons import ROWS, Lesson, plain_lesson, random_lags
@@ -24,7 +25,6 @@ from relay.speculation.distill.parts import normed
 from relay.speculation.distill.samples import Sample, studied_and_held_out
 from relay.speculation.distill.training import Optimizer
 from relay.speculation.shape import Shape
-from relay.model.checkpoint import open_checkpoint
 
 TOY = open_checkpoint()
 WIDTH, VOCABULARY = TOY.config.width, TOY.config.vocabulary
@@ -99,8 +99,8 @@ def compare(head: FirstStage, path: Path, rng: np.random.Generator) -> tuple[Ten
     sample = Sample.load(path)
     lesson, temperature = plain_lesson(sample, random_lags(rng, HIT_RATE)), sample.temperature.clip(0.7, 1.5)
     with torch.autocast("cpu", torch.bfloat16):
-        guessed, true = head.logits(lesson), (lesson.final[-ROWS:].float() @ OUTPUT.T).float()
-    return (guessed / float(temperature)).log_softmax(1), (true / float(temperature)).log_softmax(1)
+        drafted, true = head.logits(lesson), (lesson.final[-ROWS:].float() @ OUTPUT.T).float()
+    return (drafted / float(temperature)).log_softmax(1), (true / float(temperature)).log_softmax(1)
 
 
 @app.command()
@@ -121,8 +121,8 @@ def train(folder: Path, options: str, steps: int = 1200) -> None:
     for step in range(steps):
         head.zero_grad()
         for path in rng.choice(studied, LESSONS_A_STEP):
-            guessed, true = compare(head, path, rng)
-            overlap, surprise = torch.minimum(guessed, true).exp().sum(), -(true.exp() * guessed).sum()
+            drafted, true = compare(head, path, rng)
+            overlap, surprise = torch.minimum(drafted, true).exp().sum(), -(true.exp() * drafted).sum()
             (variant.cross_entropy * surprise - variant.variation * overlap).backward()
         gradient = parameters_to_vector(
             p * 0 if p.grad is None else p.grad for p in head.parameters()
@@ -131,8 +131,8 @@ def train(folder: Path, options: str, steps: int = 1200) -> None:
     hits = []
     for path in held_out[:MAX_HELD_OUT]:
         noise = torch.tensor(rng.gumbel(size=(ROWS, VOCABULARY)))
-        guessed, true = ((x.detach() + noise).argmax(1) for x in compare(head, path, rng))
-        hits.append((guessed == true).float().mean())
+        drafted, true = ((x.detach() + noise).argmax(1) for x in compare(head, path, rng))
+        hits.append((drafted == true).float().mean())
     print(f"{options}: hit rate {np.mean(hits):.4f}")
 
 

@@ -1,10 +1,10 @@
 """How often are the served heads right on a workload, and do their chances say so?
 
-    python experiments/guessers/hit_rates.py WORKLOAD [--model PATH] [--heads FILE] [--trace FILE]
+    python experiments/drafters/hit_rates.py WORKLOAD [--model PATH] [--heads FILE] [--trace FILE]
 
-The model writes 512 tokens for each request. The heads then guess each in turn, as on a ring: feedback
-catches up only after a wrong guess, or when it is 32 rows behind. With `--rehearsed N` the early head
-first guesses after the last N rows of the prompt, which a ring does not do, to have them for hindsight.
+The model writes 512 tokens for each request. The heads then draft each in turn, as on a ring: feedback
+catches up only after a wrong draft, or when it is 32 rows behind. With `--rehearsed N` the early head
+first drafts after the last N rows of the prompt, which a ring does not do, to have them for hindsight.
 """
 
 import gzip
@@ -16,21 +16,21 @@ from pathlib import Path
 import numpy as np
 import typer
 
+from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.speculation.distill.lessons import MAX_LAG
 from relay.speculation.distill.samples import OUTPUT_TOKENS, Sample, Writer
 from relay.speculation.heads import Heads, load_heads
 from relay.speculation.interface import Hints
 from relay.speculation.ngram import hints_along
-from relay.model.checkpoint import Checkpoint, open_checkpoint
-from relay.backend.interface import PAGE_CELLS, Draw, Rows, Sampling
-from relay.backend.layers import LayerRange
 
 AT_ONCE = 20
 Trace = dict[str, np.ndarray]  # Each is [request, token] or [request, token, choice].
 
 
-def straight(sequences: np.ndarray, cells: np.ndarray) -> Rows:
-    return Rows(np.broadcast_to(sequences, cells.shape), cells, np.ones_like(cells))
+def straight(sequences: np.ndarray, slots: np.ndarray) -> Rows:
+    return Rows(np.broadcast_to(sequences, slots.shape), slots, np.ones_like(slots))
 
 
 def replay(
@@ -42,7 +42,7 @@ def replay(
     rehearsed: int,
 ) -> Trace:
     lengths = np.array([len(sample.tokens) for sample in samples])
-    capacity = int((lengths + PAGE_CELLS).sum())
+    capacity = int((lengths + PAGE_SLOTS).sum())
     layers = LayerRange(checkpoint, range(heads.early_layers), capacity, extra_planes=heads.planes)
     early, late = heads.early(layers), heads.late(layers)
     sequences = np.array([layers.open(length, [])[0] for length in lengths])
@@ -55,8 +55,8 @@ def replay(
 
     for end, length, sampling in zip(lengths.cumsum(), lengths, samplings, strict=True):
         at = np.arange(max(end - length, end - OUTPUT_TOKENS - rehearsed), end - OUTPUT_TOKENS)
-        asked, hints = straight(rows.sequences[at], rows.cells[at]), Hints(hinted[at], matched[at])
-        early.guess(asked, tokens[at], states[at], hints, [Draw(sampling, 0)] * len(at))
+        asked, hints = straight(rows.sequences[at], rows.slots[at]), Hints(hinted[at], matched[at])
+        early.draft(asked, tokens[at], states[at], hints, [Draw(sampling, 0)] * len(at))
 
     fed, missed, steps = lengths.cumsum() - lengths, np.ones(len(samples), bool), []
     for left in range(OUTPUT_TOKENS, 1, -1):
@@ -64,23 +64,23 @@ def replay(
         caught_up = np.where(missed, at, np.maximum(fed, at - MAX_LAG))
         due, fed = np.concatenate(list(map(np.arange, fed, caught_up))), caught_up
         if feedback:
-            early.absorb(rows.sequences[due], rows.cells[due], late.feedback(final[due]))
-        draws = list(map(Draw, samplings, (rows.cells[at] + 1).tolist()))
-        asked, hints = straight(sequences, rows.cells[at]), Hints(hinted[at], matched[at])
+            early.absorb(rows.sequences[due], rows.slots[due], late.feedback(final[due]))
+        draws = list(map(Draw, samplings, (rows.slots[at] + 1).tolist()))
+        asked, hints = straight(sequences, rows.slots[at]), Hints(hinted[at], matched[at])
         started_s = time.thread_time()
-        guesses = early.guess(asked, tokens[at], states[at], hints, draws)
+        drafts = early.draft(asked, tokens[at], states[at], hints, draws)
         row_us = np.full(len(at), (time.thread_time() - started_s) / len(at) * 1e6)
         step = {"token": tokens[at + 1], "ngram": np.where(matched[at], hinted[at], -1), "match": matched[at]}
-        for name, choices in ("early", guesses), ("late", late.guess(final[at - 1], tokens[at], draws)):
+        for name, choices in ("early", drafts), ("late", late.draft(final[at - 1], tokens[at], draws)):
             step |= {name: choices.tokens, f"{name}_chance": choices.chances}
         steps.append(step | {"lag": at - fed, "row_us": row_us})
-        missed = guesses.tokens[:, 0] != step["token"]
+        missed = drafts.tokens[:, 0] != step["token"]
     return {name: np.stack([step[name] for step in steps], axis=1) for name in steps[0]}
 
 
 def summarise(trace: Trace) -> None:
     print(f"{trace['token'].size} tokens; n-gram {(trace['ngram'] == trace['token']).mean():.3f}", end="; ")
-    print(f"an early guess takes {trace['row_us'].mean():.0f} us")
+    print(f"an early draft takes {trace['row_us'].mean():.0f} us")
     for name in "early", "late":
         right, chances = trace[name] == trace["token"][..., None], trace[f"{name}_chance"]
         print(

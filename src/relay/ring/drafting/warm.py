@@ -2,13 +2,13 @@
 
 import numpy as np
 
+from relay.backend.interface import Sampling
+from relay.ring.drafting.auction import Rules, Terms
+from relay.ring.drafting.forest import Forest
+from relay.ring.messages import Job, Submit, Tally
+from relay.ring.sequence import Sequence
 from relay.speculation.interface import CHOICES, Choices
 from relay.speculation.ngram import append, follow, index_text
-from relay.backend.interface import Sampling
-from relay.ring.attempt import Attempt
-from relay.ring.guessing.auction import Rules, Terms
-from relay.ring.guessing.forest import Forest
-from relay.ring.messages import Job, Submit, Tally
 
 
 def warm() -> None:
@@ -16,16 +16,16 @@ def warm() -> None:
     append(index, 0)
     follow(index, [], 1)
 
-    attempt = Attempt(0, 0, Submit(0, 0, Job("", (0,), 8, Sampling(0)), ()), Tally(), now_s=0.0)
-    attempt.take_committed(1)
+    sequence = Sequence(0, 0, Submit(0, 0, Job("", (0,), 8, Sampling(0)), ()), Tally(), now_s=0.0)
+    sequence.take_committed(1)
     forest = Forest()
-    forest.add(attempt)
-    forest.note_late_guesses(attempt, [(0, 0.5)])
-    forest.catch_up([attempt], now_s=0.0)
+    forest.add(sequence)
+    forest.note_late_drafts(sequence, [(0, 0.5)])
+    forest.catch_up([sequence], now_s=0.0)
     forest.grow(Terms(0.1, room=1, step_s=0.0, mean_speed=0.0, reviewing=False, now_s=0.0, rules=Rules()), {})
-    windows = [attempt.cut_window(0.0, wants_guess=False, wants_feedback=False)]
+    windows = [sequence.cut_window(0.0, wants_draft=False, wants_feedback=False)]
     looks = forest.choose_looks(windows, row_cost=0.0)
     shape = len(looks.rows), CHOICES
     forest.take_choices(looks, Choices(np.zeros(shape, np.int32), np.zeros(shape, np.float32)))
     forest.count_doomed(windows, min_survival=0.0)
-    forest.remove(attempt)
+    forest.remove(sequence)

@@ -1,7 +1,7 @@
-"""Opinions on one attempt's rows in flight: after each, the likely tokens and their chances.
+"""Opinions on one sequence's rows in flight: after each, the likely tokens and their chances.
 
-A row's *survival* is the product of the chances from the root down to it. Which cells are in flight
-is the `Attempt`'s to say, and is passed in. All of this is compiled: see journal/head-time.md.
+A row's *survival* is the product of the chances from the root down to it. Which slots are in flight
+is the `Sequence`'s to say, and is passed in. All of this is compiled: see journal/head-time.md.
 """
 
 import math
@@ -10,21 +10,21 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.speculation.interface import CHOICES
-from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inline, inner
-from relay.ring.attempt import Attempt
-from relay.ring.guessing.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
+from relay.ring.drafting.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
+from relay.ring.sequence import Sequence
+from relay.speculation.interface import CHOICES
+from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
 
-TREE_CELLS = 512  # From the root to the newest guess. Nodes are reused in a circle.
+TREE_SLOTS = 512  # From the root to the newest draft. Nodes are reused in a circle.
 _SPEED_SPAN_S = 2.0
 _MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
 
 _NODE = np.dtype(
     [
         ("token", "i4"),
-        ("parent", "i4"),  # A cell.
+        ("parent", "i4"),  # A slot.
         ("position", "i4"),
         ("survival", "f4"),
         ("sent_s", "f8"),
@@ -41,7 +41,7 @@ _NODE = np.dtype(
     ],
     align=True,
 )
-_STREAM = np.dtype([("total", "i8"), ("limit_cells", "i8"), ("speed", "f8"), ("speed_at_s", "f8")])
+_STREAM = np.dtype([("total", "i8"), ("limit_slots", "i8"), ("speed", "f8"), ("speed_at_s", "f8")])
 Node = Any  # A record of `_NODE`.
 
 
@@ -52,19 +52,19 @@ class Tree(NamedTuple):
     odds: Odds
 
 
-def make_tree(attempt: Attempt, odds: Odds) -> Tree:
-    # The prediction is indexed as if it had once followed the prompt. So guesses start at its
+def make_tree(sequence: Sequence, odds: Odds) -> Tree:
+    # The prediction is indexed as if it had once followed the prompt. So drafts start at its
     # beginning, and find their place in it again after a difference.
-    job = attempt.job
+    job = sequence.job
     preface = [*job.prompt[-LONGEST_MATCH:], *job.prediction] if job.prediction else []
-    ngrams = index_text([*preface, *attempt.text], len(preface) + attempt.total)
-    stream = np.array([(attempt.total, attempt.limit_cells, 0, -math.inf)], _STREAM)
-    return Tree(np.zeros(TREE_CELLS, _NODE), stream, ngrams, odds)
+    ngrams = index_text([*preface, *sequence.text], len(preface) + sequence.total)
+    stream = np.array([(sequence.total, sequence.limit_slots, 0, -math.inf)], _STREAM)
+    return Tree(np.zeros(TREE_SLOTS, _NODE), stream, ngrams, odds)
 
 
 @inline
-def node_at(tree: Tree, cell: int) -> Node:
-    return tree.nodes[cell % TREE_CELLS]
+def node_at(tree: Tree, slot: int) -> Node:
+    return tree.nodes[slot % TREE_SLOTS]
 
 
 @inline
@@ -75,15 +75,15 @@ def speed(tree: Tree, now_s: float) -> float:
 
 
 @inline
-def can_grow(tree: Tree, node: Node, root: int, cells: int) -> bool:
+def can_grow(tree: Tree, node: Node, root: int, slots: int) -> bool:
     """The last token needs no row: nothing is sampled after it."""
     stream = tree.stream[0]
-    return bool(node.position + 2 < stream.total and cells < min(stream.limit_cells, root + TREE_CELLS))
+    return bool(node.position + 2 < stream.total and slots < min(stream.limit_slots, root + TREE_SLOTS))
 
 
 @inner
 def plant(tree: Tree, root: int, now_s: float) -> None:
-    """The last committed token is about to leave, in the cell of its position."""
+    """The last committed token is about to leave, in the slot of its position."""
     node, length = node_at(tree, root), tree.ngrams.length[0]
     node.position, node.survival, node.weight, node.sent_s = root, 1, 1, now_s
     node.source, node.matched = longest_match(tree.ngrams, length)
@@ -91,9 +91,9 @@ def plant(tree: Tree, root: int, now_s: float) -> None:
 
 
 @inner
-def grow(tree: Tree, root: int, parent_cell: int, token: int, cell: int, now_s: float) -> Node:
-    parent, node = node_at(tree, parent_cell), node_at(tree, cell)
-    node.token, node.parent, node.position, node.sent_s = token, parent_cell, parent.position + 1, now_s
+def grow(tree: Tree, root: int, parent_slot: int, token: int, slot: int, now_s: float) -> Node:
+    parent, node = node_at(tree, parent_slot), node_at(tree, slot)
+    node.token, node.parent, node.position, node.sent_s = token, parent_slot, parent.position + 1, now_s
     _attach(parent, node)
     goes_on = parent.matched and parent.hint == token
     if goes_on and parent.source + 1 < tree.ngrams.length[0]:
@@ -108,7 +108,7 @@ def grow(tree: Tree, root: int, parent_cell: int, token: int, cell: int, now_s: 
 
 @inner
 def _spell_path(tree: Tree, root: int, node: Node) -> int:
-    """Write the guesses down to `node` after the index's text. Returns where they end."""
+    """Write the drafts down to `node` after the index's text. Returns where they end."""
     length = tree.ngrams.length[0]
     end: int = length + node.position - node_at(tree, root).position
     for place in range(end - 1, length - 1, -1):
@@ -148,13 +148,13 @@ def _attach(parent: Node, node: Node) -> None:
 
 
 @inner
-def revalue(tree: Tree, root: int, cells: int) -> None:
+def revalue(tree: Tree, root: int, slots: int) -> None:
     """Bring every survival up to date, and which choices have been sent."""
-    for cell in range(root, cells):
-        node = node_at(tree, cell)
+    for slot in range(root, slots):
+        node = node_at(tree, slot)
         node.children = 0
         node.sent[:] = False
-        if cell == root:
+        if slot == root:
             node.survival = 1
         elif node.parent < root:  # A sibling of one of its ancestors has been accepted.
             node.survival = 0
@@ -173,7 +173,7 @@ def doubt(node: Node) -> float:
 
 @inner
 def take_early_choices(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
-    """The early head has seen the n-gram's guess too, so its word replaces all others."""
+    """The early head has seen the n-gram's draft too, so its word replaces all others."""
     best = chance_of_claim(tree.odds, claims[0])
     rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
     node.claim, node.choices = claims[0], 0

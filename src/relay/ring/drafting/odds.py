@@ -1,6 +1,6 @@
-"""The chance that a guess is right, learned from the verdicts.
+"""The chance that a draft is right, learned from the verdicts.
 
-A source's own claim is corrected twice: by how guesses of its kind have fared on this ring, and by
+A source's own claim is corrected twice: by how drafts of its kind have fared on this ring, and by
 how that source has fared for this request.
 """
 
@@ -18,7 +18,7 @@ _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a 
 _EVEN_MATCH = 3.5  # A match this long is right about half the time.
 _HEAT_STEPS = (0.1, 0.35, 0.7, 1.25)
 _TRUST = 4.0  # A claim counts for this many hits and misses of evidence.
-_RING_FADE, _REQUEST_FADE = 0.999, 0.98  # Of the evidence, with each guess.
+_RING_FADE, _REQUEST_FADE = 0.999, 0.98  # Of the evidence, with each draft.
 _MATCHES, _HEADS = range(2)
 
 _EVIDENCE = np.dtype([(name, "f8") for name in ("hits", "misses", "expected_hits", "expected_misses")])
@@ -64,7 +64,7 @@ def observe_match(odds: Odds, length: int, hit: bool) -> None:
 
 @inline
 def chance_of_claim(odds: Odds, claim: float) -> float:
-    """Guess heads state their own chances, from their margin under the noise."""
+    """Drafters state their own chances, from their margin under the noise."""
     return _correct(odds.by_source[_HEADS], claim)
 
 

@@ -1,8 +1,8 @@
 """What is a pair of heads worth on a ring? The real model and heads, in virtual time.
 
-    python -m experiments.guessers.on_a_ring [--heads FILE] [--profile NAME] [--streams N] [--lone]
+    python -m experiments.drafters.on_a_ring [--heads FILE] [--profile NAME] [--streams N] [--lone]
 
-Recorded traces assume that the head guesses after every true row and gets all its feedback. Here it
+Recorded traces assume that the head drafts after every true row and gets all its feedback. Here it
 gets only what the ring gives it. The workload is the `steady` that is made for tuning.
 """
 
@@ -13,11 +13,11 @@ import typer
 
 from experiments.traced.record import SEED, Trace
 from experiments.traced.ring import Ring
-from relay.speculation.heads import load_heads
-from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
+from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Batch, Job, Submit
 from relay.ring.speculation import Speculation
+from relay.speculation.heads import load_heads
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.synthetic import find_workload
 from relay.worker.loading import load
