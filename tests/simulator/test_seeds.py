@@ -19,7 +19,7 @@ PLANTED_BUGS = {
     "no epoch fence": ("ring/track.py", "window.epoch < self.epoch or (", "False and ("),
     "no generation fence": ("ring/intake.py", "if batch.generation != self._generation:", "if False:"),
     "no generation fence on verdicts": (
-        "ring/head.py",
+        "ring/first_stage.py",
         "if message.generation != self._generation:",
         "if False:",
     ),
