@@ -5,7 +5,6 @@ nothing here sends them again. No callback ever runs for a peer whose certificat
 """
 
 import asyncio
-import socket
 from collections import deque
 from collections.abc import Callable
 from typing import cast
@@ -76,9 +75,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        sock = transport.get_extra_info("socket")
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # Ends links to vanished machines.
+        tcp.tune(transport.get_extra_info("socket"))
         self.is_open = True
         self._on_open(self)
 

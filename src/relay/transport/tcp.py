@@ -2,9 +2,12 @@
 
 import asyncio
 import socket
+from contextlib import suppress
 
 MAX_PROXY_REPLY_BYTES = 4096
 MAX_PORT = 65535
+# What the kernel may hold unsent. The rest waits with us, where it can be counted.
+MAX_UNSENT_BYTES = 128 << 10
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -13,6 +16,17 @@ def split_address(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or int(port) > MAX_PORT:
         raise ValueError(f"{address!r} is not HOST:PORT")
     return host.strip("[]"), int(port)
+
+
+def tune(sock: socket.socket) -> None:
+    """Settings of this socket alone, so they need no root. A kernel that lacks one goes without."""
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # Ends links to vanished machines.
+    # CUBIC takes every lost packet for a full link: at 0.1% loss a ring keeps a seventh of its speed.
+    with suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    with suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
 
 
 async def connect(address: str, proxy: str | None) -> socket.socket:
