@@ -1,0 +1,158 @@
+"""Writes a GGUF file with a real model's shape, tokenizer and mix of types, and random weights.
+
+    python -m experiments.large_models.random_gguf qwen3-30b-a3b LLAMA_CPP/models OUT.gguf
+
+Tokenizers come from the `ggml-vocab-*.gguf` files that llama.cpp ships. Blocks are drawn already quantized
+and written a tensor at a time, so a small machine can make a large file, and every machine makes the same
+one. It is good for measuring speed and memory. Its text is noise.
+"""
+
+import argparse
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import gguf
+import numpy as np
+from gguf import GGMLQuantizationType as Type
+
+DEVIATION = 0.02
+
+
+class Shape(NamedTuple):
+    architecture: str
+    tokenizer: str
+    layers: int
+    width: int
+    mlp_width: int  # Of one expert, if there are experts.
+    heads: int
+    key_heads: int
+    context: int
+    rope_theta: float
+    head_width: int = 128
+    experts: int = 0
+    experts_used: int = 0
+
+
+SHAPES = {
+    "llama-8b": Shape("llama", "llama-bpe", 32, 4096, 14336, 32, 8, 131072, 5e5),
+    "qwen3-30b-a3b": Shape("qwen3moe", "qwen2", 48, 2048, 768, 32, 4, 262144, 1e7, 128, 128, 8),
+}
+
+
+class Tensor(NamedTuple):
+    name: str
+    type: Type
+    shape: tuple[int, ...]  # The inputs come last.
+
+    @property
+    def blocks(self) -> int:
+        return int(np.prod(self.shape)) // gguf.GGML_QUANT_SIZES[self.type][0]
+
+    @property
+    def block_bytes(self) -> int:
+        return gguf.GGML_QUANT_SIZES[self.type][1]
+
+
+def q4_k_m_tensors(shape: Shape, vocabulary: int) -> Iterator[Tensor]:
+    yield Tensor("token_embd", Type.Q4_K, (vocabulary, shape.width))
+    eighth = shape.layers // 8
+    for layer in range(shape.layers):
+        # llama.cpp's rule for which layers keep two of their matrices in a finer type.
+        favoured = layer < eighth or layer >= 7 * shape.layers // 8 or (layer - eighth) % 3 == 2
+        finer = Type.Q6_K if favoured else Type.Q4_K
+        for tensor in (*attention_tensors(shape, finer), *mlp_tensors(shape, finer)):
+            yield tensor._replace(name=f"blk.{layer}.{tensor.name}")
+    yield Tensor("output_norm", Type.F32, (shape.width,))
+    yield Tensor("output", Type.Q6_K, (vocabulary, shape.width))
+
+
+def attention_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
+    queries, keys = shape.heads * shape.head_width, shape.key_heads * shape.head_width
+    yield Tensor("attn_norm", Type.F32, (shape.width,))
+    yield Tensor("attn_q", Type.Q4_K, (queries, shape.width))
+    yield Tensor("attn_k", Type.Q4_K, (keys, shape.width))
+    yield Tensor("attn_v", finer, (keys, shape.width))
+    yield Tensor("attn_output", Type.Q4_K, (shape.width, queries))
+    if shape.architecture.startswith("qwen3"):
+        yield Tensor("attn_q_norm", Type.F32, (shape.head_width,))
+        yield Tensor("attn_k_norm", Type.F32, (shape.head_width,))
+
+
+def mlp_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
+    suffix, each = ("_exps", (shape.experts,)) if shape.experts else ("", ())
+    yield Tensor("ffn_norm", Type.F32, (shape.width,))
+    if shape.experts:
+        yield Tensor("ffn_gate_inp", Type.F32, (shape.experts, shape.width))
+    yield Tensor(f"ffn_gate{suffix}", Type.Q4_K, (*each, shape.mlp_width, shape.width))
+    yield Tensor(f"ffn_up{suffix}", Type.Q4_K, (*each, shape.mlp_width, shape.width))
+    yield Tensor(f"ffn_down{suffix}", finer, (*each, shape.width, shape.mlp_width))
+
+
+def draw(tensor: Tensor, rng: np.random.Generator) -> np.ndarray:
+    """Gains of one, or the bytes of a matrix with a mean of zero and a deviation of about DEVIATION."""
+    if len(tensor.shape) == 1:
+        return np.ones(tensor.shape, np.float32)
+    if tensor.type == Type.F32:
+        return DEVIATION * rng.standard_normal(tensor.shape, np.float32)
+    blocks = rng.integers(256, size=(tensor.blocks, tensor.block_bytes), dtype=np.uint8)
+    scales = blocks.view(np.float16)
+    if tensor.type == Type.Q6_K:
+        scales[:, -1] = DEVIATION / (74 * 18.5)
+    else:  # In Q4_K, each sub-block's minimum is made equal to its scale, which centres it.
+        scales[:, :2] = DEVIATION / (36.5 * 4.6) * np.array([1, 7.5])
+        blocks[:, 8:12], blocks[:, 12:16] = blocks[:, 4:8], blocks[:, 12:16] % 16 * 17
+    return blocks
+
+
+def describe(writer: gguf.GGUFWriter, shape: Shape) -> None:
+    writer.add_file_type(gguf.LlamaFileType.MOSTLY_Q4_K_M)
+    writer.add_block_count(shape.layers)
+    writer.add_context_length(shape.context)
+    writer.add_embedding_length(shape.width)
+    writer.add_feed_forward_length(shape.mlp_width * max(shape.experts_used, 1))
+    writer.add_head_count(shape.heads)
+    writer.add_head_count_kv(shape.key_heads)
+    writer.add_key_length(shape.head_width)
+    writer.add_value_length(shape.head_width)
+    writer.add_rope_freq_base(shape.rope_theta)
+    writer.add_layer_norm_rms_eps(1e-6)
+    if shape.experts:
+        writer.add_expert_count(shape.experts)
+        writer.add_expert_used_count(shape.experts_used)
+        writer.add_expert_feed_forward_length(shape.mlp_width)
+
+
+def write(shape: Shape, vocabularies: Path, out: Path) -> None:
+    writer = gguf.GGUFWriter(out, shape.architecture)
+    describe(writer, shape)
+    fields = gguf.GGUFReader(vocabularies / f"ggml-vocab-{shape.tokenizer}.gguf").fields
+    for key, field in fields.items():
+        if key.startswith("tokenizer."):
+            writer.add_key_value(key, field.contents(), *field.types)
+    tensors = list(q4_k_m_tensors(shape, len(fields["tokenizer.ggml.tokens"].data)))
+    for tensor in tensors:
+        size = tensor.blocks * tensor.block_bytes
+        writer.add_tensor_info(f"{tensor.name}.weight", tensor.shape, np.dtype("f4"), size, tensor.type)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_ti_data_to_file()
+    rng = np.random.default_rng(0)
+    for tensor in tensors:
+        writer.write_tensor_data(draw(tensor, rng))
+    writer.close()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("shape", choices=SHAPES)
+    parser.add_argument("vocabularies", type=Path)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("--layers", type=int, help="Fewer than the real model's, for a quick trial.")
+    chosen = parser.parse_args()
+    shape = SHAPES[chosen.shape]
+    write(shape._replace(layers=chosen.layers or shape.layers), chosen.vocabularies, chosen.out)
+
+
+if __name__ == "__main__":
+    main()
