@@ -20,9 +20,9 @@ from importlib.resources import files
 from itertools import combinations
 from pathlib import Path
 
+from relay.options import flags
+from relay.processes import RELAY, Process, ProcessGroup, last_line, wait_until
 from relay.testbed.layout import MAX_THREADS, NODE_ENVIRONMENT
-from relay.testbed.options import flags
-from relay.testbed.processes import RELAY, Process, ProcessGroup, last_line, wait_until
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.transport.certificates import issue
 from relay.worker.warm import warm

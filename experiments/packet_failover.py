@@ -21,10 +21,10 @@ from pathlib import Path
 import httpx
 
 from experiments.packet_cluster import PORT, Cities, join, start_gateway, start_worker
+from relay.options import flags
 from relay.testbed.chaos.findings import examine
 from relay.testbed.chaos.stalls import stall_after
 from relay.testbed.etcd import member_command
-from relay.testbed.options import flags
 from relay.testbed.profile import DEFAULT_PROFILE, load_profile
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic

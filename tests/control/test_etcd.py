@@ -16,8 +16,8 @@ from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Planner, Settings
 from relay.errors import UserError
+from relay.processes import LOOPBACK, Ports
 from relay.testbed.etcd import Etcd, running_etcd
-from relay.testbed.processes import LOOPBACK, Ports
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
 

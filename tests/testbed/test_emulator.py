@@ -8,10 +8,10 @@ from dataclasses import dataclass
 
 import pytest
 
+from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
-from relay.testbed.processes import LOOPBACK, Ports
 from relay.testbed.profile import Profile
 from relay.transport import tcp
 

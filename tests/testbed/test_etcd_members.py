@@ -8,8 +8,8 @@ from pathlib import Path
 import httpx
 import pytest
 
+from relay.processes import wait_until
 from relay.testbed.etcd import Etcd, EtcdError, EtcdMember, running_etcd
-from relay.testbed.processes import wait_until
 from relay.transport.tls import Credentials
 
 

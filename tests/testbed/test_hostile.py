@@ -14,12 +14,13 @@ from relay.control.etcd import Etcd
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Seat, View
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.options import flags
+from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
 from relay.testbed.chaos.findings import tracebacks
 from relay.testbed.chaos.forgery import Forger
 from relay.testbed.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
-from relay.testbed.options import Options, flags
-from relay.testbed.processes import RELAY
+from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request

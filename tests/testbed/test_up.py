@@ -16,11 +16,11 @@ from rich.console import Console
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
+from relay.processes import LOOPBACK, RELAY, Ports, wait_until
 from relay.testbed import demo, probes
 from relay.testbed.control import Control
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
-from relay.testbed.processes import LOOPBACK, RELAY, Ports, wait_until
 
 WAIT_S = 120
 PROMPT = [5, 6, 7, 5, 6, 7]

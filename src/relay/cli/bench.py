@@ -7,7 +7,8 @@ from typing import Annotated
 
 from typer import Exit, Option
 
-from relay.cli import load_options, options
+from relay import options
+from relay.cli import load_options
 from relay.errors import UserError
 
 PIPE_COLUMNS = 160  # A pipe has no edge to wrap at.

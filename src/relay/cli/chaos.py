@@ -6,7 +6,8 @@ from typing import Annotated
 
 from typer import Exit, Option, echo
 
-from relay.cli import load_options, options
+from relay import options
+from relay.cli import load_options
 from relay.errors import UserError
 
 DRILL_HELP = (
@@ -72,7 +73,14 @@ def chaos(
     dead = {base_url(gateway) for gateway in killed or []}
     judge = Judge(lambda exchange: exchange.url in dead)
     cluster = Options(
-        profile, speculation, model, heads, rings=rings, standby=standby, stages=STAGES, gateways=GATEWAYS
+        profile=profile,
+        speculation=speculation,
+        model=model,
+        heads=heads,
+        rings=rings,
+        standby=standby,
+        stages=STAGES,
+        gateways=GATEWAYS,
     )
     sustained = Load(
         requests, len(requests), 60 * minutes, resumes=True, hang_up_share=HANG_UP_SHARE, seed=seed

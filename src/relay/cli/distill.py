@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from relay.cli import options
+from relay import options
 from relay.errors import UserError
 
 if TYPE_CHECKING:

@@ -5,16 +5,19 @@ from typing import Annotated
 
 from typer import Option
 
+from relay import options
 from relay.cli import node_options as node
-from relay.cli import options
+from relay.cli.groups import with_groups
 
 
+@with_groups
 def gateway(
+    serving: options.ServingOptions,
+    api: options.ApiOptions,
     name: node.Name,
     site: node.Site,
     etcd: node.Etcd,
     tls_dir: node.TlsDir,
-    host: Annotated[str, Option(help="The address to listen on.")] = "127.0.0.1",
     port: Annotated[int, Option(min=1, max=65535)] = 8000,
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
@@ -24,13 +27,8 @@ def gateway(
         int | None,
         Option(min=1, help="The most rings to form.", show_default="all that leave a spare a city"),
     ] = None,
-    standby: options.Standby = False,
     sites: Annotated[str, Option(help="The preferred order of sites, separated by commas.")] = "",
-    stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60,
-    suspect_after_s: node.SuspectAfter = node.SUSPECT_AFTER_S,
     drain_s: Annotated[float, Option(min=0, help="How long SIGTERM waits for open streams.")] = 600,
-    api_keys: options.ApiKeys = None,
-    allow_unauthenticated: options.AllowUnauthenticated = False,
 ) -> None:
     """Serve the OpenAI-compatible API in front of a cluster."""
     import uvloop
@@ -42,22 +40,24 @@ def gateway(
     from relay.model.checkpoint import open_checkpoint
 
     logs.configure(name)
-    keys = ApiKeys.load(api_keys) if api_keys else None
+    keys = ApiKeys.load(api.api_keys) if api.api_keys else None
     settings = GatewaySettings(
         name=name,
         site=site,
-        address=advertise or _address(host, port),
+        address=advertise or _address(api.host, port),
         etcd=etcd.split(","),
         tls_dir=tls_dir,
         proxy=proxy,
         stages=stages,
         rings=rings,
-        standby=standby,
+        standby=serving.standby,
         sites=tuple(filter(None, sites.split(","))),
-        stall_s=stall_s,
-        suspect_after_s=suspect_after_s,
+        stall_s=serving.stall_s,
+        suspect_after_s=serving.suspect_after_s,
     )
-    with open_listener(host, port, beyond_loopback=keys is not None or allow_unauthenticated) as listener:
+    with open_listener(
+        api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
+    ) as listener:
         uvloop.run(serve(listener, settings, open_checkpoint(model), keys, drain_s))
 
 

@@ -6,7 +6,6 @@ from typing import Annotated
 from typer import Option
 
 EVERY_ADDRESS = ("0.0.0.0", "::")
-SUSPECT_AFTER_S = 0.8
 
 Name = Annotated[str, Option(help="This node's name, unique in the cluster.")]
 Site = Annotated[str, Option(help="The city or data centre that it is in.")]
@@ -14,4 +13,3 @@ Etcd = Annotated[str, Option(help="etcd's client URLs, separated by commas.")]
 TlsDir = Annotated[Path, Option(help="This node's certificate, from `relay init`.")]
 Advertise = Annotated[str | None, Option(help="HOST:PORT, if it is not reached where it listens.")]
 Proxy = Annotated[str | None, Option(help="An HTTP CONNECT proxy to dial through, as HOST:PORT.")]
-SuspectAfter = Annotated[float, Option(min=0, help="The silence after which it suspects a stage.")]

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
-from relay.cli import options
+from relay import options
 from relay.errors import UserError
 from relay.testbed.traffic.workload import read_lines
 

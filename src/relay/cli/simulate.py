@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from relay.cli import options
+from relay import options
 from relay.errors import UserError
 
 

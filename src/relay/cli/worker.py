@@ -4,15 +4,16 @@ from typing import Annotated
 
 from typer import Option
 
+from relay import options
 from relay.cli import node_options as node
-from relay.cli import options
+from relay.cli.groups import with_groups
 from relay.errors import UserError
 
-MAX_DEFAULT_THREADS = 8
-MEMORY_SHARE = 0.8
 
-
+@with_groups
 def worker(
+    serving: options.ServingOptions,
+    compute: options.ComputeOptions,
     name: node.Name,
     site: node.Site,
     etcd: node.Etcd,
@@ -21,18 +22,6 @@ def worker(
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
     model: options.Model = None,
-    heads: options.Heads = None,
-    speculation: options.Speculation = "adaptive",
-    layer_step_ms: Annotated[float, Option(min=0, help="The least that a layer takes a step.")] = 0,
-    layer_row_us: Annotated[float, Option(min=0, help="The least that a layer takes a row.")] = 0,
-    threads: Annotated[
-        int | None,
-        Option(min=1, help="For the kernels.", show_default=f"the cores, up to {MAX_DEFAULT_THREADS}"),
-    ] = None,
-    suspect_after_s: node.SuspectAfter = node.SUSPECT_AFTER_S,
-    memory_gb: Annotated[
-        float | None, Option(min=0, help="For weights and cache.", show_default=f"{MEMORY_SHARE:.0%} of all")
-    ] = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
     import psutil
@@ -47,7 +36,7 @@ def worker(
     logs.configure(name)
     host, port = _check_addresses(listen, advertise)
     try:
-        mode = Speculation.parse(speculation)
+        mode = Speculation.parse(serving.speculation)
     except ValueError as error:
         raise UserError(str(error)) from None
     settings = WorkerSettings(
@@ -60,12 +49,14 @@ def worker(
         tls_dir=tls_dir,
         proxy=proxy,
         model=model,
-        heads=heads,
+        heads=serving.heads,
         speculation=mode,
-        layer_cost=Cost(layer_step_ms / 1e3, layer_row_us / 1e6),
-        threads=threads or min(cores(), MAX_DEFAULT_THREADS),
-        suspect_after_s=suspect_after_s,
-        memory_bytes=int(memory_gb * 1e9 if memory_gb else MEMORY_SHARE * psutil.virtual_memory().total),
+        layer_cost=Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6),
+        threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
+        suspect_after_s=serving.suspect_after_s,
+        memory_bytes=int(
+            (compute.memory_gb or 0) * 1e9 or options.MEMORY_SHARE * psutil.virtual_memory().total
+        ),
     )
     uvloop.run(serve(settings))
 

@@ -16,7 +16,7 @@ from typing import Any
 import httpx
 
 from relay.errors import UserError
-from relay.testbed.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
+from relay.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
 from relay.transport.tls import Credentials
 
 MEMBERS = 3

@@ -9,9 +9,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from relay.processes import GroupClosedError, Process, ProcessGroup
 from relay.testbed.control import NodeState
 from relay.testbed.etcd import EtcdError
-from relay.testbed.processes import GroupClosedError, Process, ProcessGroup
 
 MIN_BACKOFF_S = 0.5
 MAX_BACKOFF_S = 8.0

@@ -11,9 +11,10 @@ from pathlib import Path
 from typing import Literal
 
 from relay.backend.cores import cores
+from relay.options import ApiOptions, ServingOptions, arguments, flags
+from relay.processes import LOOPBACK, RELAY, Ports
 from relay.testbed.emulator.network import Host
-from relay.testbed.options import Options, flags
-from relay.testbed.processes import LOOPBACK, RELAY, Ports
+from relay.testbed.options import Options
 from relay.testbed.profile import Profile
 
 MAX_THREADS = 6  # A step of the toy is too short for more to help.
@@ -77,30 +78,18 @@ class Layout:
             tls_dir=tls_dir,
             proxy=f"{LOOPBACK}:{node.proxy_port}",
             model=self.options.model,
-            suspect_after_s=self.options.suspect_after_s,
         )
         own = self._worker_flags(node) if node.kind == "worker" else self._gateway_flags(node)
-        return [*RELAY, node.kind, *common, *own]
+        return [*RELAY, node.kind, *common, *arguments(self.options, ServingOptions), *own]
 
     def _worker_flags(self, node: Node) -> list[str]:
         return flags(
             listen=node.host.address,
-            heads=self.options.heads,
-            speculation=self.options.speculation,
             layer_step_ms=self.profile.layer_step_ms,
             layer_row_us=self.profile.layer_row_us,
             threads=self.threads,
         )
 
     def _gateway_flags(self, node: Node) -> list[str]:
-        return flags(
-            host=self.options.host,
-            port=node.port,
-            stages=self.stages,
-            rings=self.options.rings,
-            standby=self.options.standby,
-            sites=",".join(self.sites),
-            stall_s=self.options.stall_s,
-            api_keys=self.options.api_keys,
-            allow_unauthenticated=self.options.allow_unauthenticated,
-        )
+        rings = flags(stages=self.stages, rings=self.options.rings, sites=",".join(self.sites))
+        return [*flags(port=node.port), *rings, *arguments(self.options, ApiOptions)]

@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import Any
 
 from relay.errors import UserError
+from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
 from relay.testbed import probes
 from relay.testbed.control import Control
 from relay.testbed.options import Options
-from relay.testbed.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
 
 START_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.
 WAIT_TIMEOUT_S = 120.0

@@ -1,41 +1,33 @@
 """What can be asked of `relay up`, for the command and for Python callers alike."""
 
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Annotated
 
+from typer import Option
+
+from relay.options import ApiOptions, Model, Profile, Rings, ServingOptions, Threads, arguments
 from relay.testbed.profile import DEFAULT_PROFILE
 
 
-@dataclass(frozen=True, slots=True)
-class Options:
+@dataclass(frozen=True, kw_only=True)
+class Options(ApiOptions, ServingOptions):
     """Each field is the flag of that name; None leaves the choice to whoever uses it."""
 
-    profile: str = DEFAULT_PROFILE
-    speculation: str = "adaptive"
-    model: Path | None = None
-    heads: Path | None = None
-    host: str = "127.0.0.1"
-    port: int | None = None
-    state_dir: Path | None = None
-    rings: int = 1
-    spares: int = 1  # In each city.
-    standby: bool = False
-    stages: int | None = None
-    gateways: int = 1
-    stall_s: float | None = None
-    suspect_after_s: float | None = None
-    api_keys: Path | None = None
-    allow_unauthenticated: bool = False
-    threads: int | None = None
+    profile: Profile = DEFAULT_PROFILE
+    model: Model = None
+    port: Annotated[
+        int | None,
+        Option(min=0, max=65535, help="The first gateway's; 0 takes a free one.", show_default="8000"),
+    ] = None
+    state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")] = (
+        None
+    )
+    rings: Rings = 1
+    spares: Annotated[int, Option(min=0, help="Idle workers in each city.")] = 1
+    stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None
+    gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1
+    threads: Threads = None
 
     def arguments(self) -> list[str]:
-        return flags(**asdict(self))
-
-
-def flags(**values: object) -> list[str]:
-    """Command-line flags. None and False are left out, and True is a bare switch."""
-    return [
-        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
-        for name, value in values.items()
-        if value is not None and value is not False
-    ]
+        return arguments(self)

@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from relay.errors import UserError
+from relay.processes import LOOPBACK, Ports, ProcessGroup, last_line, wait_until
 from relay.testbed import control, faults, preflight, probes
 from relay.testbed.control import NodeState
 from relay.testbed.emulator.network import Host, Topology
@@ -21,7 +22,6 @@ from relay.testbed.etcd import Etcd
 from relay.testbed.keeper import Keeper
 from relay.testbed.layout import NODE_ENVIRONMENT, Layout
 from relay.testbed.options import Options
-from relay.testbed.processes import LOOPBACK, Ports, ProcessGroup, last_line, wait_until
 from relay.testbed.profile import load_profile
 from relay.transport.certificates import issue
 

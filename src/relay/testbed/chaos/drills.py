@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from relay.errors import UserError
+from relay.options import ServingOptions
 from relay.testbed.chaos.script import BLIP_S, Action, Part, Step
 from relay.testbed.traffic.record import End
 
@@ -16,7 +17,7 @@ class Drill(NamedTuple):
     started_share: float = 1.0  # The script begins once this share of the requests have had a token.
     # Clients resume only if the drill must end their streams, and it fails unless it did so in these ways.
     provokes: tuple[End, ...] = ()
-    stall_s: float | None = None  # The gateways' deadline, if the drill must outlast it.
+    stall_s: float = ServingOptions.stall_s  # The gateways' deadline: shorter if the drill must outlast it.
     timed: bool = True  # Whether streams are promised to resume in time.
     leaves_standby: bool = True  # Whether a standby, if there are any, is ready for every loss.
 

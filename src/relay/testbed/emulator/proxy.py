@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
+from relay.processes import LOOPBACK
 from relay.testbed.emulator.network import Network
 from relay.testbed.emulator.pipe import End, Pipe
-from relay.testbed.processes import LOOPBACK
 from relay.transport import tcp
 
 MAX_REQUEST_BYTES = 4096

@@ -1,0 +1,74 @@
+"""The options that several commands share, each defined once, as a field of a group.
+
+A command takes a whole group (`relay.cli.groups`), and hands it on to the processes that it starts with
+`arguments`. So a new option is one new field here, and the code that reads it.
+"""
+
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Annotated, Any
+
+from typer import Option
+
+MAX_DEFAULT_THREADS = 8
+MEMORY_SHARE = 0.8
+
+Model = Annotated[Path | None, Option(help="A Hugging Face folder or GGUF file.", show_default="the toy")]
+Profile = Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")]
+Rings = Annotated[int, Option(min=1, help="Copies of the model, each across the cities.")]
+Processes = Annotated[int | None, Option(min=1, show_default="one for each core")]
+Heads = Annotated[Path | None, Option(help="Drafters from `relay distill`.", show_default="the model's")]
+Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
+Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
+ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
+Threads = Annotated[int | None, Option(min=1, help="For a worker's kernels.", show_default="by the cores")]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ServingOptions:
+    """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
+
+    speculation: Speculation = "adaptive"
+    heads: Heads = None
+    standby: Standby = False
+    stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
+    suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
+
+
+@dataclass(frozen=True, kw_only=True)
+class ApiOptions:
+    """Who may reach one gateway's API."""
+
+    host: Annotated[str, Option(help="The address that the API listens on.")] = "127.0.0.1"
+    api_keys: ApiKeys = None
+    allow_unauthenticated: Annotated[
+        bool, Option("--allow-unauthenticated", help="Listen beyond loopback without API keys.")
+    ] = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ComputeOptions:
+    """What one worker may use of its machine."""
+
+    threads: Threads = None
+    memory_gb: Annotated[
+        float | None,
+        Option(min=0, help="For weights and KV cache.", show_default=f"{MEMORY_SHARE:.0%} of all"),
+    ] = None
+    layer_step_ms: Annotated[float, Option(min=0, help="The least that a layer takes a step.")] = 0
+    layer_row_us: Annotated[float, Option(min=0, help="The least that a layer takes a row.")] = 0
+
+
+def arguments(options: Any, group: Any = None) -> list[str]:
+    """The flags that give another process these options, or those of them that are in `group`."""
+    return flags(**{field.name: getattr(options, field.name) for field in fields(group or options)})
+
+
+def flags(**values: object) -> list[str]:
+    """Command-line flags. None and False are left out, True is a bare switch, and a list repeats its flag."""
+    return [
+        f"--{name.replace('_', '-')}" + ("" if each is True else f"={each}")
+        for name, value in values.items()
+        for each in (value if isinstance(value, list) else [value])
+        if each is not None and each is not False
+    ]
