@@ -261,6 +261,8 @@ class FirstStage:
             capacity_pages=self._capacity_pages,
             price=self._proposer.price,
             trip_s=pace.trip_s,
+            answered=pace.answered,
+            longest_step_s=pace.longest_step_s,
             loads=pace.loads,
             tally=copy(self._tally),
         )

@@ -56,13 +56,16 @@ class TokenBudget:
         return self.step_s + self._last_rows * self.row_s
 
     @property
+    def longest_step_s(self) -> float:
+        return (1 + _MAX_STEP_RATIO) * self.step_s + _MIN_STEP_ROWS * self.row_s
+
+    @property
     def _excess_queue_s(self) -> float:
         return max(self._queue_s - _QUEUE_ALLOWANCE_S, 0)
 
     def flowing(self, now_s: float) -> bool:
         """False when nothing has come back for so long that more rows would only pile up."""
-        full_step_s = (1 + _MAX_STEP_RATIO) * self.step_s + _MIN_STEP_ROWS * self.row_s
-        trip_s = self.trip_s + len(self.loads) * full_step_s
+        trip_s = self.trip_s + len(self.loads) * self.longest_step_s
         return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
 
     def step_rows(self, waiting_rows: int) -> int:
