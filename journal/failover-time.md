@@ -3,7 +3,7 @@
 **The problem.** The first stream must be back within 3 s of a stage's loss, and with a standby no gap may pass 2.5 s.
 Separate machines missed the first now and then, and everything missed when the planner or etcd's leader went too.
 The link emulator has no slow start, so we took timelines with the kernel's own TCP
-(`python -m experiments.packet_failover`: 300 streams of `steady`, 1,500-byte packets, BBR, buffers not tuned).
+(`python -m experiments.packet_failover`, at commit 9fe4d89: 300 streams of `steady`, 1,500-byte packets, BBR, buffers not tuned).
 
 | Perth's stage is frozen; seconds from then | before | after |
 |---|---|---|

@@ -13,7 +13,7 @@ someone without root, carry silent cuts for the fault runs, and stay off the cri
 | `tc netem` | Needs root, and the development kernel lacks it. Not run. |
 | toxiproxy | No server is packaged for pip or apt here. Not run. |
 | A sleep in each node's sender | Against the rules of measurement, and it would leave etcd undelayed. Not built. |
-| Network namespaces joined by `wirefilter` | Built, as `experiments/packet_cluster.py`. Real TCP meets the delay, but it needs root and three Debian packages. Kept as the cross-check. |
+| Network namespaces joined by `wirefilter` | Built, as `experiments/packet_cluster.py` (at commit 9fe4d89; `relay bench --packets` has since replaced it). Real TCP meets the delay, but it needs root and three Debian packages. Kept as the cross-check. |
 | A TCP relay of our own | Chosen: `testbed/emulator/`. |
 
 The relay is an HTTP CONNECT proxy with one port for each node. The port says who is calling and the

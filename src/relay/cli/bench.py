@@ -38,6 +38,9 @@ def bench(
     heads: options.Heads = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
+    packets: Annotated[
+        bool, Option("--packets", help="Join the cities by real 1,500-byte packets. Needs root and iproute2.")
+    ] = False,
     reference: load_options.Reference = None,
     out: load_options.Out = None,
 ) -> None:
@@ -59,8 +62,10 @@ def bench(
     }
     target: Options | Gateways
     if url:
-        if profile or speculation or parallel > 1:
-            raise UserError("--profile, --speculation and --parallel start clusters; leave out --url")
+        if profile or speculation or parallel > 1 or packets:
+            raise UserError(
+                "--profile, --speculation, --parallel and --packets start clusters; leave out --url"
+            )
         target, profile, speculation = Gateways.at(url, api_key, api_keys), ["url"], ["served"]
     else:
         target = Options(model=model, heads=heads, rings=rings, gateways=gateways, standby=standby)
@@ -71,7 +76,7 @@ def bench(
 
     runs, trials = [], schedule(list(loads), profile, speculation, repeats)
     with Progress(console=Console(stderr=True), transient=True) as progress:
-        finished = Bench(target, loads, oracle, out, progress).run_all(trials, parallel)
+        finished = Bench(target, loads, oracle, out, progress, packets).run_all(trials, parallel)
         for run in progress.track(finished, len(trials), description="runs"):
             runs.append(run)
             save(runs, out)

@@ -10,13 +10,15 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from importlib.resources import files
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
 import httpx
 
 from relay.errors import UserError
-from relay.processes import LOOPBACK, Ports, Process, ProcessGroup, wait_until
+from relay.processes import Ports, Process, ProcessGroup, wait_until
+from relay.testbed.wan.places import Places
 from relay.transport.tls import Credentials
 
 MEMBERS = 3
@@ -33,6 +35,8 @@ class EtcdError(Exception):
 @dataclass(slots=True)
 class EtcdMember:
     name: str
+    site: str
+    address: str
     client_port: int
     peer_port: int
     disk: Path
@@ -41,11 +45,11 @@ class EtcdMember:
 
     @property
     def endpoint(self) -> str:
-        return f"https://{LOOPBACK}:{self.client_port}"
+        return f"https://{self.address}:{self.client_port}"
 
     @property
     def peer_url(self) -> str:
-        return f"https://{LOOPBACK}:{self.peer_port}"
+        return f"https://{self.address}:{self.peer_port}"
 
     @property
     def has_lost_disk(self) -> bool:
@@ -63,15 +67,23 @@ class EtcdMember:
 
 
 class Etcd:
-    def __init__(self, state_dir: Path, credentials: Credentials, group: ProcessGroup, ports: Ports) -> None:
-        self._credentials = credentials
+    def __init__(
+        self, state_dir: Path, credentials: Credentials, group: ProcessGroup, ports: Ports, places: Places
+    ) -> None:
+        self._credentials, self._places = credentials, places
         self._group = group
         self._lock = threading.Lock()
         self.members = [
             EtcdMember(
-                name, ports.reserve(), ports.reserve(), state_dir / name, state_dir / "logs" / f"{name}.log"
+                name,
+                site,
+                places.address(site),
+                ports.reserve(),
+                ports.reserve(),
+                state_dir / name,
+                state_dir / "logs" / f"{name}.log",
             )
-            for name in (f"etcd-{number}" for number in range(1, MEMBERS + 1))
+            for name, site in zip((f"etcd-{number + 1}" for number in range(MEMBERS)), cycle(places.sites))
         ]
 
     @property
@@ -161,7 +173,9 @@ class Etcd:
         command = member_command(
             member.name, member.disk, member.endpoint, member.peer_url, peers, state, self._credentials
         )
-        member.process = self._group.spawn(command, member.log, {"GOMAXPROCS": "2"})
+        member.process = self._group.spawn(
+            self._places.inside(member.site, command), member.log, {"GOMAXPROCS": "2"}
+        )
 
 
 def member_command(
@@ -199,7 +213,7 @@ def member_command(
 def running_etcd(state_dir: Path, credentials: Credentials) -> Iterator[Etcd]:
     """An etcd on its own, serving. Members that are killed stay down until they are started again."""
     with closing(Ports()) as ports, closing(ProcessGroup()) as group:
-        etcd = Etcd(state_dir, credentials, group, ports)
+        etcd = Etcd(state_dir, credentials, group, ports, Places(["local"]))
         etcd.bootstrap()
         etcd.wait_until_serving()
         yield etcd

@@ -45,6 +45,8 @@ class Faults:
                 raise UserError(f"there is no node {name!r}; the nodes are {', '.join(self._keepers)}")
             if order.action == "wipe" and name not in self._members:
                 raise UserError(f"{name} has no disk to lose; only {', '.join(self._members)} do")
+        if order.action in ("cut", "heal", "reset") and "emulator" not in self._keepers:
+            raise UserError(f"with --wan the links are not emulated, so there are none to {order.action}")
         if order.action in ("cut", "heal") and len(order.names) > 2:
             raise UserError(f"{order.action} takes one node, or two")
 

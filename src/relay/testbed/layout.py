@@ -16,6 +16,7 @@ from relay.processes import LOOPBACK, RELAY, Ports
 from relay.testbed.emulator.network import Host
 from relay.testbed.options import Options
 from relay.testbed.profile import Profile
+from relay.testbed.wan.places import Places
 
 MAX_THREADS = 6  # A step of the toy is too short for more to help.
 
@@ -28,12 +29,13 @@ class Node:
     name: str
     kind: Literal["worker", "gateway"]
     site: str
+    address: str
     port: int
     proxy_port: int
 
     @property
     def host(self) -> Host:
-        address = f"{LOOPBACK}:{self.port}" if self.kind == "worker" else None
+        address = f"{self.address}:{self.port}" if self.kind == "worker" else None
         return Host(self.name, self.site, address, self.proxy_port)
 
 
@@ -43,15 +45,23 @@ class Layout:
         self.profile = profile
         self.stages = stages
         self.sites = profile.sites[:stages]
+        self.places = Places(profile.sites, options.wan)
         gateway_ports = [port, *(ports.reserve() for _ in range(options.gateways - 1))]
         self.gateways = [
-            Node(f"gateway-{number}", "gateway", self.sites[0], gateway_port, ports.reserve())
+            Node(f"gateway-{number}", "gateway", self.sites[0], LOOPBACK, gateway_port, ports.reserve())
             for number, gateway_port in enumerate(gateway_ports, start=1)
         ]
         seats = Counter(islice(cycle(self.sites), stages))
         each_seat = options.rings * (2 if options.standby else 1)
         self.workers = [
-            Node(f"{site}-{number + 1}", "worker", site, ports.reserve(), ports.reserve())
+            Node(
+                f"{site}-{number + 1}",
+                "worker",
+                site,
+                self.places.address(site),
+                ports.reserve(),
+                ports.reserve(),
+            )
             for site in self.sites
             for number in range(seats[site] * each_seat + options.spares)
         ]
@@ -76,11 +86,12 @@ class Layout:
             site=node.site,
             etcd=",".join(etcd),
             tls_dir=tls_dir,
-            proxy=f"{LOOPBACK}:{node.proxy_port}",
+            proxy=None if self.options.wan else f"{LOOPBACK}:{node.proxy_port}",
             model=self.options.model,
         )
         own = self._worker_flags(node) if node.kind == "worker" else self._gateway_flags(node)
-        return [*RELAY, node.kind, *common, *arguments(self.options, ServingOptions), *own]
+        command = [*RELAY, node.kind, *common, *arguments(self.options, ServingOptions), *own]
+        return self.places.inside(node.site, command)
 
     def _worker_flags(self, node: Node) -> list[str]:
         return flags(

@@ -28,6 +28,9 @@ class Options(ApiOptions, ServingOptions):
     stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None
     gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1
     threads: Threads = None
+    wan: Annotated[
+        str | None, Option(help="Run each city in the network namespace WAN-CITY, with no emulated links.")
+    ] = None
 
     def arguments(self) -> list[str]:
         return arguments(self)

@@ -1,5 +1,6 @@
 """Profiles: the sites of a local cluster, the links between them and the modelled cost of a step."""
 
+import re
 import tomllib
 from importlib.resources import files
 from pathlib import Path
@@ -12,6 +13,7 @@ from relay.errors import UserError
 
 DEFAULT_PROFILE = "harbourline"
 CITIES = ("sydney", "melbourne", "perth", "brisbane")
+_CHANGE = r",(\w+=[\d.]+)"
 
 Amount = Annotated[float, Meta(ge=0, le=1e6)]
 SiteName = Annotated[str, Meta(pattern="^[A-Za-z][A-Za-z0-9_-]*$", max_length=40)]
@@ -21,6 +23,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     hops_ms: Annotated[tuple[Amount, ...], Meta(min_length=1)]  # One way, from each site to the next.
     link_mbit_s: Annotated[float, Meta(gt=0, le=1e6)] = 1000
     jitter_ms: Amount = 0
+    loss_percent: Annotated[float, Meta(ge=0, le=100)] = 0  # Of the packets between sites, each way...
+    loss_burst: Annotated[int, Meta(ge=1, le=1000)] = 1  # ...in runs of this many.
     layer_step_ms: Amount = 0
     layer_row_us: Amount = 0
     site_names: tuple[SiteName, ...] = msgspec.field(default=(), name="sites")
@@ -52,7 +56,29 @@ def shipped_profiles() -> dict[str, Profile]:
 
 
 def load_profile(choice: str) -> Profile:
-    """A shipped profile's name, a TOML file, or FILE:NAME for a table other than the file's first."""
+    """A shipped profile's name, a TOML file, or FILE:NAME for a table other than the file's first.
+
+    Any of these may be followed by changes, as in `harbourline,loss_percent=1,loss_burst=4`.
+    """
+    base, changes = _split(choice)
+    values = msgspec.to_builtins(_load_base(base)) | dict(change.split("=") for change in changes)
+    try:
+        return msgspec.convert(values, Profile, strict=False)
+    except msgspec.ValidationError as error:
+        raise UserError(f"{choice} is not a profile: {error}") from None
+
+
+def profile_label(choice: str) -> str:
+    """For the names of files."""
+    base, changes = _split(choice)
+    return ",".join([Path(base).stem, *changes])
+
+
+def _split(choice: str) -> tuple[str, list[str]]:
+    return re.sub(_CHANGE, "", choice), re.findall(_CHANGE, choice)
+
+
+def _load_base(choice: str) -> Profile:
     shipped = shipped_profiles()
     if choice in shipped:
         return shipped[choice]

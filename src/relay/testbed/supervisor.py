@@ -7,8 +7,8 @@ outlasts the processes, so the last run's members and plans could only mislead t
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
 from functools import partial
-from itertools import cycle
 from pathlib import Path
 
 import msgspec
@@ -39,10 +39,13 @@ class Supervisor:
         self.state_dir = state_dir
         self.url = layout.url(layout.gateways[0])
         self.emulator_socket = control.socket_path(f"{layout.gateways[0].port}-emulator")
-        self.etcd = Etcd(state_dir, issue(state_dir / "tls", "etcd"), group, ports)
+        places = replace(layout.places, sites=layout.sites)
+        addresses = [places.address(site) for site in places.sites]
+        self.etcd = Etcd(state_dir, issue(state_dir / "tls", "etcd", addresses), group, ports, places)
         self._group = group
-        keepers = [*self._node_keepers(), *self._etcd_keepers()]
-        self.keepers = {keeper.node.name: keeper for keeper in [*keepers, self._emulator_keeper(keepers)]}
+        emulators = [] if layout.options.wan else [self._emulator_keeper()]
+        keepers = [*self._node_keepers(), *self._etcd_keepers(), *emulators]
+        self.keepers = {keeper.node.name: keeper for keeper in keepers}
 
     def start(self, tell: Tell) -> None:
         """Returns once the cluster is healthy. Until then, a process that ends is an error."""
@@ -93,15 +96,12 @@ class Supervisor:
             yield self._keeper(NodeState(node.name, node.kind, node.site, url, None), command)
 
     def _etcd_keepers(self) -> Iterator[Keeper]:
-        for member, site in zip(self.etcd.members, cycle(self.layout.sites)):
-            node = NodeState(member.name, "etcd", site, member.endpoint, None)
+        for member in self.etcd.members:
+            node = NodeState(member.name, "etcd", member.site, member.endpoint, None)
             yield Keeper(node, member.log, partial(self.etcd.revive, member))
 
-    def _emulator_keeper(self, others: list[Keeper]) -> Keeper:
-        sites = {keeper.node.name: keeper.node.site for keeper in others}
-        members = (
-            Host(m.name, sites[m.name], f"{LOOPBACK}:{m.client_port}", None) for m in self.etcd.members
-        )
+    def _emulator_keeper(self) -> Keeper:
+        members = (Host(m.name, m.site, f"{LOOPBACK}:{m.client_port}", None) for m in self.etcd.members)
         topology = Topology(self.layout.profile, (*(node.host for node in self.layout.nodes), *members))
         path = self.state_dir / "topology.json"
         path.write_bytes(msgspec.json.format(msgspec.json.encode(topology)))

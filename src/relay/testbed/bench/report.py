@@ -11,6 +11,7 @@ from rich.table import Table
 from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR, FIRST_TOKEN_SLACK_S, FLOOR, FLOORED
 from relay.testbed.bench.plots import plot
 from relay.testbed.bench.results import Arm, Comparison, Run, compare
+from relay.testbed.profile import profile_label
 
 MAX_BREACHES_SHOWN = 5
 LABELS = {
@@ -38,7 +39,7 @@ def report(runs: Sequence[Run], out: Path, console: Console) -> None:
     comparisons = compare(runs)
     for comparison in comparisons:
         console.print(_table(comparison))
-        plot(comparison, out / f"{comparison.workload}-{Path(comparison.profile).stem}.png")
+        plot(comparison, out / f"{comparison.workload}-{profile_label(comparison.profile)}.png")
     for run in runs:
         if run.exact < run.requests:
             console.out(f"{run.trial.name} ended: {run.ends}")

@@ -2,13 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
 
 from relay.testbed.bench.figures import Figures, across_repeats, missed_bounds, ratios
 from relay.testbed.bench.usage import Usage
+from relay.testbed.profile import profile_label
 from relay.testbed.traffic.promises import Breach
 
 BASELINE = "off"
@@ -24,7 +24,7 @@ class Trial(Struct, frozen=True):
 
     @property
     def name(self) -> str:
-        return f"{self.workload}-{Path(self.profile).stem}-{self.arm}-{self.repeat}".replace(":", "")
+        return f"{self.workload}-{profile_label(self.profile)}-{self.arm}-{self.repeat}".replace(":", "")
 
 
 class Run(Struct, frozen=True):

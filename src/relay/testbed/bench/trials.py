@@ -7,7 +7,7 @@ import threading
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -23,6 +23,7 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import Oracle
 from relay.testbed.traffic.promises import Judge
 from relay.testbed.traffic.record import Record, write_records
+from relay.testbed.wan.network import packet_cluster
 
 SAMPLE_S = 0.5
 
@@ -44,6 +45,7 @@ class Bench:
     oracle: Oracle
     out: Path
     progress: Progress
+    packets: bool = False  # Whether clusters run on real packets, instead of the link emulator.
     _abandoned: threading.Event = field(default_factory=threading.Event)
 
     def run_all(self, trials: Sequence[Trial], parallel: int) -> Iterator[Run]:
@@ -76,7 +78,11 @@ class Bench:
             yield self.target, {}
             return
         options = replace(self.target, profile=trial.profile, speculation=trial.arm)
-        with local_cluster(options) as cluster:
+        with ExitStack() as stack:
+            if self.packets:
+                cluster, _ = stack.enter_context(packet_cluster(options))
+            else:
+                cluster = stack.enter_context(local_cluster(options))
             seats = {node["name"]: _role(node["role"], node["stage"]) for node in cluster.status()}
             roles = {node.pid: seats.get(node.name, node.kind) for node in cluster.nodes() if node.pid}
             yield Gateways(tuple(cluster.gateway_urls)), roles

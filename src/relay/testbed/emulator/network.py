@@ -11,6 +11,7 @@ CHUNK_S = 0.002  # Bytes travel in chunks of at most this much link time.
 MIN_CHUNK_BYTES = 1500
 MAX_CHUNK_BYTES = 256 << 10
 MIN_WINDOW_BYTES = 1 << 20
+BUFFER_S = 0.05  # A packet that would wait longer for its line is dropped, as by a full router.
 
 
 class Host(Struct, frozen=True):
@@ -34,7 +35,10 @@ class Line:
     jitter_s: float
     bytes_per_s: float
     random: Random
+    loss_share: float = 0
+    loss_burst: int = 1  # Packets are lost in runs of this many.
     free_s: float = 0  # When the last byte booked so far will have left.
+    losing: int = 0  # What is left of the present run.
 
     @property
     def chunk_bytes(self) -> int:
@@ -45,6 +49,18 @@ class Line:
         """What one connection may have in flight: enough to fill the line, as a tuned TCP would."""
         flight_s = self.delay_s + self.jitter_s
         return MIN_WINDOW_BYTES + (int(2 * flight_s * self.bytes_per_s) if flight_s else 0)
+
+    def has_room(self, now_s: float) -> bool:
+        return self.free_s - now_s < BUFFER_S
+
+    def loses(self) -> bool:
+        """Draws the fate of the next packet."""
+        if self.loss_share >= 1 or self.random.random() * self.loss_burst < self.loss_share:
+            self.losing = self.loss_burst
+        if not self.losing:
+            return False
+        self.losing -= 1
+        return True
 
     def book(self, size_bytes: int, now_s: float) -> float:
         """Queue a chunk behind all others, and return when its last byte arrives."""
@@ -82,4 +98,5 @@ def _line(profile: Profile, source: str, target: str, random: Random) -> Line:
     if source == target:
         return Line(0, 0, float("inf"), random)
     delay_s = profile.delay_ms(source, target) / 1e3
-    return Line(delay_s, profile.jitter_ms / 1e3, profile.link_mbit_s * 1e6 / 8, random)
+    jitter_s, bytes_per_s = profile.jitter_ms / 1e3, profile.link_mbit_s * 1e6 / 8
+    return Line(delay_s, jitter_s, bytes_per_s, random, profile.loss_percent / 100, profile.loss_burst)
