@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Planner, Settings
+from relay.control.planner.footprint import End, Footprint
 from relay.ring.messages import Cost
 
 SITES = ("syd", "mel", "per", "bri")
@@ -111,7 +112,7 @@ def test_only_a_clear_difference_in_speed_moves_layers():
 
 
 def test_memory_limits_layers_and_capacity():
-    cluster = Cluster(layer_bytes=10**9, slot_bytes=1000)
+    cluster = Cluster(footprint=Footprint((10**9,) * 8, layer_slot_bytes=1000))
     cluster.join(*FIRST, memory_bytes=10**10)
     cluster.say("syd0", memory_bytes=10**9 + 16 * 10**6)
     cluster.decide()
@@ -119,7 +120,7 @@ def test_memory_limits_layers_and_capacity():
 
 
 def test_capacity_leaves_room_for_the_early_heads_memory():
-    cluster = Cluster(slot_bytes=1000, draft_bytes=500)
+    cluster = Cluster(footprint=Footprint((0,) * 8, layer_slot_bytes=1000, first=End(slot_bytes=500)))
     cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
     cluster.decide()
     assert cluster.plans[0].capacity_pages == 1000

@@ -18,15 +18,15 @@ from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.planner import Planner, Settings
+from relay.control.planner.footprint import footprint_of
 from relay.control.silence import BEAT_S
 from relay.errors import UserError
 from relay.gateway.dispatch import Dispatcher, Effect, Send
 from relay.gateway.interface import Progress, Reason, StreamError
 from relay.gateway.record import Record
-from relay.model.checkpoint import Checkpoint, slot_bytes
+from relay.model.checkpoint import Checkpoint
 from relay.ring.checks import check_commits
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, RingStatus
-from relay.speculation.interface import MAX_PLANES
 from relay.transport.tls import Credentials
 
 log = structlog.get_logger()
@@ -209,7 +209,5 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         rings=settings.rings,
         standby=settings.standby,
         sites=settings.sites,
-        layer_bytes=4 * config.layer_weights,  # Weights are held in 32 bits.
-        slot_bytes=slot_bytes(config, layer_count=1),
-        draft_bytes=slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1),
+        footprint=footprint_of(checkpoint),
     )

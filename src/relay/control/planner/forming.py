@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from relay.control.plan import Member, Plan
 from relay.control.planner.draft import Draft
-from relay.control.planner.sizing import affordable_pages, can_hold, seat_for, split
+from relay.control.planner.sizing import affordable_pages, seat_for, split
 
 # How long after the latest arrival a ring is formed without what it would like to have.
 SETTLE_S = 2.0  # Measurements, or cities that nobody has named.
@@ -27,7 +27,7 @@ def form_ring(draft: Draft) -> bool:
         return False
     work = list(zip(workers, ranges, strict=True))
     seats = tuple(seat_for(worker, layers) for worker, layers in work)
-    pages = min(affordable_pages(worker, len(layers), draft.settings) for worker, layers in work)
+    pages = min(affordable_pages(worker, layers, draft.settings) for worker, layers in work)
     draft.put(Plan(draft.unused_ring, version=0, generation=0, seats=seats, capacity_pages=pages))
     return True
 
@@ -37,8 +37,10 @@ def _available(draft: Draft) -> list[Member]:
     settings = draft.settings
     optional = settings.rings is None and bool(draft.rings)
     workers = draft.spares() if optional else draft.unseated()
-    workers = [w for w in workers if draft.evidence.is_trusted(w.peer) and can_hold(w, 1, settings)]
-    workers.sort(key=lambda w: (w.peer in draft.standbys, -affordable_pages(w, settings.layers, settings)))
+    workers = [w for w in workers if draft.evidence.is_trusted(w.peer)]
+    workers.sort(
+        key=lambda w: (w.peer in draft.standbys, -affordable_pages(w, range(settings.layers), settings))
+    )
     if not optional:
         return workers
     by_site = defaultdict(list)

@@ -72,7 +72,7 @@ def _replacement(draft: Draft, seat: Seat, workers: Sequence[Member]) -> Member 
         distance_ms = draft.geography.round_trip_ms(seat.worker.site, peer.site)
         return draft.evidence.doubt(peer), peer != seat.standby, peer in draft.standbys, distance_ms
 
-    able = (worker for worker in workers if can_hold(worker, len(seat.layers), draft.settings))
+    able = (worker for worker in workers if can_hold(worker, seat.layers, draft.settings))
     hopeful = (worker for worker in able if not draft.evidence.fell_with_its_site(worker.peer))
     return min(hopeful, key=rank, default=None)
 
@@ -81,5 +81,5 @@ def _seating(draft: Draft, plan: Plan, stage: int, worker: Member) -> Plan:
     seats = list(plan.seats)
     layers = seats[stage].layers
     seats[stage] = seat_for(worker, layers)
-    capacity_pages = min(plan.capacity_pages, affordable_pages(worker, len(layers), draft.settings))
+    capacity_pages = min(plan.capacity_pages, affordable_pages(worker, layers, draft.settings))
     return replace(plan, seats=tuple(seats), capacity_pages=capacity_pages)

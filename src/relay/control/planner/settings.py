@@ -1,6 +1,8 @@
 """What an operator and a model ask of the planner."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from relay.control.planner.footprint import Footprint
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -11,9 +13,8 @@ class Settings:
     rings: int | None = None  # None for as many as leave a spare in each city.
     standby: bool = False
     sites: tuple[str, ...] = ()  # The order to visit them in, unless another is clearly shorter.
-    layer_bytes: int = 0  # One layer's weights.
-    slot_bytes: int = 0  # One slot of one layer's cache.
-    draft_bytes: int = 0  # What the early head adds to a slot. Any worker may become a head.
+    footprint: Footprint = field(default_factory=Footprint)  # By default it weighs nothing.
+    first_stage_layers: int | None = None  # A drafter that reads the first stage's output fixes them.
     capacity_pages: int = 75_000  # Less if memory demands.
 
     def __post_init__(self) -> None:

@@ -1,7 +1,8 @@
-"""How many layers each worker of a ring takes, and how large a cache they can all afford."""
+"""Which layers each worker of a ring takes, and how large a KV cache they can all afford."""
 
 from collections.abc import Sequence
-from itertools import accumulate
+from functools import cache, lru_cache
+from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Seat
@@ -10,19 +11,33 @@ from relay.ring.messages import Cost
 
 TYPICAL_STEP_ROWS = 128
 MIN_CAPACITY_PAGES = 512
-# Drafters are fitted to the first range, so noise in a measurement must not move its end.
-CLEARLY_SLOWER = 1.3
+ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
+CLEARLY_SLOWER = 1.3  # A smaller difference between workers is taken for noise in their measurements.
 
 
-def affordable_pages(worker: Member, layers: int, settings: Settings) -> int:
+class _Machine(NamedTuple):
+    memory_bytes: int  # Zero if there is no limit.
+    layer_s: float
+
+
+class _Split(NamedTuple):
+    """The lesser of two is the better."""
+
+    missing_bytes: int
+    strays: bool  # The first stage does not have the layers that the drafter was fitted to.
+    steps_s: list[float]  # The slowest stage first.
+    ranges: tuple[range, ...]
+
+
+def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
     if not worker.memory_bytes:
         return settings.capacity_pages
-    left_bytes = worker.memory_bytes - layers * settings.layer_bytes
-    page_bytes = PAGE_SLOTS * (layers * settings.slot_bytes + settings.draft_bytes)
+    left_bytes = worker.memory_bytes - settings.footprint.fixed_bytes(layers)
+    page_bytes = PAGE_SLOTS * settings.footprint.slot_bytes(layers)
     return min(settings.capacity_pages, left_bytes // max(1, page_bytes))
 
 
-def can_hold(worker: Member, layers: int, settings: Settings) -> bool:
+def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
     return affordable_pages(worker, layers, settings) >= min(MIN_CAPACITY_PAGES, settings.capacity_pages)
 
 
@@ -33,13 +48,59 @@ def seat_for(worker: Member, layers: range) -> Seat:
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
     """The ranges that make the slowest stage quickest, or None if the model does not fit."""
+    for pages in (ROOMY_CAPACITY_PAGES, MIN_CAPACITY_PAGES):
+        if not (best := _best_split(_machines(workers), settings, pages)).missing_bytes:
+            return list(best.ranges)
+    return None
+
+
+def default_split(settings: Settings) -> list[range]:
+    """The split among equal workers with memory to spare."""
+    return list(_best_split((_Machine(0, 1.0),) * settings.stages, settings, MIN_CAPACITY_PAGES).ranges)
+
+
+def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
+    """By how much the model does not fit these workers, and what to do about it. None if it fits."""
+    missing_bytes = _best_split(_machines(workers), settings, MIN_CAPACITY_PAGES).missing_bytes
+    if not missing_bytes:
+        return None
+    offered = ", ".join(f"{worker.peer.name} {worker.memory_bytes / 1e9:.1f}" for worker in workers)
+    return (
+        f"the model does not fit: with a KV cache of {MIN_CAPACITY_PAGES * PAGE_SLOTS:,} tokens it needs "
+        f"{max(missing_bytes / 1e9, 0.1):.1f} GB more than its workers offer ({offered} GB). "
+        "Use more --stages, larger machines or a smaller quantization"
+    )
+
+
+def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
     costs_s = [worker.layer_cost.of(TYPICAL_STEP_ROWS) for worker in workers]
     if min(costs_s) == 0 or max(costs_s) <= CLEARLY_SLOWER * min(costs_s):
         costs_s = [1.0] * len(workers)
-    counts = [1] * len(workers)
-    for _ in range(settings.layers - len(workers)):
-        roomy = [i for i, worker in enumerate(workers) if can_hold(worker, counts[i] + 1, settings)]
-        if not roomy:
-            return None
-        counts[min(roomy, key=lambda i: (counts[i] + 1) * costs_s[i])] += 1
-    return [range(stop - count, stop) for count, stop in zip(counts, accumulate(counts), strict=True)]
+    return tuple(_Machine(w.memory_bytes, cost_s) for w, cost_s in zip(workers, costs_s, strict=True))
+
+
+@lru_cache(maxsize=16)  # While a model does not fit, the planner asks the same on every tick.
+def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
+    footprint, slots = settings.footprint, min(pages, settings.capacity_pages) * PAGE_SLOTS
+
+    def with_stage(stage: int, layers: range, rest: _Split) -> _Split:
+        memory_bytes, layer_s = machines[stage]
+        needed_bytes = footprint.fixed_bytes(layers) + slots * footprint.slot_bytes(layers)
+        return _Split(
+            rest.missing_bytes + (max(needed_bytes - memory_bytes, 0) if memory_bytes else 0),
+            stage == 0 and settings.first_stage_layers not in (None, len(layers)),
+            sorted([footprint.work_in_layers(layers) * layer_s, *rest.steps_s], reverse=True),
+            (layers, *rest.ranges),
+        )
+
+    @cache
+    def best_from(stage: int, start: int) -> _Split:
+        """The best way to give the layers from `start` on to the stages from `stage` on."""
+        later_stages = len(machines) - stage - 1
+        if not later_stages:
+            return with_stage(stage, range(start, settings.layers), _Split(0, False, [], ()))
+        stops = range(settings.layers - later_stages, start, -1)  # On a tie, earlier stages take more.
+        options = (with_stage(stage, range(start, stop), best_from(stage + 1, stop)) for stop in stops)
+        return min(options, key=lambda option: option[:-1])
+
+    return best_from(0, 0)

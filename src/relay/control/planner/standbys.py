@@ -35,7 +35,7 @@ def _standby(draft: Draft, plan: Plan, seat: Seat, spares: list[Member]) -> Peer
         spare
         for spare in spares
         if (spare.peer.site == home or (displaced and spare.peer.site not in visited))
-        and affordable_pages(spare, len(seat.layers), draft.settings) >= plan.capacity_pages
+        and affordable_pages(spare, seat.layers, draft.settings) >= plan.capacity_pages
     )
     if (chosen := min(able, key=lambda spare: spare.peer.site != home, default=None)) is None:
         return None

@@ -1,0 +1,55 @@
+"""What a range of a model's layers asks of the worker that runs it: memory, and work for each row."""
+
+from typing import NamedTuple
+
+from relay.model.checkpoint import Checkpoint, slot_bytes
+from relay.speculation.interface import MAX_PLANES
+
+PROCESS_BYTES = 400 * 10**6
+
+
+class End(NamedTuple):
+    """What the first or the last stage carries besides its layers."""
+
+    weight_bytes: int = 0
+    slot_bytes: int = 0
+    work_in_layers: float = 0
+
+
+class Footprint(NamedTuple):
+    layer_bytes: tuple[int, ...] = ()  # Each layer's weights. In a quantized file they differ.
+    layer_slot_bytes: int = 0  # One slot of one layer's KV cache.
+    stage_slot_bytes: int = 0  # A stage also keeps its output for each slot.
+    process_bytes: int = 0  # The interpreter, the kernels and a step's scratch space.
+    first: End = End()  # The embedding and the drafter.
+    last: End = End()  # The output matrix.
+
+    def fixed_bytes(self, layers: range) -> int:
+        """All but the KV cache."""
+        ends = sum(end.weight_bytes for end in self._ends(layers))
+        return self.process_bytes + sum(self.layer_bytes[layers.start : layers.stop]) + ends
+
+    def slot_bytes(self, layers: range) -> int:
+        ends = sum(end.slot_bytes for end in self._ends(layers))
+        return len(layers) * self.layer_slot_bytes + self.stage_slot_bytes + ends
+
+    def work_in_layers(self, layers: range) -> float:
+        return len(layers) + sum(end.work_in_layers for end in self._ends(layers))
+
+    def _ends(self, layers: range) -> list[End]:
+        ends = (self.first, 0), (self.last, len(self.layer_bytes) - 1)
+        return [end for end, index in ends if index in layers]
+
+
+def footprint_of(checkpoint: Checkpoint) -> Footprint:
+    config = checkpoint.config
+    table_bytes = 4 * config.vocabulary * config.width
+    layer_slot_bytes = slot_bytes(config, 2) - slot_bytes(config, 1)
+    return Footprint(
+        layer_bytes=(4 * config.layer_weights,) * config.layers,
+        layer_slot_bytes=layer_slot_bytes,
+        stage_slot_bytes=slot_bytes(config, 1) - layer_slot_bytes,
+        process_bytes=PROCESS_BYTES,
+        first=End(2 * table_bytes, slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1)),
+        last=End(table_bytes),
+    )
