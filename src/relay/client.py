@@ -39,6 +39,7 @@ class Chunk:
     token_ids: Sequence[int]
     finish_reason: str | None
     seed: int
+    system_fingerprint: str
 
 
 class Client:
@@ -94,7 +95,8 @@ class Client:
             try:
                 for chunk in self._read(self._urls[gateway] + path, body):
                     received += chunk.token_ids
-                    body |= {"seed": chunk.seed, "resume": {"token_ids": received}}
+                    resume = {"token_ids": received, "system_fingerprint": chunk.system_fingerprint}
+                    body |= {"seed": chunk.seed, "resume": resume}
                     give_up_s = None if chunk.token_ids else give_up_s
                     if chunk.token_ids or chunk.finish_reason:
                         yield chunk
@@ -117,7 +119,13 @@ class Client:
                     raise _Broken(event["error"]["message"])
                 for choice in event["choices"]:
                     text = choice["delta"]["content"] if "delta" in choice else choice["text"]
-                    yield Chunk(text, choice["token_ids"], choice["finish_reason"], event["seed"])
+                    yield Chunk(
+                        text,
+                        choice["token_ids"],
+                        choice["finish_reason"],
+                        event["seed"],
+                        event["system_fingerprint"],
+                    )
                     if choice["finish_reason"]:
                         return
         raise _Broken("the stream was cut short")

@@ -22,7 +22,7 @@ from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
 
 GIVE_UP_S = 60
-SETTINGS = Settings(layers=2, fingerprint="ours", stages=2, rings=1, sites=("a", "b"))
+SETTINGS = Settings(layers=2, fingerprint="weights=ours", stages=2, rings=1, sites=("a", "b"))
 
 
 class Node:
@@ -79,7 +79,7 @@ async def nodes(etcd: Etcd, credentials: Credentials) -> AsyncIterator[Start]:
     """Starts nodes by name: a gateway's begins with "g", and a worker's with its city."""
     started: list[Node] = []
 
-    async def start(name: str, fingerprint: str = "ours", plans: bool = False) -> Node:
+    async def start(name: str, fingerprint: str = "weights=ours", plans: bool = False) -> Node:
         peer = Peer(name, len(started), name[0], "nowhere:1")
         member = Member(peer, "gateway" if name[0] == "g" else "worker", 0, fingerprint)
         node = Node(etcd.endpoints, credentials, member)
@@ -120,8 +120,10 @@ async def test_members_come_change_and_go(etcd, credentials):
 async def test_other_weights_are_refused(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         gateway = await start("g")
-        with pytest.raises(UserError, match="weights or arithmetic differ"):
-            await start("a1", "theirs")
+        with pytest.raises(
+            UserError, match=r"differs from the cluster in its weights \(theirs here, ours there"
+        ):
+            await start("a1", "weights=theirs")
         assert set(await gateway.membership.members()) == {"g"}
 
 

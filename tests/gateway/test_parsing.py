@@ -48,6 +48,7 @@ def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: objec
         ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "n": 2}),
         ("resume", {"seed": 1, "resume": {"token_ids": [1, 2]}, "max_tokens": 1}),
         ("resume", {"seed": 1, "resume": {"token_ids": [0, 2]}}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [1], "system_fingerprint": "fp_another"}}),
         ("suffix", {"suffix": "return"}),
         ("echo", {"echo": True}),
         ("guided_json", {"guided_json": {}}),

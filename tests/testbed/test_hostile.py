@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -24,6 +25,7 @@ from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request
+from relay.transport.certificates import issue
 from relay.transport.connection import Connection, listen
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
@@ -32,7 +34,7 @@ SEED = 0
 BURSTS = 40
 BURST_FRAMES = 25
 PING = wire.encode(wire.Ping(1.0))
-STRANGER = Peer("stranger", 1, "sydney", "127.0.0.1:1")
+STRANGER = Peer("gateway-1", 1, "sydney", "127.0.0.1:1")  # The name in the stolen certificate.
 
 
 @contextmanager
@@ -58,8 +60,8 @@ def endpoints(cluster: LocalCluster) -> list[str]:
     return [node.url for node in cluster.nodes() if node.kind == "etcd" and node.url]
 
 
-def stolen(cluster: LocalCluster) -> Credentials:
-    return Credentials.load(cluster.state_dir / "tls" / "gateway-1")
+def stolen(cluster: LocalCluster, name: str = STRANGER.name) -> Credentials:
+    return Credentials.load(cluster.state_dir / "tls" / name)
 
 
 async def read_view(cluster: LocalCluster) -> View:
@@ -76,11 +78,15 @@ async def is_answered(
     frames: Iterable[bytes],
     fingerprint: str,
     early: Iterable[bytes] = (),
+    caller: Peer = STRANGER,
+    certificate: str | None = None,
 ) -> bool:
     """Greet a worker, send the frames and a ping, and wait for the echo or for the door to shut."""
     host, _, port = victim.peer.address.rpartition(":")
-    reader, writer = await asyncio.open_connection(host, port, ssl=stolen(cluster).client_context())
-    hello = wire.encode(wire.Hello(STRANGER, "gateway", fingerprint, to=victim.peer))
+    context = stolen(cluster, certificate or caller.name).client_context()
+    reader, writer = await asyncio.open_connection(host, port, ssl=context)
+    role = "gateway" if caller == STRANGER else "worker"
+    hello = wire.encode(wire.Hello(caller, role, fingerprint, to=victim.peer))
     writer.write(b"".join(header(frame) + frame for frame in (*early, hello, *frames, PING)))
     try:
         with suppress(OSError, asyncio.IncompleteReadError):
@@ -114,14 +120,20 @@ async def attack_workers(cluster: LocalCluster) -> None:
     (plan,) = view.plans.values()
     victims = [view.members[seat.worker.name] for seat in plan.seats]
     forger = Forger(SEED, {"generation": [plan.generation], "worker": [v.peer for v in victims]})
+
+    async def lie_as_everyone(victim: Member, lies: list[bytes]) -> None:
+        """A worker heeds only some of them from each caller."""
+        for caller in (STRANGER, *(other.peer for other in victims if other != victim)):
+            await is_answered(cluster, victim, lies, victim.fingerprint, caller=caller)
+
     for victim in victims * BURSTS:
         lies = [lie_to_a_stage(forger, row_bytes) for _ in range(BURST_FRAMES)]
-        await is_answered(cluster, victim, [*lies, forger.garble(lies[0])], victim.fingerprint)
+        await lie_as_everyone(victim, [*lies, forger.garble(lies[0])])
     for version, victim in enumerate(victims * BURSTS, plan.version + 1):
         forged = replace(forge_plan(forger, plan), version=version, generation=version)
         forger.hints["generation"] = [version]
         lies = [wire.encode(forged), *(lie_to_a_stage(forger, row_bytes) for _ in range(BURST_FRAMES))]
-        await is_answered(cluster, victim, lies, victim.fingerprint)
+        await lie_as_everyone(victim, lies)
     for victim in victims:
         assert await is_answered(cluster, victim, [], victim.fingerprint)
 
@@ -164,7 +176,7 @@ class FalseHead:
 async def attack_gateway(cluster: LocalCluster) -> None:
     real = (await read_view(cluster)).members[cluster.stage(0)]
     cluster.stop(real.peer.name)
-    head, credentials = FalseHead(), stolen(cluster)
+    head, credentials = FalseHead(), stolen(cluster, real.peer.name)
     host, _, port = real.peer.address.rpartition(":")
     impostor = replace(real, peer=replace(real.peer, incarnation=1))
     membership = Membership(
@@ -196,7 +208,7 @@ def test_a_worker_with_other_weights_is_refused_in_one_line(cluster: LocalCluste
         site="perth",
         listen="127.0.0.1:0",
         etcd=",".join(endpoints(cluster)),
-        tls_dir=stolen(cluster).directory,
+        tls_dir=issue(cluster.state_dir / "tls", "stranger").directory,
         model=write_random_checkpoint(tmp_path),
     )
     worker = subprocess.run(
@@ -204,7 +216,7 @@ def test_a_worker_with_other_weights_is_refused_in_one_line(cluster: LocalCluste
     )
 
     assert worker.returncode == 1
-    assert "weights or arithmetic differ" in worker.stderr.splitlines()[-1]
+    assert "differs from the cluster in its weights" in worker.stderr.splitlines()[-1]
     assert "Traceback" not in worker.stderr
     assert "stranger" not in [node["name"] for node in cluster.status()]
 
@@ -213,6 +225,20 @@ def test_a_caller_with_other_weights_gets_no_answer(cluster: LocalCluster) -> No
     victim = asyncio.run(read_view(cluster)).members[cluster.stage(1)]
     assert asyncio.run(is_answered(cluster, victim, [], victim.fingerprint))
     assert not asyncio.run(is_answered(cluster, victim, [], "other"))
+
+
+def test_a_caller_of_another_protocol_version_gets_no_answer(cluster: LocalCluster) -> None:
+    victim = asyncio.run(read_view(cluster)).members[cluster.stage(1)]
+    later = victim.fingerprint.replace("protocol=", "protocol=1")
+    assert not asyncio.run(is_answered(cluster, victim, [], later))
+
+
+def test_a_node_cannot_call_under_anothers_name(cluster: LocalCluster) -> None:
+    members = asyncio.run(read_view(cluster)).members
+    first, victim, last = (members[cluster.stage(stage)] for stage in (0, 1, 3))
+    as_first = partial(is_answered, cluster, victim, [], victim.fingerprint, caller=first.peer)
+    assert asyncio.run(as_first())
+    assert not asyncio.run(as_first(certificate=last.peer.name))
 
 
 def test_a_frame_ahead_of_the_greeting_ends_only_that_connection(cluster: LocalCluster) -> None:

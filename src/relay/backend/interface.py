@@ -20,6 +20,14 @@ Ints = NDArray[np.int32]
 PAGE_SLOTS = 16
 
 
+class NonFiniteError(ArithmeticError):
+    """Some rows' logits hold a NaN or an infinity, so no token was drawn."""
+
+    def __init__(self, rows: Sequence[int]) -> None:
+        super().__init__(f"the logits of rows {list(rows)} are not finite")
+        self.rows = rows
+
+
 class Sampling(Struct, frozen=True, omit_defaults=True):
     """How a request draws its tokens. With the tokens so far, this fixes the next one."""
 
@@ -101,7 +109,10 @@ class Layers(Protocol):
         """The first range's input."""
 
     def run(self, rows: Rows, states: Floats) -> Floats:
-        """Run rows through the layers, writing their slots. A slot with no descendant may be skipped."""
+        """Run rows through the layers, writing their slots. A slot with no descendant may be skipped.
+
+        The same rows may be run again. A NaN or an infinity anywhere in a row must reach its output.
+        """
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         """What `run` returned for these straight slots, without running them again."""
@@ -112,6 +123,9 @@ class Layers(Protocol):
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
         """Offer full pages of straight, committed rows to the prefix cache. They are never written again."""
 
+    def forget(self, keys: Sequence[bytes]) -> None:
+        """Take these pages out of the prefix cache. Sequences that hold them keep them."""
+
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         """Those of `keys` that are cached, and their pages' contents."""
 
@@ -119,4 +133,4 @@ class Layers(Protocol):
         """Cache pages that the same layers exported elsewhere. Raises ValueError if the size is wrong."""
 
     def sample(self, states: Floats, draws: Sequence[Draw]) -> tuple[list[int], list[Logprobs | None]]:
-        """Draw a token from each of the last range's outputs."""
+        """Draw a token from each of the last range's outputs. Raises NonFiniteError."""

@@ -88,6 +88,10 @@ class LayerRange:
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
         self.cache.seal(sequence, first_page, keys)
 
+    def forget(self, keys: Sequence[bytes]) -> None:
+        for key in keys:
+            self.cache.pool.forget(key)
+
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         return self.cache.export_pages(keys)
 

@@ -72,3 +72,10 @@ class PagePool:
             self._pages[key], self._keys[page] = page, key
         elif cached is not None and cached in self._idle:
             self._idle.move_to_end(cached)
+
+    def forget(self, key: bytes) -> None:
+        if (page := self._pages.pop(key, None)) is not None:
+            del self._keys[page]
+            if page in self._idle:
+                del self._idle[page]
+                self._free.append(page)

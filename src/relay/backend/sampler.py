@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from relay.backend.interface import Draw, Floats, Logprobs
+from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
 from relay.backend.kernels.dense import PANEL, matmul, pack, rms_norm
 from relay.backend.kernels.jit import aligned
@@ -44,6 +44,8 @@ class Sampler:
             batch = slice(start, start + len(self._logits))
             logits = self._logits[: len(draws[batch])]
             self._project(states[batch], logits)
+            if not (finite := np.isfinite(logits[:, : self.vocabulary]).all(axis=1)).all():
+                raise NonFiniteError((start + np.flatnonzero(~finite)).tolist())
             drawn, reports = draw_tokens(logits, self.vocabulary, draws[batch])
             tokens += drawn
             logprobs += reports

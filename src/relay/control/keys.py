@@ -54,8 +54,13 @@ def _decode(value: bytes, kind: type) -> object:
 
 def _records(snapshot: Snapshot, prefix: bytes, kind: type[Record]) -> Iterator[Record]:
     for key, entry in snapshot.entries.items():
-        if key.startswith(prefix) and (record := decode(entry.value, kind)):
+        if key.startswith(prefix) and (record := decode(entry.value, kind)) and key == _key_of(record):
             yield record
+
+
+def _key_of(record: Registration | Plan) -> bytes:
+    """A record under any other key is not believed: it would stand in for the true one."""
+    return plan_key(record.ring) if isinstance(record, Plan) else member_key(record.member.peer.name)
 
 
 def view_of(snapshot: Snapshot) -> View:

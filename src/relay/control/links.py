@@ -90,6 +90,9 @@ class Links:
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:
+        if connection.peer_name != peer.name:
+            log.warning("link dropped: another node answered", peer=peer.name, other=connection.peer_name)
+            return connection.abort()
         link = _Open(connection, Silence(time.monotonic()), WarmUp() if peer in self._warm else None)
         self._open[peer] = link
         connection.send(wire.encode(wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)))

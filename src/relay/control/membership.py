@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from relay.control import keys
 from relay.control.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, last_changed_at, put
+from relay.control.fingerprint import differences
 from relay.control.keys import Registration
 from relay.control.plan import Member, View
 from relay.errors import UserError
@@ -116,13 +117,12 @@ class Membership:
 
     async def _check_fingerprint(self, view: View) -> None:
         ours = self.member
-        others = [member for name, member in view.members.items() if name != ours.peer.name]
-        if others and all(other.fingerprint != ours.fingerprint for other in others):
+        others = [member.fingerprint for name, member in view.members.items() if name != ours.peer.name]
+        if found := differences(ours.fingerprint, others):
             await self.etcd.close()
             raise UserError(
-                f"{ours.peer.name} is refused: its weights or arithmetic differ from the cluster's "
-                f"(fingerprint {ours.fingerprint}, but {others[0].peer.name} has {others[0].fingerprint}); "
-                "give every node the same --model and the same version of Relay"
+                f"{ours.peer.name} is refused: it differs from the cluster in its {', '.join(found)}; "
+                "give every node the same model, chat template and version of Relay"
             )
 
     def _show(self, snapshot: Snapshot) -> None:

@@ -10,6 +10,9 @@ from msgspec import Struct, field
 
 from relay.ring.messages import Cost, Count, Id
 
+MAX_VERSION = 2**53  # No cluster gets there honestly.
+_MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.
+
 
 class Peer(Struct, frozen=True):
     """One life of one process. Restarted under the same name, it is another peer."""
@@ -34,7 +37,7 @@ class Member(Struct, frozen=True):
     peer: Peer
     role: Literal["worker", "gateway"]
     pid: int
-    fingerprint: str  # Of its weights and arithmetic.
+    fingerprint: str  # See `relay.control.fingerprint`.
     layer_cost: Cost = field(default_factory=lambda: Cost(0, 0))  # Measured, for one layer.
     memory_bytes: Id = 0  # That it may use for weights and cache.
     round_trips_ms: dict[str, float] = field(default_factory=dict)  # Measured, by site.
@@ -77,8 +80,11 @@ class View(Struct, frozen=True):
     @property
     def latest_version(self) -> int:
         """The highest version that anyone is known to have seen."""
+        written = max(
+            (plan.version for plan in self.plans.values() if plan.version <= MAX_VERSION), default=0
+        )
         seen = (member.version_seen for member in self.members.values())
-        return max((*seen, *(plan.version for plan in self.plans.values())), default=0)
+        return max([written, *(version for version in seen if version <= written + _MAX_FORGOTTEN_VERSIONS)])
 
     def generation_of(self, worker: Peer) -> int:
         """The generation in which `worker` is seated, or 0."""

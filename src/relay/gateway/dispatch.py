@@ -9,7 +9,10 @@ import itertools
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from relay.control.plan import Peer, Plan, Suspicion
+from relay.control.plan_checks import flaw
 from relay.control.router import Router
 from relay.control.silence import Silence
 from relay.control.wire import ToGateway
@@ -21,6 +24,7 @@ from relay.ring.messages import Admission, Cancel, Commit, Commits, Job, RingSta
 ADMISSION_LIMIT_S = 10.0
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
 MAX_RECORDS = 20_000
+MAX_RERUNS = 4  # After non-finite values, with no token between.
 
 
 class Send(NamedTuple):
@@ -82,7 +86,7 @@ class Dispatcher:
 
     def learn(self, plan: Plan, now_s: float) -> list[Effect]:
         """Update the links from `heads` before performing the effects."""
-        if plan.version <= self._versions.get(plan.ring, 0):
+        if plan.version <= self._versions.get(plan.ring, 0) or flaw(plan):
             return []
         self._versions[plan.ring] = plan.version
         before = self.outlooks.get(plan.ring)
@@ -143,10 +147,29 @@ class Dispatcher:
         if admission.outcome == "stale":
             record.retry_s = now_s + RETRY_S  # A newer plan is on its way to us.
             return effects
+        if admission.outcome == "spoiled":
+            return effects + self._run_again(record, now_s)
+        if admission.outcome == "too_large" and not record.admitted and self._fits_nowhere(record):
+            return effects + self.fail(record, Reason.TOO_LARGE)
         record.full_rings.add(record.ring)
         if (status := self.outlooks[record.ring].status) and status.sequences:
             record.unserved.hear(now_s)  # Waiting behind streams that are being served is not a stall.
         return effects + self._place(record, now_s)
+
+    def _run_again(self, record: Record, now_s: float) -> list[Effect]:
+        """At once, and then ever later, which gives a broken worker time to be replaced."""
+        if record.spoilings == MAX_RERUNS:
+            return self.fail(record, Reason.NON_FINITE)
+        if record.spoilings:
+            record.retry_s = now_s + RETRY_S * record.spoilings
+            record.job = replace(record.job, speculate=False)  # The fault may lie in a wrong draft.
+        record.spoilings += 1
+        return self._place_waiting(now_s)
+
+    def _fits_nowhere(self, record: Record) -> bool:
+        """Its ring has found it too large, and no other is any larger."""
+        capacities = {ring: outlook.plan.capacity_pages for ring, outlook in self.outlooks.items()}
+        return record.ring is not None and capacities[record.ring] == max(capacities.values())
 
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every beat."""

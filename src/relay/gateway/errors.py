@@ -13,6 +13,11 @@ _TYPES = {401: "authentication_error", 429: "rate_limit_error", 500: "server_err
 _REASONS = {
     Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
+    Reason.TOO_LARGE: (400, "The prompt and max_tokens need more KV cache than any ring has. Ask for less."),
+    Reason.NON_FINITE: (
+        500,
+        "The model gave a non-finite value for this request, each time that it was run.",
+    ),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),
 }

@@ -12,6 +12,8 @@ from relay.ring.messages import Job, RingStatus, TraceEvent
 class Reason(StrEnum):
     FULL = "full"  # Before admission: 429.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
+    TOO_LARGE = "too_large"  # Before admission: 400, since trying again cannot help.
+    NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 

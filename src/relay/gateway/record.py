@@ -26,6 +26,7 @@ class Record:
     ticket: int | None = None  # While it is placed.
     full_rings: set[int] = field(default_factory=set)  # That have turned it away since it was last admitted.
     retry_s: float = 0  # It is not placed again before this.
+    spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
     @property
     def is_complete(self) -> bool:
@@ -36,5 +37,6 @@ class Record:
         assert commit.offset <= len(self.tokens), (commit.offset, len(self.tokens))
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         self.tokens += commit.tokens[fresh]
+        self.spoilings = 0
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

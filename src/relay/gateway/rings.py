@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from relay.control import wire
 from relay.control.election import run_planner
+from relay.control.fingerprint import workers_share
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
@@ -80,7 +81,7 @@ class Rings:
 
     def __init__(self, settings: GatewaySettings, fingerprint: str, vocabulary: int) -> None:
         self._vocabulary = vocabulary
-        credentials = Credentials.load(settings.tls_dir)
+        credentials = Credentials.load(settings.tls_dir, settings.name)
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
         me = Member(peer, "gateway", os.getpid(), fingerprint)
         self._dispatcher = Dispatcher(settings.stall_s, settings.suspect_after_s)
@@ -94,9 +95,10 @@ class Rings:
 
     @classmethod
     @asynccontextmanager
-    async def joined(cls, settings: GatewaySettings, checkpoint: Checkpoint) -> AsyncIterator["Rings"]:
-        fingerprint = checkpoint.fingerprint()
-        planner = Planner(_planner_settings(settings, checkpoint, fingerprint))
+    async def joined(
+        cls, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str
+    ) -> AsyncIterator["Rings"]:
+        planner = Planner(_planner_settings(settings, checkpoint, workers_share(fingerprint)))
         rings = cls(settings, fingerprint, checkpoint.config.vocabulary)
         await rings._membership.join()
         try:

@@ -58,7 +58,7 @@ async def serve(
     _allow_many_connections()
     model = ServedModel(checkpoint)
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)
-    async with Rings.joined(settings, checkpoint) as rings, asyncio.TaskGroup() as tasks:
+    async with Rings.joined(settings, checkpoint, model.fingerprint) as rings, asyncio.TaskGroup() as tasks:
         server = _Server(build_app(model, rings, keys))
 
         async def stop(limit_s: float) -> None:

@@ -4,7 +4,7 @@ What must always hold: a sequence that has ended never gets a track again, and t
 add up to no more than the layers' capacity.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import repeat
 from typing import NamedTuple
 
@@ -12,6 +12,7 @@ import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.ring.messages import Gap, Roster, Window
+from relay.ring.soundness import Soundness, non_finite_rows
 from relay.ring.track import Fit, Track
 
 MAX_SEQUENCES = 4096
@@ -55,17 +56,17 @@ class StepRows:
             self._backs += [window.backs[o] for o in offsets] if window.backs else repeat(1, len(offsets))
         self._handles += repeat(track.handle, len(self._slots) - len(self._handles))
 
-    def run(self, layers: Layers, inputs: Floats) -> Ran:
+    def run(self, layers: Layers, soundness: Soundness, inputs: Floats) -> Ran:
         rows = Rows(*np.array([self._handles, self._slots, self._backs], np.int32).reshape(3, -1))
         if self._slots and not self._recalls:
-            return Ran(layers.run(rows, inputs), rows, np.arange(len(self), dtype=np.int32))
+            return Ran(soundness.run(layers, rows, inputs), rows, np.arange(len(self), dtype=np.int32))
         outputs, fresh = np.empty_like(inputs), np.ones(len(self), bool)
         for index, handle, start, stop in self._recalls:
             outputs[index : index + stop - start] = layers.recall(handle, start, stop)
             fresh[index : index + stop - start] = False
         computed = np.flatnonzero(fresh).astype(np.int32)
         if len(computed):
-            outputs[computed] = layers.run(pick(rows, computed), inputs[computed])
+            outputs[computed] = soundness.run(layers, pick(rows, computed), inputs[computed])
         return Ran(outputs, rows, computed)
 
 
@@ -74,8 +75,8 @@ def pick(rows: Rows, indices: Ints) -> Rows:
 
 
 class Cache:
-    def __init__(self, layers: Layers) -> None:
-        self.layers = layers
+    def __init__(self, layers: Layers, soundness: Soundness | None = None) -> None:
+        self.layers, self.soundness = layers, soundness or Soundness()
         self.tracks: dict[int, Track] = {}
         self.reserved_pages = 0
         self.fenced_windows = self.fenced_rows = 0
@@ -128,7 +129,8 @@ class Cache:
         self.fenced_rows += len(window.tokens)
 
     def run(self, rows: StepRows, inputs: Floats) -> Ran:
-        ran = rows.run(self.layers, inputs)
+        ran = rows.run(self.layers, self.soundness, inputs)
+        self._spoil(rows.tracks.values(), inputs, ran)
         for sequence, track in rows.tracks.items():
             first, stop = track.sealed_slots // PAGE_SLOTS, track.sealable_pages
             if first < stop:
@@ -137,6 +139,14 @@ class Cache:
             if self._unmirrored is not None and track.mirrored_pages < stop:
                 self._unmirrored[sequence] = track
         return ran
+
+    def _spoil(self, tracks: Iterable[Track], inputs: Floats, ran: Ran) -> None:
+        unsound = set(ran.rows.sequences[non_finite_rows(inputs) | non_finite_rows(ran.outputs)].tolist())
+        for track in tracks:
+            if track.is_spoiled or track.handle in unsound:
+                track.is_spoiled = True
+                self.layers.forget(track.keys)
+                ran.outputs[ran.rows.sequences == track.handle] = np.nan
 
     def end(self, sequence: int) -> None:
         if not self._has_ended(sequence):

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Ints
-from relay.ring.cache import Cache, Ran, StepRows
+from relay.ring.cache import Cache, Ran, StepRows, pages_for
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.drafting.proposer import Proposer
 from relay.ring.gauge import Gauge
@@ -85,6 +85,8 @@ class FirstStage:
         if (gateway, submit.ticket) in self._by_ticket:
             raise ProtocolError("a ticket was used twice")
         sequence = Sequence(self._next_sequence, gateway, submit, self._tally, now_s)
+        if pages_for(sequence.limit_slots) > self._capacity_pages:
+            return [Reply(gateway, Admission(submit.ticket, "too_large"))]
         if not self._cache.has_room(sequence.limit_slots, self._capacity_pages):
             return [Reply(gateway, Admission(submit.ticket, "full"))]
         self._next_sequence += 1
@@ -130,7 +132,15 @@ class FirstStage:
                 commits[sequence.gateway].append(commit)
         for gap in message.gaps:
             self._on_gap(gap, now_s)
-        return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
+        replies: list[Effect] = [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
+        return replies + self._end_spoiled(message.spoiled)
+
+    def _end_spoiled(self, numbers: tuple[int, ...]) -> list[Effect]:
+        spoiled = [self._sequences[number] for number in set(numbers) if number in self._sequences]
+        for sequence in spoiled:
+            self._end(sequence)
+        self._tally.spoiled += len(spoiled)
+        return [Reply(sequence.gateway, Admission(sequence.ticket, "spoiled")) for sequence in spoiled]
 
     def _commit(self, sequence: Sequence, verdict: Verdict, now_s: float) -> Commit | None:
         """A verified token is true whichever epoch carried it, so verdicts apply by position."""

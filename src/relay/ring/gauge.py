@@ -43,4 +43,5 @@ class Gauge:
             fenced_windows=cache.fenced_windows,
             fenced_rows=cache.fenced_rows,
             skipped_rows=self.skipped_rows,
+            non_finite_steps=cache.soundness.events,
         )

@@ -12,7 +12,7 @@ from relay.speculation.interface import LateHead
 class LastStage(LaterStage):
     def __init__(self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None) -> None:
         super().__init__(generation, cache, cost)
-        self._judge = Verifier(cache.layers, late_head)
+        self._judge = Verifier(cache, late_head)
         self._running: tuple[Taken, Judgement, Ran, float] | None = None
 
     def step(self, now_s: float) -> Step | None:
@@ -38,11 +38,18 @@ class LastStage(LaterStage):
         (taken, judgement, ran, began_s), self._running = self._running, None
         self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
         loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
-        verdicts, verified, feedback, _ = judgement
+        verdicts, verified, feedback, spoiled, _ = judgement
         return [
             Forward(
                 Verdicts(
-                    self._generation, taken.serial, verdicts, verified, feedback, tuple(taken.gaps), loads
+                    self._generation,
+                    taken.serial,
+                    verdicts,
+                    verified,
+                    feedback,
+                    tuple(taken.gaps),
+                    loads,
+                    spoiled,
                 )
             )
         ]

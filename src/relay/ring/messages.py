@@ -87,6 +87,7 @@ class Load(Struct, frozen=True, array_like=True):
     fenced_windows: Id = 0
     fenced_rows: Id = 0  # Rows that the fence saved this stage from running.
     skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
+    non_finite_steps: Id = 0  # In which this stage's own arithmetic gave a NaN or an infinity.
 
 
 class Batch(Struct, frozen=True, tag=True):
@@ -132,6 +133,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     feedback: bytes  # For the early head: an equal share for each slot in `verified`.
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
+    spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
 
 
 class Pages(Struct, frozen=True, tag=True):
@@ -169,10 +171,14 @@ class Cancel(Struct, frozen=True, tag=True):
 
 
 class Admission(Struct, frozen=True, tag=True):
-    """A head's answer to `Submit`. `stale` means that it is not the head of that generation."""
+    """A first stage's answer to `Submit`.
+
+    `stale` means that it does not lead that generation, and `too_large` that even an empty ring could not
+    hold the request. `spoiled` may follow `admitted`: the sequence met a non-finite value, and has ended.
+    """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale"]
+    outcome: Literal["admitted", "full", "stale", "too_large", "spoiled"]
 
 
 class TraceEvent(Struct, frozen=True):
@@ -210,6 +216,7 @@ class Tally(Struct):
     rejects: Id = 0
     abandoned_rows: Id = 0  # In flight when their epoch ended.
     rebuilds: Id = 0  # Epochs opened by a gap or an overdue verdict.
+    spoiled: Id = 0  # Sequences ended by a non-finite value.
 
 
 class RingStatus(Struct, frozen=True, tag=True):

@@ -18,6 +18,11 @@ from relay.ring.messages import Opening, Submit, Tally, TraceEvent, Window
 _KEY_BYTES = 16
 
 
+def _key(kind: bytes, contents: bytes) -> bytes:
+    """Each kind has a hash function of its own, or a tenant could name itself after another's page."""
+    return blake2b(contents, digest_size=_KEY_BYTES, person=kind).digest()
+
+
 class Sequence:
     def __init__(self, number: int, gateway: GatewayId, submit: Submit, tally: Tally, now_s: float) -> None:
         self.number, self.gateway, self.ticket, self.job = number, gateway, submit.ticket, submit.job
@@ -64,11 +69,9 @@ class Sequence:
         """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
         straight = self._given if self._moved else len(self.text)
         for page in range(len(self._keys), straight // PAGE_SLOTS):
-            before = (
-                self._keys[-1] if page else blake2b(self.job.tenant.encode(), digest_size=_KEY_BYTES).digest()
-            )
+            before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
-            self._keys.append(blake2b(before + tokens.tobytes(), digest_size=_KEY_BYTES).digest())
+            self._keys.append(_key(b"page", before + tokens.tobytes()))
         return self._keys
 
     def rebuild(self, held: int) -> None:

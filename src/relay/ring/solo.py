@@ -11,7 +11,7 @@ from relay.ring.verifier import Verifier
 
 class Solo:
     def __init__(self, head: FirstStage, cache: Cache) -> None:
-        self._head, self._cache, self._judge = head, cache, Verifier(cache.layers, late_head=None)
+        self._head, self._cache, self._judge = head, cache, Verifier(cache, late_head=None)
 
     @property
     def wake_s(self) -> float:
@@ -46,5 +46,7 @@ class Solo:
             sources += [first + offset for offset in self._judge.sift(window)]
             first += len(window.tokens)
         outputs = np.frombuffer(batch.states, np.float32).reshape(-1, self._cache.layers.width)
-        verdicts, verified, feedback, _ = self._judge.judge(outputs[sources])
-        return Verdicts(batch.generation, batch.serial, verdicts, verified, feedback, (), batch.loads)
+        verdicts, verified, feedback, spoiled, _ = self._judge.judge(outputs[sources])
+        return Verdicts(
+            batch.generation, batch.serial, verdicts, verified, feedback, (), batch.loads, spoiled
+        )

@@ -29,6 +29,7 @@ class Track:
     given: int = 0
     keys: list[bytes] = field(default_factory=list)
     mirrored_pages: int = 0
+    is_spoiled: bool = False  # It has met a non-finite value: see `relay.ring.soundness`.
     # The newest rollback to have arrived, which may still be waiting its turn.
     fence_epoch: int = 0
     fence_start: int = 0
@@ -73,4 +74,4 @@ class Track:
 
     @property
     def sealable_pages(self) -> int:
-        return min(len(self.keys), self.length // PAGE_SLOTS)
+        return 0 if self.is_spoiled else min(len(self.keys), self.length // PAGE_SLOTS)

@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.interface import Draw, Floats, Layers, Logprobs
+from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
+from relay.ring.cache import Cache
 from relay.ring.machine import Work
 from relay.ring.messages import Opening, Tokens, Verdict, Verified, Window
 from relay.speculation.interface import LateHead
@@ -42,14 +43,15 @@ class Judgement(NamedTuple):
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
     feedback: bytes
+    spoiled: tuple[int, ...]
     work: Work
 
 
 class Verifier:
     """For each step: `sift` every window, run the rows that it names, then `judge` their outputs."""
 
-    def __init__(self, layers: Layers, late_head: LateHead | None) -> None:
-        self._layers, self._late_head = layers, late_head
+    def __init__(self, cache: Cache, late_head: LateHead | None) -> None:
+        self._layers, self._soundness, self._late_head = cache.layers, cache.soundness, late_head
         self._cases: dict[int, _Case] = {}
         self._begin_step()
 
@@ -116,8 +118,15 @@ class Verifier:
 
     def judge(self, outputs: Floats) -> Judgement:
         assert len(outputs) == self._count, (len(outputs), self._count)
-        states = outputs[[row.output for row in self._rows]]
-        tokens, logprobs = self._layers.sample(states, self._draws) if self._rows else ([], [])
+        spoiled: set[int] = set()
+        while True:
+            states = outputs[[row.output for row in self._rows]]
+            try:
+                tokens, logprobs = self._sample(states)
+                break
+            except NonFiniteError as error:
+                spoiled |= {self._rows[number].window.sequence for number in error.rows}
+                self._drop(spoiled)
         runs = self._accept(tokens)
         drafts = self._draft_after([run[-1] for run in runs], states, tokens)
         verdicts = tuple(self._verdict(run, tokens, logprobs, drafts.get(run[-1], ())) for run in runs)
@@ -125,7 +134,17 @@ class Verifier:
         if self._late_head:
             work = work.plus(self._late_head.draft_share, len(drafts))
         self._begin_step()
-        return Judgement(verdicts, verified, feedback, work)
+        return Judgement(verdicts, verified, feedback, tuple(spoiled), work)
+
+    def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
+        return self._soundness.sample(self._layers, states, self._draws) if self._rows else ([], [])
+
+    def _drop(self, sequences: set[int]) -> None:
+        """Verify nothing more of these, in this step or later."""
+        kept = [number for number, row in enumerate(self._rows) if row.window.sequence not in sequences]
+        self._rows, self._draws = [self._rows[n] for n in kept], [self._draws[n] for n in kept]
+        self._fed = [each for each in self._fed if each[0].sequence not in sequences]
+        self.keep_only(self._cases.keys() - sequences)
 
     def _accept(self, tokens: list[int]) -> list[list[int]]:
         """For each verdict, which of the sampled rows are true."""

@@ -14,7 +14,7 @@ import structlog
 from relay.transport import tcp
 from relay.transport.backoff import Backoff
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, header
-from relay.transport.tls import Credentials
+from relay.transport.tls import Credentials, name_in
 
 __all__ = ["MAX_BACKLOG_BYTES", "MAX_FRAME_BYTES", "Connection", "Dialer", "listen"]
 
@@ -49,6 +49,11 @@ class Connection(asyncio.Protocol):
     def backlog_bytes(self) -> int:
         """Sent by us, but not yet taken by the kernel."""
         return self._transport.get_write_buffer_size() if self.is_open else 0
+
+    @property
+    def peer_name(self) -> str:
+        """To whom the peer's certificate was issued."""
+        return name_in(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
     def send(self, frame: bytes) -> None:
         """Never blocks: a peer that has stopped reading loses its connection instead."""

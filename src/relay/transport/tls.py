@@ -1,7 +1,8 @@
 """A node's certificate, and the mutual TLS 1.3 settings made from it.
 
 A peer is trusted because the cluster's authority signed its certificate, whatever its host name:
-nodes move and are reached through proxies, and that authority signs nothing else.
+nodes move and are reached through proxies, and that authority signs nothing else. The name
+in it says which node the peer is, and so what it may send.
 """
 
 import ssl
@@ -9,9 +10,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
 
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
 
 class CredentialsError(ValueError):
     """A folder does not hold a usable certificate, key and authority."""
+
+
+def name_in(certificate_der: bytes) -> str:
+    subject = x509.load_der_x509_certificate(certificate_der).subject
+    return "".join(
+        str(unit.value) for unit in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,7 +30,8 @@ class Credentials:
     directory: Path
 
     @classmethod
-    def load(cls, tls_dir: Path | str) -> Self:
+    def load(cls, tls_dir: Path | str, name: str | None = None) -> Self:
+        """With a `name`, the certificate must have been issued to that node."""
         credentials = cls(Path(tls_dir))
         try:
             credentials.client_context()
@@ -28,6 +40,9 @@ class Credentials:
                 f"{tls_dir} holds no usable ca.pem, node.pem and node-key.pem ({error.strerror}); "
                 "`relay init` makes such a folder for each node"
             ) from None
+        issued_to = name_in(ssl.PEM_cert_to_DER_cert(credentials.certificate.read_text()))
+        if name not in (None, issued_to):
+            raise CredentialsError(f"the certificate in {tls_dir} is {issued_to}'s: give {name} its own")
         return credentials
 
     @property

@@ -47,6 +47,18 @@ class Assignments:
         self.sentry.guard(generation, self._previous_stage, self.next_stage, now_s)
         return True
 
+    def is_in_ring(self, peer: Peer, ring: int) -> bool:
+        """As a stage or a standby, by the latest plan that we hold."""
+        seats = self._plans[ring].seats if ring in self._plans else ()
+        return any(peer in (seat.worker, seat.standby) for seat in seats)
+
+    def sends_windows(self, peer: Peer) -> bool:
+        return peer == self._previous_stage
+
+    def sends_pages(self, peer: Peer) -> bool:
+        ours = self.assignment
+        return ours is not None and ours.standing_by and ours.seat.worker == peer
+
     def _find_assignment(self) -> Assignment | None:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
             for stage, seat in enumerate(plan.seats):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import structlog
 
 from relay.control import wire
+from relay.control.fingerprint import differences
 from relay.control.links import BEAT
 from relay.control.plan import Peer
 from relay.control.silence import DEAD_LINK_S, Silence
@@ -53,8 +54,12 @@ class Callers:
     def _greet(self, connection: Connection, hello: wire.Message) -> None:
         if not isinstance(hello, wire.Hello):
             raise ProtocolError("the first frame must say who is calling")
-        if hello.fingerprint != self._fingerprint:
-            raise ProtocolError(f"{hello.peer.name} has other weights or arithmetic than this worker")
+        if hello.peer.name != connection.peer_name:
+            raise ProtocolError(
+                f"{hello.peer.name} has called with the certificate of {connection.peer_name}"
+            )
+        if found := differences(self._fingerprint, [hello.fingerprint]):
+            raise ProtocolError(f"{hello.peer.name} differs from this worker in its {', '.join(found)}")
         if hello.to != self._me:
             connection.abort()  # Usual after a restart, until the plan changes.
             return

@@ -10,14 +10,18 @@ from typing import Protocol
 from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.plan_checks import flaw
 from relay.model.config import Config, slot_bytes
 from relay.ring.machine import Announce, Effect, Forward, Mirror, Reply
-from relay.ring.messages import Batch, Cancel, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments
 from relay.worker.stage_runner import StageRunner
+from relay.worker.watchdog import Task, Watchdog
 
 # Far below what costs a link its connection, which would start the mirroring all over again.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
+MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
+CONFIRM_WITHIN_S = 1.0
 
 
 class Links(Protocol):
@@ -44,6 +48,10 @@ class Engine(Protocol):
     def deliver(self, message: wire.ToStage, source: int) -> None: ...
     def restart_mirror(self) -> None: ...
 
+    @property
+    def task(self) -> Task | None:
+        """None while it waits for something to do."""
+
 
 class Shell(Protocol):
     @property
@@ -63,30 +71,61 @@ class Dispatcher:
     ) -> None:
         self._shell, self._me, self._config = shell, me, config
         self._post, self._occupant = post, occupant
+        self._watchdog = Watchdog(occupant.soundness)
+        self._etcd_version = 0  # The highest that etcd itself has shown us...
+        self._hearsay_version, self._hearsay_s = 0, 0.0  # ...and the highest from a peer, with when.
 
     def on_view(self, view: View, now_s: float) -> None:
         for plan in view.plans.values():
-            self._learn(plan, now_s)
+            if not _flaw(plan, self._me, self._config):
+                self._etcd_version = max(self._etcd_version, plan.version)
+                self._learn(plan, now_s)
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
         self._post.workers = workers
         self._keep_links()
 
-    def on_message(self, peer: Peer, caller: int, message: wire.Message, now_s: float) -> None:
-        """Raises ProtocolError."""
+    def on_message(self, hello: wire.Hello, caller: int, message: wire.Message, now_s: float) -> None:
+        """Raises ProtocolError. What its sender has no right to send is dropped: it may once have had one."""
+        peer = hello.peer
         self._post.sentry.hear_caller(peer, now_s)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
-                self._shell.engine.deliver(message, caller)
+                if self._is_entitled(hello, message):
+                    self._shell.engine.deliver(message, caller)
             case Plan():
-                _check_plan(message, self._me, self._config)
-                self._learn(message, now_s)
+                if self._is_entitled(hello, message):
+                    self._take_hearsay(message, now_s)
             case wire.Ping():
                 self._shell.callers.send(caller, message)
             case wire.Beat():
                 pass
             case _:
                 raise ProtocolError(f"a worker takes no {type(message).__name__}")
+
+    def _is_entitled(self, hello: wire.Hello, message: wire.ToStage | Plan) -> bool:
+        match message:
+            case Batch() | Verdicts():
+                return self._post.sends_windows(hello.peer)
+            case Pages():
+                return self._post.sends_pages(hello.peer)
+            case Plan():
+                return hello.role == "gateway" or self._post.is_in_ring(hello.peer, message.ring)
+        return hello.role == "gateway"
+
+    def _take_hearsay(self, plan: Plan, now_s: float) -> None:
+        """A peer may bring a plan sooner than etcd does."""
+        if found := _flaw(plan, self._me, self._config):
+            raise ProtocolError(found)
+        if plan.version <= self._etcd_version + MAX_VERSION_LEAP:
+            if plan.version > self._hearsay_version:
+                self._hearsay_version, self._hearsay_s = plan.version, now_s
+            self._learn(plan, now_s)
+
+    def unconfirmed_version(self, now_s: float) -> int:
+        """Of a plan that etcd has not borne out, or 0. Once published, true plans are numbered above it."""
+        doubtful = self._hearsay_version > self._etcd_version and now_s - self._hearsay_s > CONFIRM_WITHIN_S
+        return self._hearsay_version if doubtful else 0
 
     def on_callee_beat(self, peer: Peer, now_s: float) -> None:
         self._post.sentry.hear_callee(peer, now_s)
@@ -96,7 +135,9 @@ class Dispatcher:
             self._shell.engine.restart_mirror()
 
     def beat(self, now_s: float) -> tuple[Suspicion, ...]:
-        """Returns the suspicions to publish."""
+        """Returns the suspicions to publish. Raises UnfitError."""
+        ours = self._post.assignment
+        self._watchdog.check(self._shell.engine.task, ours.seat.cost if ours else Cost(0, 0), now_s)
         self._shell.links.beat(now_s)
         self._shell.callers.beat(now_s)
         self._pace_mirror()
@@ -130,15 +171,9 @@ class Dispatcher:
         self._occupant.standby_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
 
 
-def _check_plan(plan: Plan, me: Member, config: Config) -> None:
-    """Refuse a plan that a peer passed on, but that no planner would have made."""
-    edges = [0, *(seat.stop_layer for seat in plan.seats)]
-    tiled = all(
-        edge == seat.first_layer < seat.stop_layer for edge, seat in zip(edges, plan.seats, strict=False)
-    )
-    if plan.seats and not (tiled and edges[-1] == config.layers):
-        raise ProtocolError("the plan's seats are not this model's layers")
+def _flaw(plan: Plan, me: Member, config: Config) -> str | None:
     for seat in plan.seats:
         cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(seat.layers))
-        if me.peer in (seat.worker, seat.standby) and not 0 < cache_bytes <= me.memory_bytes:
-            raise ProtocolError("the plan's cache does not fit this worker")
+        if me.peer in (seat.worker, seat.standby) and cache_bytes > me.memory_bytes:
+            return "the plan's cache does not fit this worker"
+    return flaw(plan, config.layers)

@@ -1,6 +1,7 @@
 """The thread that computes. It alone touches the model, so a long step never delays a heartbeat."""
 
 import asyncio
+import itertools
 import queue
 import threading
 import time
@@ -11,6 +12,7 @@ from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import ProtocolError
 from relay.worker.assignment import Assignment
 from relay.worker.stage_runner import StageRunner
+from relay.worker.watchdog import Task
 
 MAX_WAITING = 65536  # Past this, a peer that sends more loses its connection.
 _LONGEST_WAIT_S = 1.0
@@ -30,6 +32,8 @@ class Engine:
         self._loop = asyncio.get_running_loop()
         self._inbox: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._crashed: asyncio.Future[None] = self._loop.create_future()
+        self._numbers = itertools.count()
+        self.task: Task | None = None
 
     async def run(self) -> None:
         """Ends only by raising what the thread raised."""
@@ -42,6 +46,7 @@ class Engine:
 
     def assign(self, assignment: Assignment | None) -> None:
         def take_seat() -> None:
+            self.task = Task(next(self._numbers), is_loading=True)
             self._occupant.prepare(assignment)
             self._occupant.assign(assignment, time.monotonic())
 
@@ -71,6 +76,7 @@ class Engine:
         try:
             while True:
                 self._read_inbox()
+                self.task = Task(next(self._numbers))
                 self._emit(self._occupant.advance(time.monotonic()))
         except Exception as error:
             if not self._loop.is_closed():
@@ -80,10 +86,12 @@ class Engine:
         """Until it is empty and the occupant has something to do."""
         for _ in range(_MAX_BETWEEN_STEPS):
             wait_s = min(max(self._occupant.wake_s - time.monotonic(), 0), _LONGEST_WAIT_S)
+            self.task = None
             try:
                 task = self._inbox.get(timeout=wait_s)
             except queue.Empty:
                 return
+            self.task = Task(next(self._numbers))
             task()
 
     def _emit(self, effects: list[Effect]) -> None:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from relay.backend.layers import set_threads
 from relay.control import wire
+from relay.control.fingerprint import worker_fingerprint
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
@@ -36,6 +37,7 @@ from relay.worker.loading import load, time_one_layer
 from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
 from relay.worker.warm import warm
+from relay.worker.watchdog import UnfitError
 
 DRAIN_LIMIT_S = 600.0
 _DRY_S = 2.0  # Long enough for every gateway to have heard that the ring is draining.
@@ -67,7 +69,7 @@ class WorkerSettings:
 
 async def serve(settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
-    credentials = Credentials.load(settings.tls_dir)
+    credentials = Credentials.load(settings.tls_dir, settings.name)
     set_threads(settings.threads)
     checkpoint = open_checkpoint(settings.model)
     heads = None if settings.speculation.mode == "off" else load_heads(checkpoint, settings.heads)
@@ -77,7 +79,7 @@ async def serve(settings: WorkerSettings) -> None:
         Peer(settings.name, secrets.randbits(63), settings.site, settings.advertise),
         "worker",
         os.getpid(),
-        checkpoint.fingerprint(),
+        worker_fingerprint(checkpoint),
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
         memory_bytes=settings.memory_bytes,
     )
@@ -85,7 +87,11 @@ async def serve(settings: WorkerSettings) -> None:
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
-    await Worker(settings, credentials, member, occupant, checkpoint.config).run()
+    try:
+        await Worker(settings, credentials, member, occupant, checkpoint.config).run()
+    except* UnfitError as unfit:
+        log.error(str(unfit.exceptions[0]))
+        os._exit(1)  # An orderly exit might wait for the very thread that has hung.
 
 
 class Worker:
@@ -99,7 +105,7 @@ class Worker:
         occupant: StageRunner,
         config: Config,
     ) -> None:
-        self._settings, self._credentials = settings, credentials
+        self._settings, self._credentials, self._soundness = settings, credentials, occupant.soundness
         self._post = Assignments(me.peer, settings.suspect_after_s)
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
         self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
@@ -162,8 +168,13 @@ class Worker:
             idle_s = idle_s + BEAT_S if idle else 0
 
     async def _beat(self) -> None:
+        non_finite_steps = 0
         while True:
+            if non_finite_steps != (non_finite_steps := self._soundness.events):
+                log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._switchboard.beat(time.monotonic())
+            if version := self._switchboard.unconfirmed_version(time.monotonic()):
+                self._publish(version_seen=version)
             if suspicions != self._membership.member.suspicions:
                 log.warning("the stage before this one", silent=[each.suspect.name for each in suspicions])
                 self._publish(suspicions=suspicions)
@@ -179,7 +190,7 @@ class Worker:
         self._switchboard.on_view(view, time.monotonic())
 
     def _on_message(self, caller: Caller, message: wire.Message) -> None:
-        self._switchboard.on_message(caller.hello.peer, caller.number, message, time.monotonic())
+        self._switchboard.on_message(caller.hello, caller.number, message, time.monotonic())
 
     def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
         self._switchboard.on_callee_beat(peer, time.monotonic())

@@ -5,6 +5,7 @@ No I/O and no clock: the shell calls `advance` whenever it has delivered somethi
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from relay.control.wire import ToStage
@@ -12,8 +13,9 @@ from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
 from relay.ring.last_stage import LastStage
 from relay.ring.machine import Effect, GatewayId, Machine, Mirror, Reply, Work
-from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, Submit, Verdicts
 from relay.ring.solo import Solo
+from relay.ring.soundness import Soundness
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
 from relay.worker.assignment import Assignment
@@ -29,6 +31,7 @@ class StageRunner:
     ) -> None:
         """`load` takes layers and a capacity in pages. `layer_cost` is the least that a layer takes."""
         self.loaded: Loaded | None = None
+        self.soundness = Soundness()
         self._load, self._speculation, self._layer_cost = load, speculation, layer_cost
         self._assignment: Assignment | None = None
         self._cache: Cache | None = None
@@ -70,7 +73,7 @@ class StageRunner:
     def _take_seat(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
         plan, cost = assignment.plan, assignment.seat.cost
-        cache = self._cache = Cache(self.loaded.layers)
+        cache = self._cache = Cache(self.loaded.layers, self.soundness)
         if assignment.stage == 0:
             costs = [seat.cost for seat in plan.seats]
             proposer = partial(self._speculation.proposer, cache, self.loaded.early_head)
@@ -111,10 +114,8 @@ class StageRunner:
             and self._assignment
             and self._assignment.seat.layers == range(pages.first_layer, pages.stop_layer)
         ):
-            try:
+            with suppress(ValueError):  # Of another size, as under another drafter: we will run them instead.
                 self.loaded.layers.import_pages(pages.keys, pages.contents)
-            except ValueError as error:
-                raise ProtocolError(str(error)) from None
 
     def disconnect(self, source: GatewayId) -> None:
         if self._head:

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from relay.control.plan import Plan, View
+from relay.control.plan_checks import PlanAudit
 from relay.control.planner.draft import Draft
 from relay.control.planner.evidence import Evidence
 from relay.control.planner.forming import form_ring
@@ -18,12 +19,13 @@ DRAIN_S = 60.0  # Streams still on a surplus ring after this move to another.
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._evidence = Evidence()
+        self._audit, self._evidence = PlanAudit(settings.layers), Evidence()
         self._beyond_repair = Stopwatch[int]()  # Both by generation.
         self._surplus = Stopwatch[int]()
 
     def decide(self, view: View, now_s: float) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes."""
+        view = self._audit.vet(view)
         self._evidence.observe(view, now_s)
         draft = Draft(view, self._evidence, self.settings)
         self._repair(draft, now_s)

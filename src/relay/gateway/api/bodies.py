@@ -132,6 +132,7 @@ class Resume(Body):
     model_config = ConfigDict(extra="ignore")  # So that an error's `committed` can be sent back as it is.
 
     token_ids: TokenIds
+    system_fingerprint: str | None = None  # Of the stream so far. A gateway with another refuses.
 
 
 class StreamOptions(Body):

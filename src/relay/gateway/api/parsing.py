@@ -111,6 +111,9 @@ def _check(body: GenerationBody, ask: _Ask, model: ServedModel) -> None:
     if body.resume is None:
         return
     model.check_tokens("resume", body.resume.token_ids)
+    if body.resume.system_fingerprint not in (None, model.system_fingerprint):
+        problem = f"this gateway's system_fingerprint is {model.system_fingerprint}, so its tokens may differ"
+        raise bad_field("resume", problem, "fingerprint_mismatch")
     if choices > 1:
         raise bad_field("resume", "continues one choice; send each choice alone, with its own seed")
     if body.seed is None and body.temperature > 0:

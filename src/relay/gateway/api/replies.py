@@ -46,6 +46,7 @@ class Reply(ABC):
             "object": self.chunk_object if order.body.stream else self.whole_object,
             "created": int(time.time()),
             "model": model.name,
+            "system_fingerprint": model.system_fingerprint,
             "seed": order.seed,
         }
 
@@ -66,6 +67,7 @@ class Reply(ABC):
             for choice in self._order.choices
         ]
         fields: Json = {"committed": prefixes[0], "seed": self._order.seed}
+        fields["system_fingerprint"] = self._heading["system_fingerprint"]
         if len(prefixes) > 1:
             fields["choices"] = [
                 {"index": choice.index, "seed": choice.seed, "committed": prefixes[choice.index]}

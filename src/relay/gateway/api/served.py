@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 
+from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.spelling import spell_tokens
@@ -29,6 +30,8 @@ class ServedModel:
         ]
         source = checkpoint.chat_template
         self._chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
+        self.fingerprint = gateway_fingerprint(checkpoint, source)
+        self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def check_name(self, name: str | None) -> None:
         if name not in (None, self.name):

@@ -29,6 +29,7 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
         lambda ring: ring.tally.abandoned_rows,
     ),
     "relay:rebuilds": ("Epochs opened by a gap or an overdue verdict.", lambda ring: ring.tally.rebuilds),
+    "relay:spoiled_sequences": ("Run again after a non-finite value.", lambda ring: ring.tally.spoiled),
     "relay:fenced_windows": (
         "Stale windows dropped.",
         lambda ring: sum(load.fenced_windows for load in ring.loads),
@@ -61,6 +62,10 @@ _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:stage_busy_ratio": ("Share of its time that a stage is running.", lambda load: load.busy_share),
     "relay:stage_held_seconds": ("The latest batch's time at a stage.", lambda load: load.held_s),
     "relay:stage_used_pages": ("Cache pages that open requests hold.", lambda load: load.used_pages),
+    "relay:stage_non_finite_steps": (
+        "Steps that gave a NaN on this worker.",
+        lambda load: load.non_finite_steps,
+    ),
     "relay:link_row_seconds": ("A row's time on the link into a stage.", lambda load: load.link_row_s),
     "relay:link_queue_seconds": ("That link's delay beyond its least.", lambda load: load.link_queue_s),
 }

@@ -5,6 +5,7 @@ are expected to gain more than that. At a high price it does not even keep its m
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from relay.ring.cache import Cache, Ran, pick
 from relay.ring.drafting.forest import Forest
 from relay.ring.drafting.proposer import Review
 from relay.ring.machine import Work
-from relay.ring.messages import ProtocolError, Verdicts, Window
+from relay.ring.messages import Verdicts, Window
 from relay.ring.token_budget import TokenBudget
 from relay.speculation.interface import EarlyHead
 
@@ -81,8 +82,6 @@ class Drafter:
             count += len(verified.slots)
         if not kept:
             return
-        try:
+        with suppress(ValueError):  # The last stage has another drafter, which may cost speed and no more.
             feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(count, -1)[kept].tobytes()
             self._head.absorb(np.array(handles, np.int32), np.array(slots, np.int32), feedback)
-        except ValueError as error:
-            raise ProtocolError(f"the tail's feedback does not fit the early head: {error}") from None

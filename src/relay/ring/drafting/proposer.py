@@ -33,7 +33,7 @@ class Proposer:
     def end(self, sequence: Sequence) -> None: ...
 
     def absorb(self, verdicts: Verdicts) -> None:
-        """Take the tail's feedback, before its verdicts are applied. Raises ProtocolError."""
+        """Take the tail's feedback, before its verdicts are applied."""
 
     def learn(self, sequence: Sequence, token: int) -> None:
         """A true token is about to be committed."""

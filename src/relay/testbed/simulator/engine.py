@@ -10,6 +10,7 @@ from relay.ring.machine import Effect
 from relay.testbed.simulator.world import Action, Process
 from relay.worker.assignment import Assignment
 from relay.worker.stage_runner import StageRunner
+from relay.worker.watchdog import Task
 
 
 class Engine:
@@ -20,11 +21,16 @@ class Engine:
         self._occupant, self._perform = occupant, perform
         self._inbox: deque[Action] = deque()
         self._wake_s = math.inf
-        self._stalled_until_s = 0.0
+        self._stalls, self._stalled_until_s = 0, 0.0
 
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
+        self._stalls += 1
         self._stalled_until_s = self._clock.now_s + duration_s
+
+    @property
+    def task(self) -> Task | None:
+        return Task(self._stalls) if self._clock.now_s < self._stalled_until_s else None
 
     def assign(self, assignment: Assignment | None) -> None:
         def take_seat() -> None:
@@ -57,6 +63,8 @@ class Engine:
         if due_s != self._wake_s:
             return  # An earlier waking took this one's place.
         self._wake_s = math.inf
+        if self._clock.now_s < self._stalled_until_s:
+            return self._wake_at(self._stalled_until_s)
         while self._inbox:
             self._inbox.popleft()()
         self._perform(self._occupant.advance(self._clock.now_s))

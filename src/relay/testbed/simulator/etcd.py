@@ -77,6 +77,10 @@ class Etcd:
             self._change(plans=now.view.plans | {plan.ring: plan for plan in plans})
             _check_plans(self.state.view)
 
+    def overwrite(self, plan: Plan) -> None:
+        """As an operator or an intruder might, with no planner's checks."""
+        self._change(plans=self.state.view.plans | {plan.ring: plan})
+
     def _expire(self) -> None:
         for name, expiry_s in list(self._expiries_s.items()):
             if self.up and expiry_s <= self.process.clock.now_s:
@@ -164,7 +168,7 @@ class Session:
 
         if not self._writing:
             self._writing = True
-            self.member = replace(self.member, version_seen=self._version_seen)
+            self.member = replace(self.member, version_seen=max(self.member.version_seen, self._version_seen))
             self._request(partial(self._etcd.register, self.member), answered)
 
     def _show(self, state: State) -> None:
@@ -174,7 +178,7 @@ class Session:
         if self.member.role == "worker" and state.view.plans is before.view.plans:
             return
         newly_seated = state.view.generation_of(self.member.peer) > self._version_seen
-        self._version_seen = max([self._version_seen, *(plan.version for plan in state.view.plans.values())])
+        self._version_seen = max(self._version_seen, View(plans=state.view.plans).latest_version)
         if newly_seated:
             self.publish(version_seen=self._version_seen)
         self._on_view(state.view)

@@ -1,8 +1,10 @@
 """What a random run can do to a cluster. Each fault says what it did, and undoes itself in time."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
+from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.simulator.etcd import ETCD
 from relay.testbed.simulator.network import Direction
 from relay.testbed.simulator.simulation import Simulation
@@ -10,6 +12,7 @@ from relay.testbed.simulator.world import Action
 
 # From a blip that must replace nothing, to an absence that outlasts a lease.
 MIN_S, MAX_S = 0.05, 12.0
+HANG_S = 1e6
 
 
 def _victim(sim: Simulation) -> str:
@@ -62,6 +65,46 @@ def stall(sim: Simulation) -> str:
     name, duration_s = sim.rng.choice(list(sim.workers)), sim.rng.uniform(0, 3)
     sim.workers[name].engine.stall(duration_s)
     return f"stall the computing of {name} for {duration_s:.2f} s"
+
+
+def hang(sim: Simulation) -> str:
+    """For longer than any run lasts: only the worker's own watchdog ends it."""
+    name = sim.rng.choice(list(sim.workers))
+    sim.workers[name].engine.stall(HANG_S)
+    return f"hang the computing of {name}"
+
+
+def glitch(sim: Simulation) -> str:
+    name, steps = sim.rng.choice(list(sim.workers)), sim.rng.choice([1, 2, 5])
+    if loaded := sim.workers[name].occupant.loaded:
+        plant_nans(loaded.layers, steps)
+    return f"put a NaN in the next {steps} steps of {name}"
+
+
+def plant_nans(layers: Layers, steps: int) -> None:
+    """As failing memory would."""
+    run, left = layers.run, iter(range(steps))
+
+    def faulty(rows: Rows, states: Floats) -> Floats:
+        outputs = run(rows, states)
+        if next(left, None) is not None:
+            outputs[len(outputs) // 2, 0] = math.nan
+        return outputs
+
+    layers.run = faulty  # type: ignore[method-assign]
+
+
+def mismatch(sim: Simulation) -> str:
+    """A worker comes back with other weights, and later with the right ones."""
+    name = sim.rng.choice(list(sim.workers))
+    sim.crash(name)
+    sim.start_worker(name, sim.node(name).process.site, mismatched=True)
+    return f"give {name} other weights {_later(sim, partial(_reinstall, sim, name))}"
+
+
+def _reinstall(sim: Simulation, name: str) -> None:
+    sim.crash(name)
+    sim.restart(name)
 
 
 def isolate(sim: Simulation) -> str:
@@ -121,6 +164,7 @@ def cancel(sim: Simulation) -> str:
 
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),
+    *(hang, glitch, mismatch),
     *(isolate, cut_link, deafen, reset_links, cut_from_etcd, stop_etcd),
 )
 

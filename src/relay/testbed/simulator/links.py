@@ -4,6 +4,7 @@ from collections.abc import Callable, Container
 from functools import partial
 
 from relay.control import wire
+from relay.control.fingerprint import differences
 from relay.control.plan import Member, Peer, Plan
 from relay.control.silence import DEAD_LINK_S, Silence
 from relay.testbed.simulator.network import End, Network
@@ -126,7 +127,10 @@ class Callers:
     """Those that a worker accepts."""
 
     def __init__(
-        self, me: Peer, on_message: Callable[[Peer, int, wire.Message], None], on_lost: Callable[[int], None]
+        self,
+        me: Member,
+        on_message: Callable[[wire.Hello, int, wire.Message], None],
+        on_lost: Callable[[int], None],
     ) -> None:
         self._me, self._on_message, self._on_lost = me, on_message, on_lost
         self._by_number: dict[int, tuple[wire.Hello, Pulse]] = {}
@@ -136,9 +140,9 @@ class Callers:
 
     def _greet(self, end: End, hello: wire.Message) -> None:
         assert isinstance(hello, wire.Hello), hello
-        if hello.to != self._me:
+        if hello.to != self._me.peer or differences(self._me.fingerprint, [hello.fingerprint]):
             return end.close()
-        self._by_number[end.number] = hello, Pulse(end, partial(self._on_message, hello.peer, end.number))
+        self._by_number[end.number] = hello, Pulse(end, partial(self._on_message, hello, end.number))
         end.on_close = partial(self._closed, end.number)
 
     def _closed(self, number: int) -> None:

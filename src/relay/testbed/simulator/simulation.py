@@ -6,6 +6,8 @@ from functools import partial
 from random import Random
 from typing import Literal
 
+from msgspec.structs import replace
+
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Planner, Settings
@@ -25,10 +27,11 @@ from relay.testbed.simulator.world import Clock, SimulationError
 from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
 
-FINGERPRINT = "simulated"
+FINGERPRINT = "weights=simulated"
 MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.
 PATIENCE_S = 600.0
 DRAIN_POLL_S = 0.05
+RESTART_S = 3.0  # For a supervisor to start a worker again.
 SURVEY_DELAYS = 10  # Connecting to the farthest city, and three pings.
 
 
@@ -144,21 +147,30 @@ class Simulation:
         worker.process.do(partial(worker.session.publish, draining=True))
         worker.process.every(DRAIN_POLL_S, exit_if_drained)
 
-    def start_worker(self, name: str, site: str) -> None:
+    def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
             heads = None if self.speculation.mode == "off" else load_heads(self.checkpoint)
+            if mismatched:
+                raise SimulationError(f"{name} was seated, though it has other weights")
             loaded = load(self.checkpoint, heads, layers, capacity_pages, poison=self.poison)
             return self.after_loading(layers, loaded)
 
-        me = self._member(name, site, "worker")
+        me = replace(
+            self._member(name, site, "worker"), fingerprint="weights=other" if mismatched else FINGERPRINT
+        )
         occupant = StageRunner(load_layers, self.speculation, me.layer_cost)
         worker = self.workers[name] = Worker(
             self.etcd, me, self.checkpoint.config, occupant, self.suspect_after_s
         )
+        worker.on_unfit = partial(self._exit_and_return, name)
         delays_s = {other: self.network.delay_s(site, other) for other in self.profile.sites}
         round_trips_ms = {other: 2000 * delay_s for other, delay_s in delays_s.items()}
         surveyed_s = SURVEY_DELAYS * max(delays_s.values())
         worker.process.after(surveyed_s, lambda: worker.survey(self.etcd.state.view, round_trips_ms))
+
+    def _exit_and_return(self, name: str) -> None:
+        self.crash(name)
+        self.clock.after(RESTART_S, partial(self.restart, name))
 
     def start_gateway(self, name: str, site: str) -> None:
         settings = Settings(

@@ -13,10 +13,11 @@ from relay.testbed.simulator.engine import Engine
 from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Callers, Links
 from relay.testbed.simulator.watchdog import Watchdog
-from relay.testbed.simulator.world import Process
+from relay.testbed.simulator.world import Action, Process
 from relay.worker.assignment import Assignment, Assignments
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.stage_runner import StageRunner
+from relay.worker.watchdog import UnfitError
 
 
 class Worker:
@@ -26,12 +27,13 @@ class Worker:
         self, etcd: Etcd, me: Member, config: Config, occupant: StageRunner, suspect_after_s: float
     ) -> None:
         network = etcd.network
+        self.on_unfit: Action = lambda: None  # It exits.
         self.process = Process(network.clock, me.peer.name, me.peer.site)
         self.occupant, self.post = occupant, Assignments(me.peer, suspect_after_s)
         self.session = Session(etcd, self.process, me, self._on_view)
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self.post, occupant)
         self.engine = Engine(self.process, occupant, self._perform)
-        self.callers = Callers(me.peer, self._on_message, self.engine.disconnect)
+        self.callers = Callers(me, self._on_message, self.engine.disconnect)
         self.links = Links(network, self.process, me, self._on_callee_beat, self._switchboard.on_link_lost)
         self._clock, self._watchdog = network.clock, Watchdog(me.peer.name)
         network.listeners[me.peer.address] = self.process, self.callers.accept
@@ -53,13 +55,18 @@ class Worker:
         """A simulated worker keeps no log."""
 
     def _beat(self) -> None:
-        self.session.publish(suspicions=self._switchboard.beat(self._clock.now_s))
+        try:
+            self.session.publish(suspicions=self._switchboard.beat(self._clock.now_s))
+        except UnfitError:
+            self.on_unfit()
+        if version := self._switchboard.unconfirmed_version(self._clock.now_s):
+            self.session.publish(version_seen=version)
 
     def _on_view(self, view: View) -> None:
         self._switchboard.on_view(view, self._clock.now_s)
 
-    def _on_message(self, peer: Peer, caller: int, message: wire.Message) -> None:
-        self._switchboard.on_message(peer, caller, message, self._clock.now_s)
+    def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
+        self._switchboard.on_message(hello, caller, message, self._clock.now_s)
 
     def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
         self._switchboard.on_callee_beat(peer, self._clock.now_s)

@@ -1,0 +1,57 @@
+"""What nodes must agree on before they work together, as named parts, so that a refusal can say what differs.
+
+A fingerprint reads `protocol=2 weights=9f.. arithmetic=41.. tokenizer=0c..`. Drafters are left out on
+purpose: they decide no token, so nodes with different ones may serve together.
+"""
+
+import hashlib
+from collections.abc import Collection
+
+import msgspec
+
+from relay.model.checkpoint import Checkpoint
+
+PROTOCOL_VERSION = 2  # Raise it when a message, or what one means, changes.
+PROMPTING_VERSION = 1  # Raise it when the same request would become another job: other tokens or settings.
+
+_GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it has no say in these.
+
+
+def worker_fingerprint(checkpoint: Checkpoint) -> str:
+    weights, _, arithmetic = checkpoint.fingerprint().partition("-")
+    tokenizer = _digest(checkpoint.tokenizer().to_str())
+    return f"protocol={PROTOCOL_VERSION} weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
+
+
+def gateway_fingerprint(checkpoint: Checkpoint, chat_template: str | None) -> str:
+    template = _digest([chat_template, sorted(checkpoint.special_tokens.items())])
+    return f"{worker_fingerprint(checkpoint)} template={template} prompting={PROMPTING_VERSION}"
+
+
+def workers_share(fingerprint: str) -> str:
+    """The fingerprint of the workers that a gateway with this one can use."""
+    return " ".join(part for part in fingerprint.split() if part.partition("=")[0] not in _GATEWAY_PARTS)
+
+
+def system_fingerprint(fingerprint: str) -> str:
+    """For clients: under the same one, the same request gives the same tokens. The protocol decides none."""
+    return "fp_" + _digest(sorted(item for item in _parts(fingerprint).items() if item[0] != "protocol"))
+
+
+def differences(ours: str, others: Collection[str]) -> list[str]:
+    """Each part in which none of the `others` agrees with us, in words. Empty if we may join them."""
+    our_parts, their_parts = _parts(ours), [_parts(other) for other in others]
+    found = []
+    for name in our_parts:
+        theirs = [each.get(name) for each in their_parts if name in each or name not in _GATEWAY_PARTS]
+        if theirs and our_parts[name] not in theirs:
+            found.append(f"{name} ({our_parts[name]} here, {theirs[0] or 'none'} there)")
+    return found
+
+
+def _parts(fingerprint: str) -> dict[str, str]:
+    return {name: value for name, _, value in (part.partition("=") for part in fingerprint.split())}
+
+
+def _digest(value: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(value)).hexdigest()[:16]

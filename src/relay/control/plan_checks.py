@@ -1,0 +1,42 @@
+"""Whether a plan is one that a planner could have made. Every node asks, wherever the plan came from."""
+
+from msgspec.structs import replace
+
+from relay.control.plan import MAX_VERSION, Plan, View
+
+
+def flaw(plan: Plan, layers: int | None = None) -> str | None:
+    """What is wrong with the plan, if anything. `layers` is the model's count, where it is known."""
+    if not plan.generation <= plan.version <= MAX_VERSION:
+        return "the plan's version is out of range"
+    if not plan.seats:
+        return None
+    edges = [0, *(seat.stop_layer for seat in plan.seats)]
+    tiled = all(edge == s.first_layer < s.stop_layer for edge, s in zip(edges, plan.seats, strict=False))
+    if not tiled or layers not in (None, edges[-1]):
+        return "the plan's seats are not this model's layers"
+    peers = [peer for seat in plan.seats for peer in (seat.worker, seat.standby) if peer]
+    if len(set(peers)) < len(peers):
+        return "the plan's seats share a worker"
+    return None if plan.capacity_pages else "the plan's KV cache is empty"
+
+
+class PlanAudit:
+    """Shows a planner each flawed plan as a dissolved ring, so that it writes a sound one over it."""
+
+    def __init__(self, layers: int) -> None:
+        self._layers = layers
+        self._latest_version = 0  # Nodes may hold the plan that the flawed one replaced.
+
+    def vet(self, view: View) -> View:
+        versions = (plan.version for plan in view.plans.values() if plan.version <= MAX_VERSION)
+        latest = self._latest_version = max([self._latest_version, *versions])
+        placed: set[object] = set()
+        flawed = {}
+        for ring, plan in sorted(view.plans.items()):
+            workers = {seat.worker for seat in plan.seats}
+            if flaw(plan, self._layers) or workers & placed:
+                flawed[ring] = Plan(ring, latest, latest, seats=(), capacity_pages=0)
+            else:
+                placed |= workers
+        return replace(view, plans=view.plans | flawed) if flawed else view

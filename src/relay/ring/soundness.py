@@ -1,0 +1,78 @@
+"""What a stage does when its own arithmetic gives a NaN or an infinity.
+
+It has three possible causes, and each has its remedy. A glitch is gone when the step is run again. A
+broken machine also fails on a fixed input, and must be replaced. Otherwise the fault lies with one
+sequence, in its cached pages or in the model itself, and that sequence is *spoiled*: its pages leave
+the prefix cache, and all its rows go on as NaN, so that every later stage spoils it too, whatever is
+lost on the way. The last stage samples none of them and tells the first, and the request is run again.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Rows, Sampling
+
+
+def non_finite_rows(states: Floats) -> NDArray[np.bool_]:
+    return np.asarray(~np.isfinite(states).all(axis=1))
+
+
+class Soundness:
+    """One worker's record. It outlives generations; the worker's watchdog reads it from another thread."""
+
+    def __init__(self) -> None:
+        self.events = 0  # Steps that gave a non-finite value from finite inputs.
+        self.glitches = 0  # Those of them that did not when run again.
+        self.is_broken = False
+
+    def run(self, layers: Layers, rows: Rows, inputs: Floats) -> Floats:
+        """As `layers.run`. A row that is still not finite is so through no passing fault of this machine."""
+        outputs = layers.run(rows, inputs)
+        if np.isfinite(outputs).all() or not _is_our_doing(rows, inputs, outputs):
+            return outputs
+        self.events += 1
+        outputs = layers.run(rows, inputs)
+        if not _is_our_doing(rows, inputs, outputs):
+            self.glitches += 1
+        elif layers.used_pages < layers.capacity_pages:
+            self.is_broken |= not _runs_a_plain_row(layers)
+        return outputs
+
+    def sample(
+        self, layers: Layers, states: Floats, draws: Sequence[Draw]
+    ) -> tuple[list[int], list[Logprobs | None]]:
+        """Likewise for `layers.sample`. Raises NonFiniteError."""
+        if (unsound := non_finite_rows(states)).any():
+            raise NonFiniteError(np.flatnonzero(unsound).tolist())
+        try:
+            return layers.sample(states, draws)
+        except NonFiniteError:
+            self.events += 1
+        self.is_broken |= not _samples_a_plain_row(layers)
+        drawn = layers.sample(states, draws)
+        self.glitches += 1
+        return drawn
+
+
+def _is_our_doing(rows: Rows, inputs: Floats, outputs: Floats) -> bool:
+    """Whether a sequence that arrived sound has left unsound."""
+    arrived, left = (set(rows.sequences[non_finite_rows(each)].tolist()) for each in (inputs, outputs))
+    return not left <= arrived
+
+
+def _runs_a_plain_row(layers: Layers) -> bool:
+    sequence, _ = layers.open(1, [])
+    zero = np.zeros(1, np.int32)
+    outputs = layers.run(Rows(zero + sequence, zero, zero + 1), np.ones((1, layers.width), np.float32))
+    layers.close(sequence)
+    return bool(np.isfinite(outputs).all())
+
+
+def _samples_a_plain_row(layers: Layers) -> bool:
+    try:
+        layers.sample(np.ones((1, layers.width), np.float32), [Draw(Sampling(seed=0), 1)])
+    except NonFiniteError:
+        return False
+    return True

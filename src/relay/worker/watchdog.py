@@ -1,0 +1,68 @@
+"""Whether this worker is still fit to serve. No I/O.
+
+Heartbeats come from the event loop, so they go on when the computing thread hangs or computes nonsense,
+and no other node would suspect us. A worker that finds itself unfit therefore exits: its ring replaces
+it as it would any dead stage, and its supervisor starts it afresh, with its weights read again.
+"""
+
+from collections import deque
+from typing import NamedTuple
+
+from relay.control.silence import Silence
+from relay.ring.messages import Cost
+from relay.ring.soundness import Soundness
+
+MIN_HANG_S = 10.0
+# A task has hung once it has taken this many times what a step should, and the longest that one has.
+EXPECTED_STEPS, LONGEST_STEPS = 10, 3
+EXPECTED_STEP_ROWS = 256
+LOADING_LIMIT_S = 1800.0
+MAX_GLITCHES, GLITCH_MEMORY_S = 3, 600.0
+
+
+class UnfitError(Exception):
+    """This worker must stop."""
+
+
+class Task(NamedTuple):
+    """What the computing thread is doing."""
+
+    number: int
+    is_loading: bool = False
+
+
+class Watchdog:
+    def __init__(self, soundness: Soundness) -> None:
+        self._soundness = soundness
+        self._task: Task | None = None
+        self._held = Silence(0)  # It leaves out time in which the whole process was paused.
+        self._longest_s = 0.0
+        self._glitches_s: deque[float] = deque(maxlen=MAX_GLITCHES)
+        self._glitches_seen = 0
+
+    def check(self, task: Task | None, cost: Cost, now_s: float) -> None:
+        """Call at every beat, with what a step of our stage should cost. Raises UnfitError."""
+        self._check_progress(task, cost, now_s)
+        self._check_arithmetic(now_s)
+
+    def _check_progress(self, task: Task | None, cost: Cost, now_s: float) -> None:
+        if task is None or task != self._task:
+            if self._task and not self._task.is_loading:
+                self._longest_s = max(self._longest_s, self._held.seconds)
+            self._task = task
+            self._held.hear(now_s)
+            return
+        steps_s = max(LONGEST_STEPS * self._longest_s, EXPECTED_STEPS * cost.of(EXPECTED_STEP_ROWS))
+        limit_s = LOADING_LIMIT_S if task.is_loading else max(MIN_HANG_S, steps_s)
+        if self._held.tick(now_s) > limit_s:
+            raise UnfitError(f"this worker's computing has hung for {limit_s:.0f} s, so it is stopping")
+
+    def _check_arithmetic(self, now_s: float) -> None:
+        glitches = self._soundness.glitches
+        self._glitches_s += [now_s] * (glitches - self._glitches_seen)
+        self._glitches_seen = glitches
+        repeated = len(self._glitches_s) == MAX_GLITCHES and now_s - self._glitches_s[0] < GLITCH_MEMORY_S
+        if repeated or self._soundness.is_broken:
+            raise UnfitError(
+                "this worker keeps computing non-finite values, so it is stopping: test its memory"
+            )
