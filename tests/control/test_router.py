@@ -4,15 +4,13 @@ from collections import Counter
 
 from relay.backend.interface import Sampling
 from relay.control.router import Candidate, Router
-from relay.ring.messages import Cost, Job, Load, RingStatus, Tally
+from relay.ring.messages import Cost, Job, Load, RingStatus
 
 LOAD = Load(Cost(0.005, 0.00004), 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def ring(number: int, sequences: int = 0, waiting_rows: int = 0, reserved_pages: int = 0) -> Candidate:
-    status = RingStatus(
-        number, 1, True, sequences, 0, waiting_rows, reserved_pages, 1000, 0, 0, (LOAD,), Tally()
-    )
+    status = RingStatus(number, 1, True, sequences, 0, waiting_rows, reserved_pages, 1000, loads=(LOAD,))
     return Candidate(status, 0, 0.01)
 
 

@@ -19,6 +19,7 @@ from relay.ring.drafting.proposer import Proposer
 from relay.ring.gauge import Gauge
 from relay.ring.machine import Announce, Effect, Forward, GatewayId, Reply, Step
 from relay.ring.messages import (
+    MAX_SECONDS,
     Admission,
     Batch,
     Commit,
@@ -272,7 +273,7 @@ class FirstStage:
             price=self._proposer.price,
             trip_s=pace.trip_s,
             answered=pace.answered,
-            longest_step_s=pace.longest_step_s,
+            longest_step_s=min(pace.longest_step_s, MAX_SECONDS),
             loads=pace.loads,
             tally=copy(self._tally),
         )

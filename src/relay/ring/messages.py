@@ -10,10 +10,12 @@ from msgspec import Meta, Struct, field
 
 from relay.backend.interface import Logprobs, Sampling
 
+MAX_SECONDS = 1e12
+
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Back = Annotated[int, Meta(ge=1, lt=2**31)]
-Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
 Chance = Annotated[float, Meta(ge=0, le=1)]
 Tokens = tuple[Count, ...]
 
