@@ -51,7 +51,7 @@ def replay(
     final = np.concatenate([sample.final for sample in samples]).astype(np.float32)
     hinted, matched = np.concatenate([hints_along(sample.tokens) for sample in samples], axis=1)
     states = layers.run(rows, layers.embed(tokens))
-    early.note(rows, states)
+    early.note(rows, tokens, states)
 
     for end, length, sampling in zip(lengths.cumsum(), lengths, samplings, strict=True):
         at = np.arange(max(end - length, end - OUTPUT_TOKENS - rehearsed), end - OUTPUT_TOKENS)

@@ -46,7 +46,7 @@ def main(threads: int = 1, context: int = 1500, heads: Path | None = None) -> No
         tokens = np.resize(np.array(prompts.draw(rng, context), np.int32), context)
         rows = straight(np.array(layers.open(context, [])[0]), np.arange(context))
         states = layers.run(rows, layers.embed(tokens))
-        early.note(rows, states)
+        early.note(rows, tokens, states)
         columns = *rows[:2], tokens, states, *hints_along(tokens)
         sequences, slots, tokens, states, *hints = (part[-WRITTEN_ROWS:-WINDOW_ROWS] for part in columns)
         early.draft(

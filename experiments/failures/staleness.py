@@ -19,7 +19,7 @@ ARMS = {
     "and the fence drops (ours)": ({}, "C0"),
 }
 SHOWN = (
-    *("median", "windows", "drafts", "stopped", "abandoned_rows", "fenced_windows", "fenced_rows"),
+    *("median", "windows", "drafts", "abandoned_rows", "fenced_windows", "fenced_rows"),
     *("fenced_at_melbourne", "fenced_at_tail", "skipped_rows", "rebuilds"),
 )
 TRIALS = [case._replace(**changes) for case in CASES.values() for changes, _ in ARMS.values()]

@@ -48,8 +48,8 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         profile = replace(profile, hops_ms=(trial.hop_ms,) * 4)
     machines, repairs = _later_stages(trial), Repairs(REPAIR_TRIPS.get(trial.arm, 0))
     if trial.arm in REPAIR_TRIPS:
-        proposer = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
-        speculation = SimpleNamespace(proposer=lambda *_: proposer)
+        policy = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
+        speculation = SimpleNamespace(policy=lambda *_: policy)
         machines["FirstStage"] = partial(RepairingHead, repairs)
     else:
         speculation = Speculation.parse(trial.arm)
@@ -62,7 +62,6 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         "accepted_share": tally.accepted / max(tally.drafts, 1),
         "windows": tally.windows,
         "drafts": tally.drafts,
-        "stopped": tally.stopped,
         "abandoned_rows": tally.abandoned_rows,
         "fenced_windows": sum(load.fenced_windows for load in loads),
         "fenced_rows": sum(load.fenced_rows for load in loads),

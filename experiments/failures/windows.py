@@ -5,40 +5,39 @@ It is treated kindly. Its drafts beyond the tail's cost nothing, and its repair 
 
 from dataclasses import dataclass
 
+from experiments.traced.backend import PlayedHead
 from experiments.traced.record import Trace
-from relay.ring.drafting.fixed import Fixed
-from relay.ring.drafting.proposer import Wants
 from relay.ring.first_stage import FirstStage
 from relay.ring.sequence import Sequence
+from relay.speculation.tree.budget import RULES, DraftPlan
+from relay.speculation.tree.selection import Terms
 
 WINDOW = 8
+ANY_ROOM = 10**6
 
 
-class OneWindow(Fixed):
+class OneWindow:
     """Each true token leaves with a whole window of drafts, whatever the load."""
 
-    def __init__(self) -> None:
-        super().__init__(WINDOW)
-
-    def fill(self, room, backlog_s, taken, now_s) -> None:
-        for sequence in taken:
-            if sequence.root is not None:
-                self._extend(sequence, sequence.root, self._short.pop(sequence, []), WINDOW)
+    def plan(self, forest, conditions) -> DraftPlan:
+        forest.grow_chains(WINDOW, ANY_ROOM, conditions.now_s)
+        return DraftPlan(forest.drafts(), wants_late_draft=True)
 
 
-class OneSyntheticWindow(OneWindow):
+class OneSyntheticWindow:
     """Its drafts are a synthetic trace's."""
 
     def __init__(self, traces: list[Trace]) -> None:
-        super().__init__()
-        self._traces = traces
+        self._drafter = PlayedHead(traces, "early", 0, 0)
 
-    def wants(self, sequence: Sequence) -> Wants:
-        return Wants()
-
-    def _propose(self, sequence: Sequence, path, late_drafts) -> list[int]:
-        trace = self._traces[sequence.job.sampling.seed]
-        return trace.early.tokens[len(sequence.text) - len(trace.prompt) :, 0][:WINDOW].tolist()
+    def plan(self, forest, conditions) -> DraftPlan:
+        terms = Terms(0.0, ANY_ROOM, 0.0, 0.0, False, float(conditions.now_s), RULES)
+        for length in range(1, WINDOW + 1):
+            queries = forest.queries(terms, row_cost=-1.0)
+            if queries.draws:
+                forest.take_choices(queries, self._drafter.draft(queries.draws))
+            forest.grow_chains(length, ANY_ROOM, conditions.now_s)
+        return DraftPlan(forest.drafts())
 
 
 @dataclass
@@ -60,23 +59,23 @@ class RepairingHead(FirstStage):
         self._drafts |= {each.sequence: each.start + len(each.tokens) - each.given for each in windows}
         return super()._send(windows, *arguments)
 
-    def _commit(self, sequence, verdict, now_s):
-        early = len(verdict.tokens) < self._drafts[sequence.number]
-        commit = super()._commit(sequence, verdict, now_s)
-        self._repairs.early_rejects += early
-        if early and self._repairs.trips and not sequence.finished:
-            self._backlog.discard(sequence)
-            self._held[sequence] = self._pace.serial + 1, self._repairs.trips
-        return commit
-
     def receive(self, message, now_s):
+        scheduler = self._scheduler
+        sequences = [scheduler._sequences.get(verdict.sequence) for verdict in message.verdicts]
         effects = super().receive(message, now_s)
+        next_serial = scheduler.budget.serial + 1
+        for sequence, verdict in zip(sequences, message.verdicts, strict=True):
+            early = sequence is not None and len(verdict.tokens) < self._drafts[sequence.number]
+            self._repairs.early_rejects += early
+            if early and self._repairs.trips and not sequence.finished:
+                scheduler.queue.discard(sequence)
+                self._held[sequence] = next_serial, self._repairs.trips
         for sequence, (serial, trips) in list(self._held.items()):
-            if serial <= self._pace.answered and trips > 1:
-                self._held[sequence] = self._pace.serial + 1, trips - 1
-            elif serial <= self._pace.answered:
+            if serial <= scheduler.budget.answered and trips > 1:
+                self._held[sequence] = next_serial, trips - 1
+            elif serial <= scheduler.budget.answered:
                 del self._held[sequence]
-                self._backlog.add(sequence, now_s)
-        if not self._running and any(serial > self._pace.serial for serial, _ in self._held.values()):
-            effects.append(self._send([], b"", now_s, now_s))
+                scheduler.queue.add(sequence, now_s)
+        if not self._running and any(serial == next_serial for serial, _ in self._held.values()):
+            effects.append(self._send((), b"", now_s, now_s))
         return effects

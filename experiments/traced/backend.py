@@ -39,11 +39,11 @@ class Played:
 
 
 class PlayedHead:
-    """An `EarlyHead` or a `LateHead`, charged as the real one is."""
+    """An `Drafter` or a `LateHead`, charged as the real one is."""
 
     def __init__(self, traces: list[Trace], which: str, draft_share: float, other_share: float) -> None:
         self.draft_share, self.note_share, self.feedback_share = draft_share, other_share, other_share
-        self._choices = Choices(*map(np.concatenate, zip(*(getattr(t, which) for t in traces), strict=True)))
+        self._choices = list(map(np.concatenate, zip(*(getattr(t, which)[:2] for t in traces), strict=True)))
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
         self._offsets = [int(start) - len(trace.prompt) for start, trace in zip(starts, traces, strict=False)]
 

@@ -55,7 +55,7 @@ def _record(request: Request) -> dict[str, np.ndarray]:
     rows = Rows(np.full_like(slots, ours), slots, np.ones_like(slots))
     states = first.layers.run(rows, first.layers.embed(text))
     finals = rest.layers.run(rows._replace(sequences=np.full_like(slots, theirs)), states)
-    first.early_head.note(rows, states)
+    first.early_head.note(rows, text, states)
     followers, lengths = hints_along(text)
     early, fed = [], 0
     for last in range(len(prompt) - 1, len(text) - 1):

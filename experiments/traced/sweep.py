@@ -1,9 +1,9 @@
 """Compare settings of the ring's constants, each against speculation off.
 
-    python -m experiments.traced.sweep TRACES steady,storm:lan,steady:harbourline:1 '' pace._PRICE_SCALE=2
+    python -m experiments.traced.sweep TRACES steady,storm:lan,steady:harbourline:1 '' rules.haste=0.2
 
 A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn. An arm is a comma-separated
-list of MODULE.CONSTANT=VALUE in `relay.ring`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
+list of MODULE.CONSTANT=VALUE in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
 """
 
 import ast
@@ -16,9 +16,9 @@ from pathlib import Path
 from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
 from relay.model.checkpoint import open_checkpoint
-from relay.ring.drafting import budget
 from relay.ring.speculation import Speculation
 from relay.speculation.heads import load_heads
+from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 from relay.worker.loading import load
 
@@ -44,7 +44,7 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         if owner == "rules":
             budget.RULES = budget.RULES._replace(**{constant: ast.literal_eval(value)})
             continue
-        target = shares if owner == "shares" else importlib.import_module(f"relay.ring.{owner}")
+        target = shares if owner == "shares" else importlib.import_module(f"relay.{owner}")
         assert hasattr(target, constant), name
         setattr(target, constant, ast.literal_eval(value))
     traces, count = read(folder / f"{workload}.npz"), int(streams or 0)

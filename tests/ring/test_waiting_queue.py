@@ -11,8 +11,7 @@ def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
         submit = Submit(1, number, Job("tenant", prompt, 50, Sampling(0)), committed if number == 200 else ())
         sequence = Sequence(number, 0, submit, Tally(), now_s=0)
         backlog.add(sequence, now_s=0)
-    backlog.take(room=100, max_tokens=200, taken={})
-    return sequence.slots
+    return backlog.take(room=100, max_tokens=200).get(sequence, 0)
 
 
 def test_committed_tokens_go_before_a_new_prompt():

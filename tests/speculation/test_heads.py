@@ -58,7 +58,7 @@ class Bench:
 
     def note(self, rows: Rows, tokens: Ints) -> np.ndarray:
         states = self.layers.run(rows, self.layers.embed(tokens))
-        self.early.note(rows, states)
+        self.early.note(rows, tokens, states)
         return states
 
     def absorb(self, slots: Ints) -> None:
@@ -80,7 +80,7 @@ class Bench:
         for positions in self.all[-ROWS:].reshape(-1, run):
             self.absorb(self.all[fed : (fed := positions[0])])
             parts.append(self.draft(positions))
-        return Choices(*map(np.concatenate, zip(*parts, strict=True)))
+        return Choices(*map(np.concatenate, zip(*(part[:2] for part in parts), strict=True)))
 
 
 @pytest.fixture
@@ -192,7 +192,7 @@ def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:
 
 def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
     bench.states[:] = np.nan
-    tokens, chances = bench.draft(bench.all[:4])
+    tokens, chances, _ = bench.draft(bench.all[:4])
     assert ((tokens >= 0) & (tokens < TOY.config.vocabulary)).all()
     assert ((chances >= 0) & (chances <= 1)).all()
 

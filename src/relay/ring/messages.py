@@ -214,7 +214,6 @@ class Tally(Struct):
     windows: Id = 0  # That held a draft.
     drafts: Id = 0
     accepted: Id = 0
-    stopped: Id = 0  # Drafts that the early head kept from leaving.
     rejects: Id = 0
     abandoned_rows: Id = 0  # In flight when their epoch ended.
     rebuilds: Id = 0  # Epochs opened by a gap or an overdue verdict.

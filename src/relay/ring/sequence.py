@@ -1,19 +1,19 @@
-"""The head's record of one sequence: its committed text, and the tree of drafts in flight beyond it.
+"""The first stage's record of one sequence: its committed text, and how its rows are numbered in this epoch.
 
-What must always hold: `root`, when there is one, is the slot of the last committed token, and every
-row in flight that may still be true descends from it. Without one, committed rows are waiting to go.
+What must always hold: either its last committed token is in flight, as the root of any drafts, or committed
+rows are waiting to go. The drafts themselves are in `speculation.tree`.
 """
 
 from array import array
+from collections.abc import Iterable
 from hashlib import blake2b
 from typing import Literal
 
-from msgspec.structs import replace
-
-from relay.backend.interface import PAGE_SLOTS
+from relay.backend.interface import PAGE_SLOTS, Logprobs
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.machine import GatewayId
-from relay.ring.messages import Opening, Submit, Tally, TraceEvent, Window
+from relay.ring.messages import Commit, Opening, Submit, Tally, Tokens, TraceEvent, Window
+from relay.speculation.tree.forest import Drafts, Outcome
 
 _KEY_BYTES = 16
 
@@ -31,16 +31,11 @@ class Sequence:
         self.limit_slots = self.total + SPARE_SLOTS
         self.epoch = 0
         self.slots = 0  # Handed out in this epoch.
-        self.root: int | None = None
-        self.window_start = 0  # The first slot of the next window.
         self.last_serial = 0  # Of the batch that took the latest window.
-        self.trace: list[TraceEvent] = []
+        self._has_root = False
+        self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
         self._given = 0  # The committed offset, as this epoch's windows state it.
-        self._children: dict[int, dict[int, int]] = {}  # The slots of drafts, by parent and token.
-        self._positions: dict[int, int] = {}  # Of the root's and the drafts' slots.
-        self._drafts: list[int] = []  # For the next window...
-        self._backs: list[int] = []  # ...and how far back the parent of each is.
         self._moved: list[int] = []  # Accepted slots that are not at their positions.
         self._rollback: tuple[int, ...] | None = None
         self._opening_due = False
@@ -59,11 +54,7 @@ class Sequence:
     @property
     def unsent(self) -> int:
         """Committed rows that are waiting to go."""
-        return len(self.text) - self.slots if self.root is None else 0
-
-    def drafts_after(self, slot: int) -> dict[int, int]:
-        """Their slots, by token."""
-        return self._children.get(slot, {})
+        return 0 if self._has_root else len(self.text) - self.slots
 
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
@@ -82,40 +73,27 @@ class Sequence:
 
     def _open_epoch(self, start: int, moved: tuple[int, ...]) -> None:
         self.epoch += 1
-        self.slots = self.window_start = start
-        self.root, self._rollback, self._moved = None, moved, []
+        self.slots = start
+        self._has_root, self._rollback, self._moved = False, moved, []
         # The windows that this epoch fences may have carried keys.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
-    def take_committed(self, rows: int) -> None:
-        """Put committed rows into the next window."""
-        assert 0 < rows <= self.unsent, (rows, self.unsent)
-        self.slots += rows
-        self._given = len(self.text)
-        if self.slots == len(self.text):
-            self.root = self.slots - 1
-            self._children, self._positions = {}, {self.root: self.root}
-
-    def add_draft(self, parent: int, token: int) -> int:
-        """Put a draft into the next window, after the slot `parent`. Returns its own slot."""
-        slot, siblings = self.slots, self._children.setdefault(parent, {})
-        assert token not in siblings and slot < self.limit_slots, (token, slot)
-        siblings[token], self._positions[slot] = slot, self._positions[parent] + 1
-        self._drafts.append(token)
-        self._backs.append(slot - parent)
-        self.slots += 1
-        return slot
-
-    def cut_window(self, now_s: float, wants_draft: bool, wants_feedback: bool) -> Window:
-        start, drafts, backs, keys = self.window_start, self._drafts, self._backs, self.keys()
-        committed = self.text[start : self.slots - len(drafts)]
+    def cut_window(
+        self, committed: int, drafts: Drafts, wants_draft: bool, wants_feedback: bool, now_s: float
+    ) -> Window:
+        """The next so many `committed` rows, and then the `drafts`."""
+        assert 0 <= committed <= self.unsent, (committed, self.unsent)
+        start, keys, count = self.slots, self.keys(), len(drafts.tokens)
+        if committed:
+            self._given, self._has_root = len(self.text), committed == self.unsent
+        assert not count or (self._has_root and drafts.start == start + committed), (drafts, start, committed)
         window = Window(
             self.number,
             self.epoch,
             start,
-            tokens=(*committed, *drafts),
+            tokens=(*self.text[start : start + committed], *drafts.tokens),
             given=self._given,
-            backs=(*[1] * len(committed), *backs) if sum(backs) > len(backs) else None,
+            backs=(*[1] * committed, *drafts.backs) if sum(drafts.backs) > count else None,
             rollback=self._rollback,
             opening=self._opening() if self._opening_due else None,
             keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,
@@ -123,49 +101,47 @@ class Sequence:
             wants_draft=wants_draft,
             wants_feedback=wants_feedback,
         )
-        self._tally.windows += bool(drafts)
-        self._tally.drafts += len(drafts)
-        self._note("sent", start if committed else self._positions[start], len(window.tokens), now_s)
-        self.window_start, self._drafts, self._backs, self._keys_sent = self.slots, [], [], len(keys)
-        self._rollback, self._opening_due = None, False
+        self._tally.windows += count > 0
+        self._tally.drafts += count
+        self._note("sent", start if committed else drafts.position, committed + count, now_s)
+        self.slots += committed + count
+        self._rollback, self._opening_due, self._keys_sent = None, False, len(keys)
         return window
-
-    def shorten(self, window: Window, rows: int) -> Window:
-        """Take back the last drafts of the window just cut, before it has left."""
-        for offset in range(len(window.tokens) - rows, len(window.tokens)):
-            parent = window.start + offset - (window.backs[offset] if window.backs else 1)
-            del self._children[parent][window.tokens[offset]]
-        self.slots = self.window_start = self.slots - rows
-        self._tally.drafts -= rows
-        self._tally.stopped += rows
-        return replace(window, tokens=window.tokens[:-rows], backs=window.backs and window.backs[:-rows])
 
     def _opening(self) -> Opening:
         sampling = self.job.sampling
         text = tuple(self.text) if sampling.reads_history else ()
         return Opening(self.limit_slots, sampling, len(self.job.prompt), text)
 
-    def commit(self, token: int, now_s: float) -> None:
-        """Take the next true token. If no draft in flight had it, it is the next committed row to go."""
-        self.text.append(token)
-        self._tally.committed += 1
-        if self.root is None:
-            return
-        position, drafts = len(self.text) - 1, self._children.pop(self.root, {})
-        if token in drafts:
-            self.root = drafts[token]
-            if self.root != position:
-                self._moved.append(self.root)
+    def commit(
+        self, tokens: Tokens, logprobs: tuple[Logprobs, ...], outcomes: Iterable[Outcome], now_s: float
+    ) -> Commit:
+        """Take the next true tokens, with what each meant for the draft tree."""
+        offset = len(self.text) - len(self.job.prompt)
+        for token, outcome in zip(tokens, outcomes, strict=True):
+            self.text.append(token)
+            if self._has_root:
+                self._move_root(outcome, now_s)
+        self._tally.committed += len(tokens)
+        trace, self._trace = tuple(self._trace), []
+        return Commit(self.ticket, offset, tokens, logprobs, trace)
+
+    def _move_root(self, outcome: Outcome, now_s: float) -> None:
+        """If no draft in flight had the last token, it is the next committed row to go."""
+        position = len(self.text) - 1
+        if outcome.slot is not None:
+            if outcome.slot != position:
+                self._moved.append(outcome.slot)
             self._tally.accepted += 1
             self._note("accepted", position, 1, now_s)
         elif wrong := self.slots - position:
-            self._tally.rejects += bool(drafts)
+            self._tally.rejects += outcome.drafted
             self._tally.abandoned_rows += wrong
             self._note("rejected", position, 1, now_s)
             self._note("abandoned", position, wrong, now_s)
             self._open_epoch(position, tuple(self._moved))
         else:
-            self.root = None
+            self._has_root = False
 
     def _note(
         self,
@@ -175,4 +151,4 @@ class Sequence:
         now_s: float,
     ) -> None:
         if self.job.trace:
-            self.trace.append(TraceEvent((now_s - self._began_s) * 1000, kind, self.epoch, position, rows))
+            self._trace.append(TraceEvent((now_s - self._began_s) * 1000, kind, self.epoch, position, rows))

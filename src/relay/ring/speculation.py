@@ -3,12 +3,8 @@
 import re
 from typing import Literal, NamedTuple
 
-from relay.ring.cache import Cache
-from relay.ring.drafting.budget import Budget
-from relay.ring.drafting.fixed import Fixed
-from relay.ring.drafting.proposer import Proposer
-from relay.ring.token_budget import TokenBudget
-from relay.speculation.interface import EarlyHead
+from relay.speculation.interface import Drafter
+from relay.speculation.tree.budget import DraftBudget, DraftPolicy, FixedDepth
 
 MAX_FIXED_DEPTH = 64
 
@@ -17,10 +13,13 @@ class Speculation(NamedTuple):
     mode: Literal["adaptive", "off", "fixed"] = "adaptive"
     depth: int | None = None  # If fixed.
 
-    def proposer(self, cache: Cache, early_head: EarlyHead | None, pace: TokenBudget) -> Proposer:
+    def policy(self, drafter: Drafter | None, layers: int) -> DraftPolicy | None:
+        """For a first stage of so many layers."""
         if self.depth:
-            return Fixed(self.depth)
-        return Budget(pace, cache, early_head) if self.mode == "adaptive" else Proposer()
+            return FixedDepth(self.depth)
+        if self.mode == "off":
+            return None
+        return DraftBudget(drafter.draft_share / layers if drafter else None)
 
     @classmethod
     def parse(cls, text: str) -> "Speculation":

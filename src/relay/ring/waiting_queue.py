@@ -1,4 +1,4 @@
-"""Committed rows that are waiting to leave the head, in the order in which they should.
+"""Committed rows that are waiting to leave the first stage, in the order in which they should.
 
 A stream's newest token goes before any prompt. Tenants then take turns, so that one's flood of
 prompts delays another's by a step at most.
@@ -6,6 +6,7 @@ prompts delays another's by a step at most.
 
 import heapq
 import math
+from itertools import islice
 
 from relay.ring.sequence import Sequence
 
@@ -51,28 +52,24 @@ class WaitingQueue:
         self._tokens.pop(sequence, None)
         self._prompts.pop(sequence, None)
 
-    def take(self, room: int, max_tokens: int, taken: dict[Sequence, None]) -> int:
-        """Put up to `room` rows into their sequences' next windows. Returns the room that is left."""
+    def take(self, room: int, max_tokens: int) -> dict[Sequence, int]:
+        """Share out up to `room` rows, which the caller must then send. Returns how many each one gets."""
         if any(sequence.has_begun for sequence in self._prompts):
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
-        for _ in range(min(len(self._tokens), max_tokens, room)):
-            sequence = next(iter(self._tokens))
+        taken = dict.fromkeys(islice(self._tokens, max(min(max_tokens, room), 0)), 1)
+        for sequence in taken:
             del self._tokens[sequence]
-            sequence.take_committed(1)
-            taken[sequence] = None
-            room -= 1
+        room -= len(taken)
         while self._turns and room > 0:
             tenant = next(iter(self._turns))
             turn = self._turns.pop(tenant)
             sequence = turn[0][2]
             if sequence in self._prompts:
-                rows = min(sequence.unsent, room)
-                sequence.take_committed(rows)
-                taken[sequence] = None
-                room -= rows
-            if sequence not in self._prompts or not sequence.unsent:
+                taken[sequence] = min(sequence.unsent, room)
+                room -= taken[sequence]
+            if sequence not in self._prompts or taken[sequence] == sequence.unsent:
                 self._prompts.pop(sequence, None)
                 heapq.heappop(turn)
             if turn:
                 self._turns[tenant] = turn
-        return room
+        return taken

@@ -79,7 +79,7 @@ class Inputs(NamedTuple):
 
 
 class Early:
-    """See `EarlyHead` for what each method promises."""
+    """See `Drafter` for what each method promises."""
 
     def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
         self._layers, self._weights = layers, Weights.load(tensors, shape)
@@ -93,7 +93,7 @@ class Early:
         self.note_share = noting / layer_weights
         self.draft_share = (count_weights(tensors) - noting - looked_up) / layer_weights
 
-    def note(self, rows: Rows, states: Floats) -> None:
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         assert states.shape == (len(rows.slots), self._layers.width), states.shape
         cache, rows = self._layers.cache.slots, kernel_rows(rows)
         note(self._memory, cache, rows, kernel_floats(states), threads())

@@ -12,7 +12,7 @@ from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint, CheckpointError
 from relay.speculation.early import Early
-from relay.speculation.interface import MAX_PLANES, EarlyHead, Hints, LateHead
+from relay.speculation.interface import MAX_PLANES, Drafter, Hints, LateHead
 from relay.speculation.late import Late
 from relay.speculation.parts import Tensors, count_weights, under
 from relay.speculation.shape import Shape
@@ -44,7 +44,7 @@ class Heads:
     def weights(self) -> int:
         return count_weights(self.tensors)
 
-    def early(self, layers: LayerRange) -> EarlyHead:
+    def early(self, layers: LayerRange) -> Drafter:
         """Its kernels are loaded by the time it returns. That borrows a page of the cache."""
         assert layers.layers == range(self.early_layers), (layers.layers, self.early_layers)
         assert layers.cache.slots.planes.shape[1] == layers.count + self.planes
@@ -54,7 +54,7 @@ class Heads:
         rows = Rows(zero + sequence, zero, zero + 1)
         states = layers.run(rows, layers.embed(zero))
         head.skip(rows)
-        head.note(rows, states)
+        head.note(rows, zero, states)
         head.absorb(zero[:0], zero[:0], b"")
         head.draft(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
         layers.close(sequence)

@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 from relay.backend.interface import Draw, Floats, Ints, Rows
 
 CHOICES = 4
+MAX_AHEAD = 3
 MAX_PLANES = 2  # That the early head adds to its stage's cache: its memory's, and one for hindsight.
 
 
@@ -20,14 +21,22 @@ class Hints(NamedTuple):
     lengths: Ints  # Zero where nothing matches; the token then means nothing.
 
 
-class Choices(NamedTuple):
-    """For each row, `CHOICES` drafts at the next token, best first, and the chance that each is right."""
+class Ahead(NamedTuple):
+    """For each row, up to `MAX_AHEAD` tokens to follow its first choice. Each chance assumes those before."""
 
     tokens: Ints
     chances: Floats
 
 
-class EarlyHead(Protocol):
+class Choices(NamedTuple):
+    """For each row, `CHOICES` drafts at the next token, best first, and the chance that each is right."""
+
+    tokens: Ints
+    chances: Floats
+    ahead: Ahead | None = None
+
+
+class Drafter(Protocol):
     """Drafts the token after a row from the first stage's output. Its memory lives in the stage's pages."""
 
     @property
@@ -38,7 +47,7 @@ class EarlyHead(Protocol):
     def draft_share(self) -> float:
         """The share of one layer's weights that `draft` runs."""
 
-    def note(self, rows: Rows, states: Floats) -> None:
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         """Remember rows that the stage has just run, for later drafts to attend to."""
 
     def skip(self, rows: Rows) -> None:

@@ -10,7 +10,7 @@ from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Cost
 from relay.speculation.heads import Heads
-from relay.speculation.interface import EarlyHead, LateHead
+from relay.speculation.interface import Drafter, LateHead
 
 _TIMED_ROWS = 128
 _TIMINGS = 5
@@ -18,7 +18,7 @@ _TIMINGS = 5
 
 class Loaded(NamedTuple):
     layers: Layers
-    early_head: EarlyHead | None = None
+    early_head: Drafter | None = None
     late_head: LateHead | None = None
 
 

@@ -6,7 +6,6 @@ No I/O and no clock: the shell calls `advance` whenever it has delivered somethi
 import math
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 from relay.control.wire import ToStage
 from relay.ring.cache import Cache
@@ -76,9 +75,9 @@ class StageRunner:
         cache = self._cache = Cache(self.loaded.layers, self.soundness)
         if assignment.stage == 0:
             costs = [seat.cost for seat in plan.seats]
-            proposer = partial(self._speculation.proposer, cache, self.loaded.early_head)
+            speculation, drafter = self._speculation, self.loaded.early_head
             self._head = FirstStage(
-                plan.ring, plan.generation, cache, costs, plan.capacity_pages, proposer, now_s
+                plan.ring, plan.generation, cache, costs, plan.capacity_pages, speculation, drafter, now_s
             )
             self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache)
         elif assignment.stage == len(plan.seats) - 1:

@@ -2,13 +2,13 @@
 
 from relay.backend import layers
 from relay.model.checkpoint import open_checkpoint
-from relay.ring.drafting import warm as drafting
 from relay.speculation.heads import load_heads
+from relay.speculation.tree import warm as draft_trees
 
 
 def warm() -> None:
     layers.warm()
-    drafting.warm()
+    draft_trees.warm()
     # Kernels do not depend on a model's shape, so the toy's heads serve for any.
     toy = open_checkpoint()
     if heads := load_heads(toy):

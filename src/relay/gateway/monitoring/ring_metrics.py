@@ -22,7 +22,6 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     "vllm:prefix_cache_queries": ("Prompt rows asked for.", lambda ring: ring.tally.prompt_rows),
     "vllm:prefix_cache_hits": ("Prompt rows found in the prefix cache.", lambda ring: ring.tally.cached_rows),
     "relay:committed_tokens": ("Tokens verified, for all gateways.", lambda ring: ring.tally.committed),
-    "relay:stopped_drafts": ("Drafts that the head kept from leaving.", lambda ring: ring.tally.stopped),
     "relay:rejects": ("Wrong drafts that ended an epoch.", lambda ring: ring.tally.rejects),
     "relay:abandoned_rows": (
         "Rows in flight when their epoch ended.",

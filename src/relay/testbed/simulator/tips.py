@@ -42,7 +42,7 @@ class TippedEarlyHead:
     def __init__(self, tips: Tips) -> None:
         self._tips = tips
 
-    def note(self, rows: Rows, states: Floats) -> None:
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         """It needs no memory."""
 
     def skip(self, rows: Rows) -> None:

@@ -42,11 +42,7 @@ class MatchTable:
         return Odds(self._evidence[bisect_right(_HEAT_STEPS, sampling.temperature)], np.zeros(2, _EVIDENCE))
 
 
-def prior_of_match(length: int) -> float:
-    return length / (length + _EVEN_MATCH)
-
-
-_PRIORS = tuple(map(prior_of_match, _MATCH_STEPS))
+_PRIORS = tuple(length / (length + _EVEN_MATCH) for length in _MATCH_STEPS)
 
 
 @inline

@@ -1,0 +1,244 @@
+"""Decides what each of the first stage's steps carries, and records what comes of it. It runs no model.
+
+What must always hold: every sequence is in the waiting queue, or has its root in flight. If the batch
+that carried the root comes back without its verdict, something was lost, and a new epoch opens.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import islice
+from typing import NamedTuple
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.ring.cache import Cache, pages_for
+from relay.ring.machine import GatewayId, Reply
+from relay.ring.messages import (
+    Admission,
+    Commit,
+    Commits,
+    Cost,
+    ProtocolError,
+    Roster,
+    Submit,
+    Tally,
+    Verdict,
+    Verdicts,
+    Window,
+)
+from relay.ring.sequence import Sequence
+from relay.ring.token_budget import TokenBudget
+from relay.ring.waiting_queue import WaitingQueue
+from relay.speculation.interface import Choices
+from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
+from relay.speculation.tree.forest import Drafts, Forest
+from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.queries import Queries
+
+# A standby is about a trip behind. Starting a resumed stream this far back spares it a gap.
+RESUME_MARGIN_SLOTS = PAGE_SLOTS
+
+
+class StepPlan(NamedTuple):
+    """One step, decided."""
+
+    windows: tuple[Window, ...]
+    noted: tuple[bool, ...]  # For each window: whether the drafter is to remember its rows.
+    queries: Queries | None  # The rows that it is to draft after.
+
+
+class Scheduler:
+    def __init__(
+        self, cache: Cache, costs: list[Cost], capacity_pages: int, policy: DraftPolicy | None, now_s: float
+    ) -> None:
+        """With no `policy`, speculation is off."""
+        self.budget, self.queue, self.tally = TokenBudget(costs, now_s), WaitingQueue(), Tally()
+        self.price = 1.0
+        self.step_rows = self.budget.step_rows(0)
+        self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
+        self._cache, self._capacity_pages = cache, capacity_pages
+        self._policy, self._forest = policy, Forest()
+        self._sequences: dict[int, Sequence] = {}
+        self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
+        self._next_sequence = 0
+        self._ended: list[int] = []
+
+    def __len__(self) -> int:
+        return len(self._sequences)
+
+    @property
+    def roster(self) -> Roster:
+        return Roster(self._next_sequence, frozenset(self._sequences))
+
+    def take_ended(self) -> tuple[int, ...]:
+        """The sequences that have ended since the last call."""
+        ended, self._ended = tuple(self._ended), []
+        return ended
+
+    def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
+        if (gateway, submit.ticket) in self._by_ticket:
+            raise ProtocolError("a ticket was used twice")
+        sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
+        if pages_for(sequence.limit_slots) > self._capacity_pages:
+            return Admission(submit.ticket, "too_large")
+        if not self._cache.has_room(sequence.limit_slots, self._capacity_pages):
+            return Admission(submit.ticket, "full")
+        self._next_sequence += 1
+        self._sequences[sequence.number] = self._by_ticket[gateway, submit.ticket] = sequence
+        held = self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys()).held
+        sequence.rebuild(max(held - RESUME_MARGIN_SLOTS, 0) if submit.committed else held)
+        self.tally.prompt_rows += len(sequence.text)
+        self.tally.cached_rows += held
+        self.queue.add(sequence, now_s)
+        if self._policy and submit.job.speculate:
+            self._forest.add(sequence.number, _stream(sequence))
+        return Admission(submit.ticket, "admitted")
+
+    def cancel(self, gateway: GatewayId, ticket: int) -> None:
+        if sequence := self._by_ticket.get((gateway, ticket)):
+            self._end(sequence)
+
+    def drop_gateway(self, gateway: GatewayId) -> None:
+        for sequence in [sequence for sequence in self._sequences.values() if sequence.gateway == gateway]:
+            self._end(sequence)
+
+    def _end(self, sequence: Sequence) -> None:
+        del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
+        self.queue.discard(sequence)
+        self._forest.remove(sequence.number)
+        self._cache.end(sequence.number)
+        self._ended.append(sequence.number)
+
+    def schedule(self, now_s: float) -> StepPlan | None:
+        """Committed tokens go first, then prompts, then drafts. None if there is nothing to run now."""
+        budget, self.retry_s = self.budget, None
+        if not budget.flowing(now_s):
+            return None
+        self.step_rows = budget.step_rows(self.queue.rows)
+        room = budget.room(self.step_rows, now_s)
+        if room <= 0:
+            self.retry_s = now_s + (self.step_rows / 2 - room) * budget.row_s
+        committed = self.queue.take(room, budget.even_share(len(self)))
+        rows = {sequence.number: count for sequence, count in committed.items()}
+        roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
+        chunked_rows = sum(count for number, count in rows.items() if number not in roots)
+        drafting = self._plan_drafts(roots, room, sum(rows.values()), self.queue.rows - chunked_rows, now_s)
+        windows = tuple(
+            self._cut_window(self._sequences[number], rows.get(number, 0), drafting, now_s)
+            for number in {**rows, **drafting.drafts}
+        )
+        if not windows:
+            return None
+        noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
+        return StepPlan(windows, noted, drafting.queries)
+
+    def _plan_drafts(
+        self, roots: dict[int, int], room: int, committed_rows: int, waiting_rows: int, now_s: float
+    ) -> DraftPlan:
+        if not self._policy:
+            return DraftPlan()
+        budget = self.budget
+        waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
+        self.price = min(budget.price(waiting_s, now_s), 1.0)
+        if not self._forest:
+            return DraftPlan()
+        conditions = Conditions(
+            self.price,
+            budget.draft_room(room, room - committed_rows),
+            budget.last_step_s,
+            budget.step_s / budget.row_s,
+            budget.tokens.per_s(now_s),
+            now_s,
+        )
+        self._forest.begin_step(roots, now_s)
+        return self._policy.plan(self._forest, conditions)
+
+    def _cut_window(self, sequence: Sequence, committed: int, drafting: DraftPlan, now_s: float) -> Window:
+        sequence.last_serial = self.budget.serial + 1
+        speculating = sequence.number in self._forest
+        return sequence.cut_window(
+            committed,
+            drafting.drafts.get(sequence.number, Drafts()),
+            speculating and drafting.wants_late_draft,
+            speculating and drafting.wants_feedback,
+            now_s,
+        )
+
+    def update(self, plan: StepPlan, choices: Choices | None, now_s: float) -> None:
+        """The plan has been run, and the drafter's `choices` are the next step's candidates."""
+        self.budget.on_step(sum(len(window.tokens) for window in plan.windows), now_s)
+        if plan.queries and choices:
+            self._forest.take_choices(plan.queries, choices)
+
+    def on_verdicts(self, message: Verdicts, now_s: float) -> list[Reply]:
+        self.budget.on_answer(message.serial, message.loads, now_s)
+        commits = self._commit(message.verdicts, now_s)
+        for gap in message.gaps:
+            if (sequence := self._sequences.get(gap.sequence)) and gap.epoch == sequence.epoch:
+                self._rebuild(sequence, gap.held, now_s)
+        return commits + self._end_spoiled(message.spoiled)
+
+    def _end_spoiled(self, numbers: tuple[int, ...]) -> list[Reply]:
+        spoiled = [self._sequences[number] for number in set(numbers) if number in self._sequences]
+        for sequence in spoiled:
+            self._end(sequence)
+        self.tally.spoiled += len(spoiled)
+        return [Reply(sequence.gateway, Admission(sequence.ticket, "spoiled")) for sequence in spoiled]
+
+    def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Reply]:
+        news = list(self._news(verdicts))
+        tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
+        self.budget.tokens.add(len(tokens), now_s)
+        outcomes = iter(self._forest.commit(tokens, now_s))
+        commits: dict[GatewayId, list[Commit]] = defaultdict(list)
+        for sequence, verdict, fresh in news:
+            own = verdict.tokens[fresh]
+            commit = sequence.commit(own, verdict.logprobs[fresh], islice(outcomes, len(own)), now_s)
+            commits[sequence.gateway].append(commit)
+            self._after_commit(sequence, verdict, now_s)
+        return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
+
+    def _news(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:
+        """The verdicts that go on from their sequences' text, and which of their tokens are new.
+
+        A verified token is true whichever epoch carried it, so verdicts apply by position.
+        """
+        lengths: dict[Sequence, int] = {}
+        for verdict in verdicts:
+            if sequence := self._sequences.get(verdict.sequence):
+                length = lengths.get(sequence, len(sequence.text))
+                stop = min(verdict.position + len(verdict.tokens), sequence.total)
+                if verdict.position <= length < stop:
+                    lengths[sequence] = stop
+                    yield sequence, verdict, slice(length - verdict.position, stop - verdict.position)
+
+    def _after_commit(self, sequence: Sequence, verdict: Verdict, now_s: float) -> None:
+        self._forest.offer_late_drafts(sequence.number, verdict.drafts)
+        if sequence.finished:
+            self._end(sequence)
+        elif sequence.unsent:
+            self.queue.add(sequence, now_s)
+
+    def rebuild_lost(self, now_s: float) -> None:
+        """Send again the sequences whose last batch has come back without the verdict that was due."""
+        for sequence in self._sequences.values():
+            if not sequence.unsent and sequence.last_serial <= self.budget.answered:
+                self._rebuild(sequence, len(sequence.text), now_s)
+
+    def _rebuild(self, sequence: Sequence, held: int, now_s: float) -> None:
+        sequence.rebuild(min(held, self._cache.tracks[sequence.number].held))
+        self._forest.uproot(sequence.number)
+        self.tally.rebuilds += 1
+        self.queue.add(sequence, now_s)
+
+
+def _stream(sequence: Sequence) -> Stream:
+    job = sequence.job
+    return Stream(
+        job.tenant,
+        job.sampling,
+        sequence.text,
+        len(job.prompt),
+        sequence.total,
+        sequence.limit_slots,
+        job.prediction,
+    )

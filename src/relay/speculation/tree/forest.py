@@ -1,0 +1,241 @@
+"""The draft trees of all speculating sequences, and the way into the compiled code that works on them.
+
+A call costs far more than the work on one tree, so each method covers a whole step or a whole message.
+A step calls `begin_step`, then one way to grow, then `drafts` and `queries`.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.interface import Draw, Floats, Ints, Sampling
+from relay.backend.kernels.jit import kernel
+from relay.speculation.interface import CHOICES, Choices
+from relay.speculation.tree import nodes
+from relay.speculation.tree.nodes import (
+    Stream,
+    Tree,
+    Trees,
+    commit,
+    node_at,
+    plant,
+    pool_late_choices,
+    take_choices,
+    take_run,
+)
+from relay.speculation.tree.odds import MatchTable
+from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
+from relay.speculation.tree.selection import Terms, grow_best_first, grow_chains
+
+MAX_QUERIES = 4096
+
+Table = NDArray[np.int64]
+LateDrafts = Sequence[tuple[int, float]]
+
+
+class Drafts(NamedTuple):
+    """What one step adds to one tree, in consecutive slots."""
+
+    start: int = 0  # The slot of tokens[0]...
+    position: int = 0  # ...and its position.
+    tokens: Sequence[int] = ()
+    backs: Sequence[int] = ()  # From each slot to its parent's.
+
+
+class Outcome(NamedTuple):
+    """What a true token meant for its tree."""
+
+    slot: int | None = None  # Of the draft that had it, which is now the root.
+    drafted: bool = False  # There was a draft at its position, right or wrong.
+
+
+class Forest:
+    """Sequences go by their numbers. Those that were never added may be named too, and have no drafts."""
+
+    def __init__(self) -> None:
+        self._samplings: dict[int, Sampling] = {}
+        self._matches = MatchTable()
+        self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
+        self._late_drafts: dict[int, LateDrafts] = {}
+
+    def __len__(self) -> int:
+        return len(self._samplings)
+
+    def __contains__(self, sequence: int) -> bool:
+        return sequence in self._samplings
+
+    def add(self, sequence: int, stream: Stream) -> None:
+        tree = nodes.make_tree(stream, self._matches.for_request(stream.sampling))
+        if self._trees is None:
+            self._trees = _make_trees(sequence, tree)
+        _put(self._trees, sequence, tree)
+        self._samplings[sequence] = stream.sampling
+
+    def remove(self, sequence: int) -> None:
+        if self._samplings.pop(sequence, None):
+            _remove(self._trees, sequence)
+            self._late_drafts.pop(sequence, None)
+
+    def uproot(self, sequence: int) -> None:
+        """Its rows in flight have been given up."""
+        if sequence in self:
+            _uproot(self._trees, sequence)
+
+    def commit(self, tokens: Sequence[tuple[int, int]], now_s: float) -> list[Outcome]:
+        """Take true tokens, each with its sequence, in order."""
+        if not self or not tokens:
+            return [Outcome()] * len(tokens)
+        outcomes = _commit(self._trees, _table(tokens), float(now_s)).tolist()
+        return [Outcome(slot if accepted else None, bool(drafted)) for accepted, slot, drafted in outcomes]
+
+    def offer_late_drafts(self, sequence: int, drafts: LateDrafts) -> None:
+        """The last stage's, at the token after the committed text."""
+        if drafts and sequence in self:
+            self._late_drafts[sequence] = drafts
+        else:
+            self._late_drafts.pop(sequence, None)
+
+    def begin_step(self, roots: Mapping[int, int], now_s: float) -> None:
+        """`roots` has a slot for each sequence whose last committed token leaves in this step."""
+        late = [(sequence, _padded(drafts)) for sequence, drafts in self._late_drafts.items()]
+        _begin_step(self._trees, _table(list(roots.items())), float(now_s))
+        if late:
+            sequences = np.array([sequence for sequence, _ in late], np.int64)
+            tokens, chances = np.array([drafts for _, drafts in late]).transpose(2, 0, 1)
+            pooled = _pool(self._trees, sequences, tokens.astype(np.int32, "C"), _probabilities(chances))
+            for sequence in sequences[pooled].tolist():
+                del self._late_drafts[sequence]
+
+    def grow_best_first(self, terms: Terms) -> None:
+        grow_best_first(self._trees, terms)
+
+    def grow_chains(self, length: int, room: int, now_s: float) -> None:
+        grow_chains(self._trees, length, room, float(now_s))
+
+    def drafts(self) -> dict[int, Drafts]:
+        """What this step has added, by sequence."""
+        spans, rows = _fresh_drafts(self._trees)
+        (tokens, backs), first, drafts = rows.tolist(), 0, {}
+        for sequence, start, position, count in spans.tolist():
+            own, first = slice(first, first + count), first + count
+            drafts[sequence] = Drafts(start, position, tokens[own], backs[own])
+        return drafts
+
+    def queries(self, terms: Terms, row_cost: float) -> Queries:
+        """The rows whose doubt is worth `row_cost` tokens to settle."""
+        records = np.empty(MAX_QUERIES, QUERY)
+        count, gain, offered = choose_queries(self._trees, terms, row_cost, records)
+        records = records[:count]
+        samplings = [self._samplings[sequence] for sequence in records["sequence"].tolist()]
+        return Queries(records, list(map(Draw, samplings, (records["position"] + 1).tolist())), gain, offered)
+
+    def take_choices(self, queries: Queries, choices: Choices) -> None:
+        """The drafter's answers. Nothing may have been committed since it was asked."""
+        tokens = np.array(choices.tokens, np.int32)
+        _take_choices(self._trees, queries.records, tokens, _probabilities(choices.chances))
+        if ahead := choices.ahead:
+            tokens = np.array(ahead.tokens, np.int32)
+            _take_runs(self._trees, queries.records, tokens, _probabilities(ahead.chances))
+
+
+def _table(pairs: Sequence[tuple[int, int]]) -> Table:
+    return np.array(pairs, np.int64).reshape(-1, 2)
+
+
+def _probabilities(chances: Floats) -> Floats:
+    """A peer's broken states must not put a NaN in the candidates' order."""
+    return np.ascontiguousarray(np.fmin(np.fmax(chances, 0), 1), np.float32)
+
+
+def _padded(drafts: LateDrafts) -> LateDrafts:
+    return [*drafts, *[(0, 0.0)] * CHOICES][: CHOICES - 1]  # One place is the n-gram's.
+
+
+@kernel
+def _make_trees(sequence: int, tree: Tree) -> Trees:
+    return {sequence: tree}
+
+
+@kernel
+def _put(trees: Trees, sequence: int, tree: Tree) -> None:
+    trees[sequence] = tree
+
+
+@kernel
+def _remove(trees: Trees, sequence: int) -> None:
+    del trees[sequence]
+
+
+@kernel
+def _uproot(trees: Trees, sequence: int) -> None:
+    trees[sequence].state[0].has_root = False
+
+
+@kernel
+def _commit(trees: Trees, tokens: Table, now_s: float) -> Table:
+    """For each token: whether a draft had it, that draft's slot, and whether there was any draft."""
+    outcomes = np.zeros((len(tokens), 3), np.int64)
+    for number, (sequence, token) in enumerate(tokens):
+        if sequence in trees:
+            tree = trees[sequence]
+            outcomes[number, 2] = commit(tree, token, now_s)
+            outcomes[number, 0], outcomes[number, 1] = tree.state[0].has_root, tree.state[0].root
+    return outcomes
+
+
+@kernel
+def _begin_step(trees: Trees, roots: Table, now_s: float) -> None:
+    for tree in trees.values():
+        tree.state[0].fresh = tree.state[0].stop
+    for sequence, root in roots:
+        if sequence in trees:
+            plant(trees[sequence], root, now_s)
+
+
+@kernel
+def _pool(trees: Trees, sequences: Table, tokens: Ints, chances: Floats) -> NDArray[np.bool_]:
+    """Returns which of the trees had a root to take the drafts."""
+    pooled = np.zeros(len(sequences), np.bool_)
+    for number, sequence in enumerate(sequences):
+        tree = trees[sequence]
+        if tree.state[0].has_root:
+            pool_late_choices(node_at(tree, tree.state[0].root), tokens[number], chances[number])
+            pooled[number] = True
+    return pooled
+
+
+@kernel
+def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
+    """Sequence, start, position and count for each tree that has grown; and all their tokens and backs."""
+    spans, grown = np.empty((len(trees), 4), np.int64), 0
+    for sequence, tree in trees.items():
+        state = tree.state[0]
+        start = max(state.fresh, state.root + 1)
+        if state.has_root and start < state.stop:
+            span = spans[grown]
+            span[0], span[1] = sequence, start
+            span[2], span[3] = node_at(tree, start).position, state.stop - start
+            grown += 1
+    rows, row = np.empty((2, spans[:grown, 3].sum()), np.int64), 0
+    for sequence, start, _, count in spans[:grown]:
+        tree = trees[sequence]
+        for slot in range(start, start + count):
+            node = node_at(tree, slot)
+            rows[0, row], rows[1, row] = node.token, slot - node.parent
+            row += 1
+    return spans[:grown], rows
+
+
+@kernel
+def _take_choices(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
+    for number, query in enumerate(queries):
+        tree = trees[query.sequence]
+        take_choices(tree, node_at(tree, query.slot), tokens[number], chances[number])
+
+
+@kernel
+def _take_runs(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
+    for number, query in enumerate(queries):
+        take_run(node_at(trees[query.sequence], query.slot), tokens[number], chances[number])

@@ -1,0 +1,306 @@
+"""One sequence's draft tree: its rows in flight, and after each the candidates for the next token.
+
+The *root* is the row of the last committed token. A row's *survival* is the product of the chances from the
+root down to it. What must always hold: while the tree has a root, slots from `root` to `stop` are exactly
+the rows that the stages were sent, with the same tokens and parents. Chances may be wrong; that may not.
+All of this is compiled: see journal/head-time.md.
+"""
+
+import math
+from collections.abc import Sequence
+from hashlib import blake2b
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.interface import Floats, Ints, Sampling
+from relay.backend.kernels.jit import inline, inner
+from relay.speculation.interface import CHOICES, MAX_AHEAD
+from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
+from relay.speculation.tree.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
+
+TREE_SLOTS = 512  # From the root to the newest draft. Nodes are reused in a circle.
+_SPEED_SPAN_S = 2.0
+_MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
+
+_NODE = np.dtype(
+    [
+        ("token", "i4"),
+        ("parent", "i4"),  # A slot.
+        ("position", "i4"),
+        ("survival", "f4"),
+        ("sent_s", "f8"),
+        ("hint", "i4"),  # What the n-gram index says comes next...
+        ("source", "i4"),  # ...from this place in its text...
+        ("matched", "i4"),  # ...after a match this long. Zero if there is none.
+        ("claim", "f4"),  # The drafter's chance for its first choice. Zero until it has been asked.
+        ("children", "i2"),
+        ("choices", "i2"),  # How many of the next three there are.
+        ("tokens", "i4", CHOICES),
+        ("chances", "f4", CHOICES),
+        ("sent", "u1", CHOICES),
+        ("ahead_tokens", "i4", MAX_AHEAD),  # The drafter's run after the first choice...
+        ("ahead_chances", "f4", MAX_AHEAD),  # ...which ends at the first zero here.
+    ],
+    align=True,
+)
+_STATE = np.dtype(
+    [
+        ("total", "i8"),
+        ("limit_slots", "i8"),
+        ("tenant", "i8"),
+        ("has_root", "u1"),
+        ("root", "i8"),
+        ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.
+        ("stop", "i8"),
+        ("speed", "f8"),
+        ("speed_at_s", "f8"),
+    ],
+    align=True,
+)
+Node = Any  # A record of `_NODE`.
+State = Any  # A record of `_STATE`.
+
+
+class Stream(NamedTuple):
+    """What a tree needs to know of its sequence."""
+
+    tenant: str
+    sampling: Sampling
+    text: Sequence[int]  # The committed tokens, prompt first.
+    prompt_length: int
+    total: int  # The length of the text when it is finished.
+    limit_slots: int
+    prediction: Sequence[int] = ()  # Text that the output is expected to resemble.
+
+
+class Tree(NamedTuple):
+    nodes: NDArray[np.void]
+    state: Any  # An array of one `_STATE`.
+    ngrams: NgramIndex
+    odds: Odds
+
+
+Trees = dict[int, Tree]  # By sequence. Numba's own kind of dictionary, which only kernels may touch.
+
+
+def make_tree(stream: Stream, odds: Odds) -> Tree:
+    # The prediction is indexed as if it had once followed the prompt. So drafts start at its
+    # beginning, and find their place in it again after a difference.
+    prompt_end = stream.text[max(stream.prompt_length - LONGEST_MATCH, 0) : stream.prompt_length]
+    preface = [*prompt_end, *stream.prediction] if stream.prediction else []
+    ngrams = index_text([*preface, *stream.text], len(preface) + stream.total)
+    state = np.zeros(1, _STATE)
+    state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, -math.inf
+    state["tenant"] = int.from_bytes(blake2b(stream.tenant.encode(), digest_size=7).digest())
+    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, odds)
+
+
+@inline
+def node_at(tree: Tree, slot: int) -> Node:
+    return tree.nodes[slot % TREE_SLOTS]
+
+
+@inline
+def depth(tree: Tree, node: Node) -> int:
+    return int(node.position - node_at(tree, tree.state[0].root).position)
+
+
+@inline
+def speed(tree: Tree, now_s: float) -> float:
+    """In tokens a second."""
+    state = tree.state[0]
+    return float(state.speed * math.exp(min(state.speed_at_s - now_s, 0) / _SPEED_SPAN_S))
+
+
+@inline
+def can_grow(tree: Tree, node: Node) -> bool:
+    """The last token needs no row: nothing is sampled after it."""
+    state = tree.state[0]
+    return bool(
+        node.position + 2 < state.total and state.stop < min(state.limit_slots, state.root + TREE_SLOTS)
+    )
+
+
+@inner
+def plant(tree: Tree, root: int, now_s: float) -> None:
+    """The last committed token is about to leave, in the slot of its position."""
+    state, node = tree.state[0], node_at(tree, root)
+    state.has_root, state.root, state.fresh, state.stop = True, root, root, root + 1
+    node.position, node.survival, node.sent_s = root, 1, now_s
+    node.source, node.matched = longest_match(tree.ngrams, tree.ngrams.length[0])
+    _take_hint(tree, node)
+
+
+@inner
+def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
+    """Add a draft in the next slot."""
+    state = tree.state[0]
+    parent, node = node_at(tree, parent_slot), node_at(tree, state.stop)
+    state.stop += 1
+    node.token, node.parent, node.position, node.sent_s = token, parent_slot, parent.position + 1, now_s
+    _attach(parent, node)
+    goes_on = parent.matched and parent.hint == token
+    if goes_on and parent.source + 1 < tree.ngrams.length[0]:
+        node.source, node.matched = parent.source + 1, parent.matched + 1
+    else:
+        node.source, node.matched = longest_match(tree.ngrams, _spell_path(tree, node))
+        if goes_on:
+            node.matched = max(node.matched, parent.matched + 1)  # The index stops counting; we do not.
+    _take_hint(tree, node)
+    if token == parent.tokens[0] and parent.ahead_chances[0]:
+        _inherit_run(parent, node)
+    return node
+
+
+@inner
+def _spell_path(tree: Tree, node: Node) -> int:
+    """Write the drafts down to `node` after the index's text. Returns where they end."""
+    length = tree.ngrams.length[0]
+    end: int = length + depth(tree, node)
+    for place in range(end - 1, length - 1, -1):
+        tree.ngrams.text[place] = node.token
+        node = node_at(tree, node.parent)
+    return end
+
+
+@inner
+def _take_hint(tree: Tree, node: Node) -> None:
+    node.claim = node.children = node.choices = node.ahead_chances[0] = 0
+    node.hint = tree.ngrams.text[node.source]
+    if node.matched:
+        _add_choice(node, node.hint, chance_of_match(tree.odds, node.matched))
+
+
+@inner
+def _inherit_run(parent: Node, node: Node) -> None:
+    """The next token of the drafter's run takes the n-gram's place, unless the n-gram is surer."""
+    token, chance = parent.ahead_tokens[0], parent.ahead_chances[0]
+    if node.choices and node.chances[0] > chance and node.hint != token:
+        return
+    node.tokens[0], node.chances[0], node.sent[0], node.choices = token, chance, False, 1
+    for level in range(1, MAX_AHEAD):
+        node.ahead_tokens[level - 1] = parent.ahead_tokens[level]
+        node.ahead_chances[level - 1] = parent.ahead_chances[level]
+    node.ahead_chances[MAX_AHEAD - 1] = 0
+
+
+@inline
+def _add_choice(node: Node, token: int, chance: float) -> None:
+    for choice in range(node.choices):
+        if node.tokens[choice] == token:
+            node.chances[choice] += chance
+            return
+    if node.choices < CHOICES:
+        last = node.choices
+        node.tokens[last], node.chances[last], node.sent[last] = token, chance, False
+        node.choices += 1
+
+
+@inline
+def _attach(parent: Node, node: Node) -> None:
+    parent.children += 1
+    node.survival = 0
+    for choice in range(parent.choices):
+        if parent.tokens[choice] == node.token:
+            parent.sent[choice] = True
+            node.survival = parent.survival * parent.chances[choice]
+
+
+@inner
+def revalue(tree: Tree) -> None:
+    """Bring every survival up to date, and which choices have been sent."""
+    state = tree.state[0]
+    for slot in range(state.root, state.stop):
+        node = node_at(tree, slot)
+        node.children = 0
+        node.sent[:] = False
+        if slot == state.root:
+            node.survival = 1
+        elif node.parent < state.root:  # A sibling of one of its ancestors has been accepted.
+            node.survival = 0
+        else:
+            _attach(node_at(tree, node.parent), node)
+
+
+@inline
+def likeliest(node: Node) -> int:
+    """Which of its choices. It must have one."""
+    best = 0
+    for choice in range(node.choices):
+        best = choice if node.chances[choice] > node.chances[best] else best
+    return best
+
+
+@inline
+def doubt(node: Node) -> float:
+    """The chance that the likeliest next token is wrong."""
+    return float(1 - node.chances[likeliest(node)]) if node.choices else 1.0
+
+
+@inner
+def take_choices(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
+    """The drafter has seen the n-gram's draft too, so its word replaces all others."""
+    best = chance_of_claim(tree.odds, claims[0])
+    rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
+    node.claim, node.choices, node.ahead_chances[0] = claims[0], 0, 0
+    _add_choice(node, tokens[0], best)
+    for choice in range(1, len(tokens)):
+        if claims[choice] >= _MIN_CHANCE:
+            _add_choice(node, tokens[choice], claims[choice] * rest)
+
+
+@inner
+def take_run(node: Node, tokens: Ints, chances: Floats) -> None:
+    for level in range(MAX_AHEAD):
+        known = level < len(tokens)
+        node.ahead_tokens[level] = tokens[level] if known else 0
+        node.ahead_chances[level] = chances[level] if known else 0
+
+
+@inner
+def pool_late_choices(node: Node, tokens: Ints, chances: Floats) -> None:
+    """Add the last stage's odds to the n-gram's, so that their agreement counts for more than either."""
+    if node.claim:
+        return
+    for choice in range(node.choices):
+        node.chances[choice] /= max(1 - node.chances[choice], _MIN_DOUBT)
+    none_of_them = max(1 - chances.sum(), _MIN_DOUBT)
+    for choice in range(len(tokens)):
+        if chances[choice]:
+            _add_choice(node, tokens[choice], chances[choice] / none_of_them)
+    whole = 1 + node.chances[: node.choices].sum()
+    for choice in range(node.choices):
+        node.chances[choice] /= whole
+
+
+@inner
+def commit(tree: Tree, token: int, now_s: float) -> bool:
+    """Take the next true token. A draft that has it becomes the root; without one, the tree has no root.
+
+    Returns whether there was any draft at its position.
+    """
+    state = tree.state[0]
+    state.speed, state.speed_at_s = speed(tree, now_s) + 1 / _SPEED_SPAN_S, now_s
+    append(tree.ngrams, token)
+    if not state.has_root:
+        return False
+    _learn(tree, node_at(tree, state.root), token)
+    drafted = False
+    for slot in range(state.root + 1, state.stop):
+        node = node_at(tree, slot)
+        if node.parent == state.root and node.token == token:
+            state.root = slot
+            return True
+        drafted |= node.parent == state.root
+    state.has_root = False
+    return drafted
+
+
+@inline
+def _learn(tree: Tree, node: Node, token: int) -> None:
+    if node.matched:
+        observe_match(tree.odds, node.matched, node.hint == token)
+    if node.claim:
+        observe_claim(tree.odds, node.claim, node.tokens[0] == token)

@@ -1,0 +1,56 @@
+"""Picks the rows that the drafter should draft after: those whose next token is in doubt, and matters."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from relay.backend.interface import Draw, Ints
+from relay.backend.kernels.jit import kernel
+from relay.speculation.interface import Hints
+from relay.speculation.ngram import LONGEST_MATCH
+from relay.speculation.tree.nodes import Trees, can_grow, doubt, node_at
+from relay.speculation.tree.selection import Terms, gain_after
+
+QUERY = np.dtype([("sequence", "i8"), *((name, "i4") for name in ("slot", "position", "hint", "matched"))])
+Records = Any  # An array of `QUERY`.
+
+
+class Queries(NamedTuple):
+    """Rows in flight, for one pass of the drafter."""
+
+    records: Records
+    draws: list[Draw]  # Of the tokens after them.
+    gain: float  # In tokens, beyond the cost of these rows.
+    offered: int  # How many rows there were to choose from.
+
+    @property
+    def sequences(self) -> list[int]:
+        return list(self.records["sequence"].tolist())
+
+    @property
+    def slots(self) -> Ints:
+        return np.array(self.records["slot"])
+
+    @property
+    def hints(self) -> Hints:
+        return Hints(np.array(self.records["hint"]), np.array(self.records["matched"]))
+
+
+@kernel
+def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records) -> tuple[int, float, int]:
+    """Returns how many `queries` it has filled, their gain, and how many rows it had to choose from."""
+    count, whole_gain, offered = 0, 0.0, 0
+    for sequence, tree in trees.items():
+        state = tree.state[0]
+        for slot in range(state.fresh, state.stop if state.has_root else 0):
+            node = node_at(tree, slot)
+            if not can_grow(tree, node) or count == len(queries):
+                continue
+            offered += 1
+            gain = gain_after(tree, node, terms) * doubt(node) - row_cost
+            if gain > 0:
+                query = queries[count]
+                query.sequence, query.slot, query.position = sequence, slot, node.position
+                query.hint, query.matched = node.hint, min(node.matched, LONGEST_MATCH)
+                count, whole_gain = count + 1, whole_gain + gain
+    return count, whole_gain, offered

@@ -1,0 +1,137 @@
+"""Fills one step with draft tokens: a candidate goes if its expected gain reaches the price, best first.
+
+The *expected gain* of a draft, in tokens, is its survival, discounted if it leaves long after its parent,
+whose verdict would soon bring the same token for nothing. When room is short, each draft that a tenant
+has placed counts against its next.
+"""
+
+import heapq
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from relay.backend.kernels.jit import inline, kernel
+from relay.speculation.tree.nodes import (
+    Node,
+    Tree,
+    Trees,
+    can_grow,
+    depth,
+    grow,
+    likeliest,
+    node_at,
+    revalue,
+    speed,
+)
+
+# Minus its expected gain, so that the best sorts first; its sequence; its parent's slot; its token.
+Candidate = tuple[float, int, int, int]
+
+
+class Rules(NamedTuple):
+    """From the sweeps in journal/budget.md. Passed in, since a kernel fixes constants as it is compiled."""
+
+    max_depth: int = 192
+    max_in_window: int = 48
+    max_choices: int = 4  # After one row.
+    max_favour: float = 2.0
+    haste: float = 0.1  # What leaving a step sooner gains, in tokens.
+    lateness: float = 2.0  # The share of its gain that a draft loses for each token's time that it is late.
+
+
+class Terms(NamedTuple):
+    """The terms of one step."""
+
+    price: float  # The tokens that a draft must be expected to gain.
+    room: int
+    step_s: float
+    mean_speed: float  # Tokens a second, of the ring's streams.
+    has_drafter: bool  # It is likely to be asked about this step's rows.
+    now_s: float
+    rules: Rules
+
+
+@kernel
+def grow_best_first(trees: Trees, terms: Terms) -> None:
+    heaps = _candidates_by_tenant(trees, terms)
+    turns = [(heap[0][0], tenant, 0) for tenant, heap in enumerate(heaps) if heap]
+    heapq.heapify(turns)
+    room = terms.room
+    while turns and room:
+        _, tenant, spent = heapq.heappop(turns)
+        heap = heaps[tenant]
+        _, sequence, parent, token = heapq.heappop(heap)
+        tree = trees[sequence]
+        if _has_room(tree, node_at(tree, parent), terms.rules):
+            grow(tree, parent, token, terms.now_s)
+            _offer_after(tree, sequence, tree.state[0].stop - 1, terms, heap)
+            room, spent = room - 1, spent + 1
+        if heap:
+            heapq.heappush(turns, (heap[0][0] * (1 - spent / terms.room), tenant, spent))
+
+
+@kernel
+def grow_chains(trees: Trees, length: int, room: int, now_s: float) -> None:
+    """`--speculation fixed:N`: each tree is one chain of its likeliest tokens, whatever their chances."""
+    for tree in trees.values():
+        state = tree.state[0]
+        while state.has_root and room > 0:
+            leaf = node_at(tree, state.stop - 1)
+            if not (leaf.choices and depth(tree, leaf) < length and can_grow(tree, leaf)):
+                break
+            grow(tree, state.stop - 1, leaf.tokens[likeliest(leaf)], now_s)
+            room -= 1
+
+
+@kernel
+def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
+    heaps = [[(0.0, 0, 0, 0) for _ in range(0)] for _ in range(0)]
+    places = {key: key for key in range(0)}  # Numba takes the types of empty containers from such lines.
+    for sequence, tree in trees.items():
+        state = tree.state[0]
+        if not state.has_root:
+            continue
+        if state.tenant not in places:
+            places[state.tenant] = len(heaps)
+            heaps.append([(0.0, 0, 0, 0) for _ in range(0)])
+        heap = heaps[places[state.tenant]]
+        revalue(tree)
+        for slot in range(state.root, state.stop):
+            if node_at(tree, slot).survival * terms.rules.max_favour >= terms.price:
+                _offer_after(tree, sequence, slot, terms, heap)
+    return heaps
+
+
+@inline
+def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
+    """The expected gain of a draft after `parent` that is sure to be right if `parent` is."""
+    own_speed = speed(tree, terms.now_s) or terms.mean_speed
+    # A token matters more to a slow stream. This is what holds up the slowest 1% when rows are dear.
+    favour = min(max(terms.mean_speed / own_speed, 1), terms.rules.max_favour) if own_speed else 1.0
+    late_s: float = terms.now_s - parent.sent_s - terms.step_s
+    least = terms.step_s * max(own_speed, terms.mean_speed)
+    return float(parent.survival * favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
+
+
+@kernel
+def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[Candidate]) -> None:
+    node = node_at(tree, slot)
+    gain, unasked = gain_after(tree, node, terms), terms.has_drafter and slot >= tree.state[0].fresh
+    for choice in range(node.choices):
+        chance = node.chances[choice]
+        # To ask the drafter first loses a step if the draft is right, and saves a row if it is not.
+        should_wait = unasked and node.survival * chance * terms.rules.haste < terms.price * (1 - chance)
+        if gain * chance >= terms.price and not node.sent[choice] and not should_wait:
+            candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[choice])
+            heapq.heappush(heap, candidate)
+
+
+@inline
+def _has_room(tree: Tree, parent: Node, rules: Rules) -> bool:
+    state = tree.state[0]
+    return bool(
+        depth(tree, parent) < rules.max_depth
+        and parent.children < rules.max_choices
+        and state.stop - max(state.fresh, state.root + 1) < rules.max_in_window
+        and can_grow(tree, parent)
+    )

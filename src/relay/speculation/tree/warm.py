@@ -1,0 +1,27 @@
+"""Takes a forest through one step, so that its kernels are loaded before a request waits for them."""
+
+import numpy as np
+
+from relay.backend.interface import Sampling
+from relay.speculation.interface import CHOICES, Ahead, Choices
+from relay.speculation.tree.forest import Forest
+from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.selection import Rules, Terms
+
+
+def warm() -> None:
+    forest = Forest()
+    forest.add(0, Stream("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
+    forest.offer_late_drafts(0, [(0, 0.5)])
+    forest.begin_step({0: 0}, now_s=0.0)
+    terms = Terms(0.1, room=1, step_s=0.0, mean_speed=0.0, has_drafter=False, now_s=0.0, rules=Rules())
+    forest.grow_best_first(terms)
+    forest.grow_chains(length=1, room=1, now_s=0.0)
+    forest.drafts()
+    queries = forest.queries(terms, row_cost=0.0)
+    shape = len(queries.records), CHOICES
+    tokens, chances = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
+    forest.take_choices(queries, Choices(tokens, chances, Ahead(tokens, chances)))
+    forest.commit([(0, 0)], now_s=0.0)
+    forest.uproot(0)
+    forest.remove(0)

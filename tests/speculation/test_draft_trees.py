@@ -1,0 +1,102 @@
+"""Which drafts the budget sends, told through a forest."""
+
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from relay.backend.interface import Sampling
+from relay.speculation.interface import Ahead, Choices
+from relay.speculation.ngram import hints_along
+from relay.speculation.tree.forest import Drafts, Forest, Outcome
+from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.selection import Rules, Terms
+
+TERMS = Terms(price=0.05, room=100, step_s=1.0, mean_speed=1.0, has_drafter=False, now_s=0.0, rules=Rules())
+LOOP = (1, 2, 3) * 30
+
+
+def stream(prompt, prediction=(), tenant="tenant") -> Stream:
+    return Stream(tenant, Sampling(0), prompt, len(prompt), len(prompt) + 50, len(prompt) + 200, prediction)
+
+
+def planted(*streams: Stream) -> Forest:
+    """In the step in which their prompts leave."""
+    forest = Forest()
+    for number, each in enumerate(streams):
+        forest.add(number, each)
+    forest.begin_step({number: len(each.text) - 1 for number, each in enumerate(streams)}, now_s=0.0)
+    return forest
+
+
+def advise(forest: Forest, *rows: dict[int, float], ahead: Ahead | None = None) -> None:
+    """As the drafter would, after each of the step's rows from the root on."""
+    tokens, chances = np.array([list(row) for row in rows]), np.array([list(row.values()) for row in rows])
+    queries = forest.queries(TERMS, row_cost=-1.0)
+    assert len(queries.records) == len(rows)
+    forest.take_choices(queries, Choices(tokens, chances, ahead))
+
+
+def grown(forest: Forest, sequence: int = 0, **terms) -> Drafts:
+    forest.grow_best_first(TERMS._replace(**terms))
+    return forest.drafts()[sequence]
+
+
+def next_step(forest: Forest) -> Drafts:
+    forest.begin_step({}, now_s=0.0)
+    return grown(forest)
+
+
+def test_a_close_call_sends_both_choices_and_a_long_shot_stays():
+    forest = planted(stream((1, 2, 3)))
+    advise(forest, {4: 0.5, 5: 0.4, 6: 0.02})
+    assert next_step(forest) == Drafts(start=3, position=3, tokens=[4, 5], backs=[1, 2])
+
+
+def test_a_token_that_a_drafter_names_twice_is_sent_once():
+    forest = planted(stream((1, 2, 3)))
+    forest.offer_late_drafts(0, [(4, 0.4), (4, 0.4)])
+    assert next_step(forest).tokens == [4]
+
+
+def test_nothing_grows_beside_an_accepted_draft():
+    forest = planted(stream((1, 2, 3)))
+    advise(forest, {4: 0.5, 5: 0.4})
+    next_step(forest)
+    advise(forest, {6: 0.99, 8: 0}, {7: 0.99, 8: 0})
+    assert forest.commit([(0, 5)], now_s=0) == [Outcome(slot=4, drafted=True)]
+    assert next_step(forest).tokens == [7]
+
+
+def test_a_true_token_matches_only_a_child_of_the_root():
+    forest = planted(stream((1, 2, 3)))
+    advise(forest, {4: 0.9})
+    next_step(forest)
+    advise(forest, {5: 0.9})
+    next_step(forest)
+    assert forest.commit([(0, 5), (0, 4)], now_s=0) == [Outcome(None, drafted=True), Outcome(None, False)]
+
+
+def test_a_drafters_run_leaves_in_one_step_as_far_as_it_pays():
+    forest = planted(stream((1, 2, 3)))
+    advise(forest, {4: 0.9, 9: 0.09}, ahead=Ahead(np.array([[5, 6, 7]]), np.array([[0.9, 0.9, 0.01]])))
+    assert next_step(forest)[2:] == ([4, 5, 6, 9], [1, 1, 1, 4])
+
+
+def test_drafts_follow_a_prediction_from_its_first_token():
+    forest = planted(stream(range(1, 41), prediction=(50, 51, 52)))
+    assert grown(forest, room=2).tokens == [50, 51]
+
+
+def test_a_tenant_with_many_streams_does_not_take_anothers_share():
+    forest = planted(*[stream(LOOP, tenant="flood")] * 30, stream(LOOP, tenant="other"))
+    assert len(grown(forest, sequence=30, room=40).tokens) >= 5
+
+
+@settings(deadline=None)
+@given(st.lists(st.sampled_from([1, 2, 3]), min_size=2, max_size=40), st.integers(1, 30))
+def test_the_hints_along_a_run_are_as_long_as_those_of_distillation(prompt, room):
+    forest = planted(stream(prompt))
+    forest.grow_best_first(TERMS._replace(price=1e-30, room=room))
+    _, lengths = hints_along(np.array([*prompt, *forest.drafts().get(0, Drafts()).tokens], np.int32))
+    queries = forest.queries(TERMS, row_cost=-1.0)
+    assert queries.hints.lengths.tolist() == lengths[len(prompt) - 1 :].tolist()
