@@ -33,6 +33,12 @@ class ServingOptions:
     standby: Standby = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
+    served_model_name: Annotated[
+        str | None, Option(help="What clients call the model. Commas part several.", show_default="its file's")
+    ] = None
+    chat_template: Annotated[
+        Path | None, Option(exists=True, dir_okay=False, help="A Jinja file.", show_default="the model's")
+    ] = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,6 +47,9 @@ class ApiOptions:
 
     host: Annotated[str, Option(help="The address that the API listens on.")] = "127.0.0.1"
     api_keys: ApiKeys = None
+    allowed_origins: Annotated[
+        str | None, Option(help="Web origins that may call the API (CORS), with commas between, or *.")
+    ] = None
     allow_unauthenticated: Annotated[
         bool, Option("--allow-unauthenticated", help="Listen beyond loopback without API keys.")
     ] = False
@@ -57,6 +66,11 @@ class ComputeOptions:
     ] = None
     layer_step_ms: Annotated[float, Option(min=0, help="The least that a layer takes a step.")] = 0
     layer_row_us: Annotated[float, Option(min=0, help="The least that a layer takes a row.")] = 0
+
+
+def listed(value: str | None) -> list[str]:
+    """The items of an option that has commas between them."""
+    return [item.strip() for item in (value or "").split(",") if item.strip()]
 
 
 def arguments(options: Any, group: Any = None) -> list[str]:

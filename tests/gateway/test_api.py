@@ -9,7 +9,7 @@ import sys
 import openai
 import pytest
 
-from relay.gateway.api.uploads import MIN_BODY_LIMIT_BYTES
+from relay.gateway.api.intake import MIN_BODY_LIMIT_BYTES
 from tests.gateway.readings import (
     HALF_CHARACTERS,
     PROMPT,
@@ -141,6 +141,18 @@ def test_a_stream_resumed_after_any_token_is_the_unbroken_stream(http, stop, end
     for head, reading in zip(heads, readings, strict=True):
         reading.until().choices[:0] = head
         assert reading.outcome == unbroken.outcome
+
+
+@pytest.mark.parametrize(("tokens", "max_tokens"), [([1, 2], 1), ([0, 2], 16)])
+def test_a_resume_past_the_end_of_its_stream_is_refused(http, tokens, max_tokens):
+    body = request(resume={"token_ids": tokens}, max_tokens=max_tokens, ignore_eos=False, stream=True)
+
+    response = http.post("/v1/completions", json=body)
+
+    error = response.json()["error"]
+    assert (response.status_code, error["param"]) == (400, "resume") and error["message"].startswith(
+        "resume: "
+    )
 
 
 def test_a_prediction_is_counted_and_changes_nothing(http):

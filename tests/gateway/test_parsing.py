@@ -1,14 +1,18 @@
 """What a body becomes, and which bodies are refused."""
 
+import asyncio
 import json
 import shutil
 
 import pytest
 from transformers import AutoTokenizer
 
-from relay.gateway.api.bodies import ChatBody, CompletionBody, Message
+from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.parsing import Order, order_chat, order_completion
+from relay.gateway.api.choice import make_choices
+from relay.gateway.api.dialects.chat import ChatBody, order_chat
+from relay.gateway.api.dialects.completions import CompletionBody, order_completion
+from relay.gateway.api.order import Order
 from relay.gateway.api.prediction import count_accepted
 from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import ApiError
@@ -46,8 +50,6 @@ def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: objec
         ("logit_bias", {"logit_bias": {"a": 1}}),
         ("resume", {"seed": 1, "resume": {"token_ids": [4096]}}),
         ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "n": 2}),
-        ("resume", {"seed": 1, "resume": {"token_ids": [1, 2]}, "max_tokens": 1}),
-        ("resume", {"seed": 1, "resume": {"token_ids": [0, 2]}}),
         ("resume", {"seed": 1, "resume": {"token_ids": [1], "system_fingerprint": "fp_another"}}),
         ("suffix", {"suffix": "return"}),
         ("echo", {"echo": True}),
@@ -64,7 +66,7 @@ def test_a_bad_request_is_refused_by_the_name_of_its_field(field, fields):
 
 
 def test_a_request_may_fill_the_context_exactly():
-    assert order(prompt=[1] * 8000, max_tokens=192).choices[0].job.max_tokens == 192
+    assert order(prompt=[1] * 8000, max_tokens=192).prompts[0].job.max_tokens == 192
 
 
 def test_fields_that_cannot_change_the_output_are_ignored():
@@ -78,20 +80,20 @@ def test_fields_that_cannot_change_the_output_are_ignored():
         "novel": None,
     }
 
-    assert order(seed=1, **idle).choices[0].job == order(seed=1).choices[0].job
+    assert order(seed=1, **idle).prompts[0].job == order(seed=1).prompts[0].job
 
 
 def test_signed_and_unsigned_seeds_are_the_same_bits():
-    signed, unsigned = order(seed=-1, n=3), order(seed=2**64 - 1, n=3)
+    signed, unsigned = (make_choices(order(seed=seed, n=3), MODEL) for seed in (-1, 2**64 - 1))
 
-    assert [choice.job for choice in signed.choices] == [choice.job for choice in unsigned.choices]
-    assert signed.choices[0].job.sampling.seed == 2**64 - 1
-    assert len({choice.seed for choice in signed.choices}) == 3
+    assert [choice.job for choice in signed] == [choice.job for choice in unsigned]
+    assert signed[0].job.sampling.seed == 2**64 - 1
+    assert len({choice.seed for choice in signed}) == 3
 
 
 def test_a_key_outranks_the_user_field_as_the_tenant():
-    assert order(user="claimed").choices[0].job.tenant == "claimed"
-    assert order(tenant="proven", user="claimed").choices[0].job.tenant == "proven"
+    assert order(user="claimed").prompts[0].job.tenant == "claimed"
+    assert order(tenant="proven", user="claimed").prompts[0].job.tenant == "proven"
 
 
 def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path):
@@ -106,7 +108,7 @@ def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path):
     (folder / "tokenizer.json").write_text(json.dumps(spec))
     coder = ServedModel(open_checkpoint(folder))
 
-    job = order(coder, prompt="def f(", suffix="):").choices[0].job
+    job = order(coder, prompt="def f(", suffix="):").prompts[0].job
 
     assert job.prompt == (4093, *coder.encode("def f("), 4094, *coder.encode("):"), 4095)
 
@@ -115,7 +117,7 @@ def test_a_chat_becomes_the_prompt_that_transformers_makes():
     messages = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "<é>"}]
     expected = AutoTokenizer.from_pretrained(TOY).apply_chat_template(messages, add_generation_prompt=True)
 
-    job = order_chat(ChatBody.parse(json.dumps({"messages": messages}).encode()), MODEL, None).choices[0].job
+    job = order_chat(ChatBody.parse(json.dumps({"messages": messages}).encode()), MODEL, None).prompts[0].job
 
     assert list(job.prompt) == expected["input_ids"]
     assert job.max_tokens == MODEL.context - len(job.prompt)
@@ -140,4 +142,4 @@ def test_a_chat_template_that_escapes_or_objects_gives_a_refusal(source):
     ],
 )
 def test_a_prediction_finds_its_place_again_after_a_difference(output, accepted):
-    assert count_accepted(range(20), [output]) == accepted
+    assert asyncio.run(count_accepted(range(20), [output])) == accepted

@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from relay.cli.attack import attack
 from relay.cli.bench import bench
 from relay.cli.chaos import chaos
 from relay.cli.distill import distill
@@ -38,6 +39,7 @@ app.command()(distill)
 app.command()(simulate)
 app.command()(bench)
 app.command()(chaos)
+app.command()(attack)
 app.add_typer(fault, name="fault")
 
 

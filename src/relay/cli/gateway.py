@@ -34,6 +34,7 @@ def gateway(
     import uvloop
 
     from relay import logs
+    from relay.gateway.api.served import ServedModel
     from relay.gateway.keys import ApiKeys
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve
@@ -58,7 +59,10 @@ def gateway(
     with open_listener(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
     ) as listener:
-        uvloop.run(serve(listener, settings, open_checkpoint(model), keys, drain_s))
+        checkpoint = open_checkpoint(model)
+        served = ServedModel(checkpoint, options.listed(serving.served_model_name), serving.chat_template)
+        origins = options.listed(api.allowed_origins)
+        uvloop.run(serve(listener, settings, checkpoint, served, keys, origins, drain_s))
 
 
 def _address(host: str, port: int) -> str:

@@ -1,7 +1,7 @@
 """The gateway's HTTP application, put together."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 
@@ -9,18 +9,25 @@ from fastapi import FastAPI, Request, Response
 from prometheus_client import CollectorRegistry, ProcessCollector
 from pydantic.json_schema import models_json_schema
 from starlette.exceptions import HTTPException
+from starlette.middleware.cors import CORSMiddleware
 
-from relay.gateway.api.routes import BODIES, Api
+from relay.gateway.api.intake import Intake
+from relay.gateway.api.routes import ROUTES, Api
 from relay.gateway.api.served import ServedModel
+from relay.gateway.api.shares import TurnGate
+from relay.gateway.browsers import BrowserGate
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import ApiKeys, KeyGate
+from relay.gateway.monitoring.loop_lag import watch_loop
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.ring_metrics import RingMetrics
 from relay.gateway.monitoring.routes import insight_router
 
 
-def build_app(model: ServedModel, cluster: Cluster, keys: ApiKeys | None) -> FastAPI:
+def build_app(
+    model: ServedModel, intake: Intake, cluster: Cluster, keys: ApiKeys | None, allowed_origins: Sequence[str], *, any_host: bool
+) -> FastAPI:
     registry = CollectorRegistry()
     ring_metrics = RingMetrics(cluster, model.name)
     registry.register(ring_metrics)
@@ -28,18 +35,31 @@ def build_app(model: ServedModel, cluster: Cluster, keys: ApiKeys | None) -> Fas
 
     @asynccontextmanager
     async def lifespan(_: FastAPI) -> AsyncIterator[None]:
-        following = asyncio.create_task(ring_metrics.follow())
+        chores = [asyncio.create_task(chore) for chore in (ring_metrics.follow(), watch_loop(registry))]
         yield
-        following.cancel()
+        for chore in chores:
+            chore.cancel()
 
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
-    app.include_router(Api(model, cluster, RequestMetrics(registry, model.name)).router())
+    app.include_router(Api(model, intake, cluster, RequestMetrics(registry, model.name)).router())
     app.include_router(insight_router(cluster, model.name, registry))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
-    if keys is not None:
+    app.add_middleware(TurnGate)  # A request meets the last of these first.
+    if keys is None:
+        app.add_middleware(BrowserGate, allowed_origins, any_host=any_host)
+    else:
         app.add_middleware(KeyGate, keys)
+    if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.
+        app.add_middleware(
+            CORSMiddleware,
+            allow_origins=allowed_origins,
+            allow_methods=["GET", "POST"],
+            allow_headers=["*"],
+            expose_headers=["Retry-After", "X-Request-Id"],
+            allow_private_network=True,
+        )
     _document_bodies(app)
     return app
 
@@ -60,6 +80,6 @@ async def _refuse_route(request: Request, error: HTTPException) -> Response:
 def _document_bodies(app: FastAPI) -> None:
     """The routes parse their own bodies, so FastAPI does not know their schemas."""
     _, schemas = models_json_schema(
-        [(body, "validation") for body in BODIES], ref_template="#/components/schemas/{model}"
+        [(route.body, "validation") for route in ROUTES.values()], ref_template="#/components/schemas/{model}"
     )
     app.openapi()["components"] = {"schemas": schemas["$defs"]}

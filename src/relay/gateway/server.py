@@ -7,21 +7,23 @@ import ipaddress
 import resource
 import signal
 import socket
+from collections.abc import Sequence
 
 import structlog
 import uvicorn
 from fastapi import FastAPI
 
 from relay.errors import UserError
+from relay.gateway.api.routes import open_intake
 from relay.gateway.api.served import ServedModel
 from relay.gateway.app import build_app
+from relay.gateway.connections import IDLE_S, BoundedConnection
 from relay.gateway.keys import ApiKeys
 from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
 
 BACKLOG_CONNECTIONS = 4096
 MAX_OPEN_FILES = 65536
-IDLE_CONNECTION_S = 75  # Longer than clients keep one, so that we do not close it as they reuse it.
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once no stream is left.
 
@@ -51,15 +53,18 @@ async def serve(
     listener: socket.socket,
     settings: GatewaySettings,
     checkpoint: Checkpoint,
+    model: ServedModel,
     keys: ApiKeys | None,
+    allowed_origins: Sequence[str],
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
     _allow_many_connections()
-    model = ServedModel(checkpoint)
+    intake = open_intake(model)
+    any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)
     async with Rings.joined(settings, checkpoint, model.fingerprint) as rings, asyncio.TaskGroup() as tasks:
-        server = _Server(build_app(model, rings, keys))
+        server = _Server(build_app(model, intake, rings, keys, allowed_origins, any_host=any_host))
 
         async def stop(limit_s: float) -> None:
             log.info("draining", limit_s=limit_s)
@@ -80,14 +85,14 @@ class _Server(uvicorn.Server):
     def __init__(self, app: FastAPI) -> None:
         config = uvicorn.Config(
             app,
-            http="httptools",
+            http=BoundedConnection,
             ws="none",
             log_config=None,
             access_log=False,
             proxy_headers=False,
             server_header=False,
             backlog=BACKLOG_CONNECTIONS,
-            timeout_keep_alive=IDLE_CONNECTION_S,
+            timeout_keep_alive=IDLE_S,
             timeout_graceful_shutdown=LAST_WRITES_S,
         )
         super().__init__(config)

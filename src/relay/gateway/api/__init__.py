@@ -1,6 +1,7 @@
-"""The OpenAI-compatible API: from a request's body to jobs, and from committed tokens to a reply.
+"""The HTTP API: from a request's body to jobs, and from committed tokens to a reply.
 
-A request goes through these in order: `routes`, `uploads` (its bytes), `bodies` (its fields), `orders` (a job
-for each choice) and `exchange`, which starts the jobs on the `Cluster`. Their tokens come back through
-`transcript` (text, and where it ends), `replies` (JSON) and `outlets` (the connection).
+A request goes through these in order: `routes`, then `intake`, which hands its bytes to one of the `helpers`.
+There its dialect (`dialects/`) and `parsing` make an `Order`. An `exchange` takes the order through
+`admission` to the `Cluster`. Tokens come back through `choice` (text, and where it ends), the dialect's
+reply (JSON), `writers` and the `outbox`.
 """

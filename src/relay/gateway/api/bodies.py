@@ -176,35 +176,3 @@ class GenerationBody(ModelBody):
     prediction: Prediction | None = None
     speculation: Literal["on", "off"] = "on"
     trace: bool = False
-
-
-class CompletionBody(GenerationBody):
-    prompt: (
-        str
-        | TokenIds
-        | Annotated[list[str], Field(max_length=MAX_CHOICES)]
-        | Annotated[list[TokenIds], Field(max_length=MAX_CHOICES)]
-    )
-    suffix: str = ""
-    max_tokens: TokenLimit = 16
-    logprobs: LogprobCount | None = None
-    add_special_tokens: bool = True
-
-
-class ChatBody(GenerationBody):
-    messages: Messages
-    max_completion_tokens: TokenLimit | None = None
-    logprobs: bool = False
-    top_logprobs: LogprobCount = 0
-    add_generation_prompt: bool = True
-
-
-class TokenizeBody(ModelBody):
-    prompt: str | None = None
-    messages: Messages | None = None
-    add_special_tokens: bool = True
-    add_generation_prompt: bool = True
-
-
-class DetokenizeBody(ModelBody):
-    tokens: TokenIds

@@ -1,4 +1,4 @@
-"""One request's life: admission, its tokens on their way out, and its end.
+"""One request's life, in any dialect: admission, its tokens on their way out, and its end.
 
 What must always hold: a refusal comes before the 200; after it, the client gets a complete reply or
 an error with the committed prefix; and however the exchange ends, every stream is closed.
@@ -6,20 +6,25 @@ an error with the committed prefix; and however the exchange ends, every stream 
 
 import asyncio
 import time
-from collections.abc import Coroutine, Iterable
+from collections.abc import Coroutine, Iterable, Iterator, Sequence
 
 import structlog
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from relay.gateway.api.parsing import Choice, Order
-from relay.gateway.api.replies import Piece, Reply
-from relay.gateway.api.writers import EventOutlet, Outlet, WholeOutlet
-from relay.gateway.errors import ApiError, error_for
-from relay.gateway.interface import Cluster, Stream, StreamError
+from relay.gateway.api.admission import Admissions
+from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.order import Order
+from relay.gateway.api.outbox import Outbox
+from relay.gateway.api.pacing import paced
+from relay.gateway.api.replies import Reply
+from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
+from relay.gateway.errors import ApiError, bad_field, error_for
+from relay.gateway.interface import Progress, Stream, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
 
 KEEP_ALIVE_S = 5.0
+PIECE_TOKENS = 16  # With twenty log-probabilities each, about a millisecond of work.
 
 log = structlog.get_logger()
 
@@ -27,39 +32,54 @@ log = structlog.get_logger()
 class Exchange(Response):
     """A response only in that FastAPI hands it the connection."""
 
-    def __init__(self, order: Order, reply: Reply, cluster: Cluster, metrics: RequestMetrics) -> None:
+    def __init__(
+        self,
+        order: Order,
+        choices: Sequence[Choice],
+        reply: Reply,
+        admissions: Admissions,
+        metrics: RequestMetrics,
+        arrived_s: float,
+    ) -> None:
         super().__init__()
-        self._order = order
-        self._reply = reply
-        self._cluster = cluster
-        self._metrics = metrics
-        self._arrived_s = time.monotonic()
+        self._order, self._choices, self._reply = order, choices, reply
+        self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
         self._outcome = "disconnected"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         try:
-            async with asyncio.TaskGroup() as tasks:
-                serving = tasks.create_task(self._serve(scope, receive, send))
-                # The body has been read, so the next message says that the reply or the client has gone.
-                await receive()
-                serving.cancel()
+            with self._admissions.counting(self._order):
+                async with asyncio.TaskGroup() as tasks:
+                    serving = tasks.create_task(self._serve(scope, receive, send))
+                    # The body has been read, so the next message says that the reply or the client has gone.
+                    await receive()
+                    serving.cancel()
         finally:
             self._close_streams()
             self._account()
 
     async def _serve(self, scope: Scope, receive: Receive, send: Send) -> None:
-        choices = self._order.choices
-        if refusal := await self._for_each_choice(self._admit(choice) for choice in choices):
+        if refusal := await self._for_each_choice(self._admit(choice) for choice in self._choices):
             await refusal.response()(scope, receive, send)
             return
-        outlet = (EventOutlet if self._order.body.stream else WholeOutlet)(self._order, self._reply, send)
-        await outlet.open()
-        if error := await self._for_each_choice(self._relay(choice, outlet) for choice in choices):
-            await outlet.fail(error)
-            return
-        self._outcome = "complete"
-        await outlet.finish()
+        outbox = Outbox(send, self._admissions.unsent_bytes, self._order.tenant)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(outbox.deliver())
+                await self._write(outbox)
+        finally:
+            outbox.release()
+
+    async def _write(self, outbox: Outbox) -> None:
+        writer = (EventWriter if self._order.wording.stream else WholeWriter)(self._reply, outbox)
+        if error := await self._for_each_choice(self._relay(each, writer, outbox) for each in self._choices):
+            await writer.fail(error)
+        else:
+            await self._reply.settle()
+            await writer.finish()
+            self._outcome = "complete"
+        outbox.close()
 
     async def _for_each_choice(self, steps: Iterable[Coroutine[None, None, None]]) -> ApiError | None:
         """Run their steps side by side. If one fails they all do."""
@@ -75,6 +95,8 @@ class Exchange(Response):
         return None
 
     def _explain(self, failure: Exception) -> ApiError:
+        if isinstance(failure, ApiError):
+            return failure
         if isinstance(failure, StreamError):
             return error_for(failure.reason)
         # Even after a mistake of ours, the client is owed its prefix.
@@ -84,25 +106,31 @@ class Exchange(Response):
         )
 
     async def _admit(self, choice: Choice) -> None:
-        if choice.transcript.finish_reason is None:
-            committed = tuple(choice.transcript.tokens)  # Those that it resumes from.
-            self._streams[choice.index] = await self._cluster.start(choice.job, committed)
+        resumed = self._order.resumed
+        async for part in paced(_in_parts(Progress(resumed, (), ()))):
+            choice.take(part)
+        if (taken := len(choice.output.tokens)) < len(resumed):
+            raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
+        if choice.finish_reason is None:
+            self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
 
-    async def _relay(self, choice: Choice, outlet: Outlet) -> None:
-        transcript = choice.transcript
+    async def _relay(self, choice: Choice, writer: Writer, outbox: Outbox) -> None:
         if choice.index not in self._streams:  # The tokens that it resumed from were all there is.
-            await outlet.put(choice, Piece())
+            writer.put(choice, Piece())
             return
         stream = self._streams[choice.index]
         stopwatch = Stopwatch(self._metrics, len(choice.job.prompt), self._arrived_s)
-        while transcript.finish_reason is None:
-            progress = await stream.read(KEEP_ALIVE_S)
-            tokens, text = transcript.take(progress.tokens)
-            stopwatch.lap(len(tokens), transcript.finish_reason, time.monotonic())
-            if transcript.finish_reason is not None:
-                self._streams.pop(choice.index).close()  # The ring should not wait for a slow reader.
-            logprobs = progress.logprobs[: len(tokens)]
-            await outlet.put(choice, Piece([*tokens], text, [*logprobs], [*progress.trace]))
+        while choice.finish_reason is None:
+            for number, part in enumerate(_in_parts(await stream.read(KEEP_ALIVE_S))):
+                if number:
+                    await asyncio.sleep(0)
+                outbox.check_share()
+                piece = choice.take(part)
+                writer.put(choice, piece)
+                stopwatch.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
+                if choice.finish_reason is not None:
+                    break
+        self._streams.pop(choice.index).close()
 
     def _close_streams(self) -> None:
         while self._streams:
@@ -110,13 +138,19 @@ class Exchange(Response):
 
     def _account(self) -> None:
         self._metrics.count_outcome(self._outcome)
-        choices = self._order.choices
         log.info(
             "request ended",
             request_id=self._reply.id,
             outcome=self._outcome,
-            tenant=choices[0].job.tenant,
+            tenant=self._order.tenant,
             prompt_tokens=self._order.prompt_tokens,
-            completion_tokens=sum(len(choice.transcript.tokens) for choice in choices),
+            completion_tokens=sum(len(choice.output.tokens) for choice in self._choices),
             duration_s=round(time.monotonic() - self._arrived_s, 3),
         )
+
+
+def _in_parts(progress: Progress) -> Iterator[Progress]:
+    """At least one part, even of nothing."""
+    for start in range(0, max(len(progress.tokens), 1), PIECE_TOKENS):
+        part = slice(start, start + PIECE_TOKENS)
+        yield Progress(progress.tokens[part], progress.logprobs[part], () if start else progress.trace)

@@ -7,24 +7,26 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
+from relay.gateway.api.pacing import paced
+
 ANCHOR_TOKENS = 3  # After a difference, this many tokens must agree for the prediction to be back in step.
 
 Places = Mapping[tuple[int, ...], Sequence[int]]
 
 
-def count_accepted(prediction: Sequence[int], outputs: Iterable[Sequence[int]]) -> int:
+async def count_accepted(prediction: Sequence[int], outputs: Iterable[Sequence[int]]) -> int:
     """The predicted tokens that appear in an output, each counted once, summed over the outputs."""
     places: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
-    for place in range(len(prediction)):
+    async for place in paced(range(len(prediction))):
         places[tuple(prediction[place : place + ANCHOR_TOKENS])].append(place)
-    return sum(len(_align(prediction, places, output)) for output in outputs)
+    return sum([len(await _align(prediction, places, output)) for output in outputs])
 
 
-def _align(prediction: Sequence[int], places: Places, output: Sequence[int]) -> set[int]:
+async def _align(prediction: Sequence[int], places: Places, output: Sequence[int]) -> set[int]:
     # In one pass: `difflib` is quadratic or worse on repetitive text, which a client can choose.
     accepted: set[int] = set()
     cursor = 0
-    for position, token in enumerate(output):
+    async for position, token in paced(enumerate(output)):
         if cursor == len(prediction) or prediction[cursor] != token:
             candidates = places.get(tuple(output[position : position + ANCHOR_TOKENS]))
             if not candidates:

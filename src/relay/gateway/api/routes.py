@@ -1,80 +1,89 @@
-"""The routes for clients. Each takes in a body; those that generate then hand over to an `Exchange`."""
+"""The routes for clients. Each body goes through `Intake`, and each order then to an `Exchange`."""
 
 import time
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple
 
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
 
-from relay.gateway.api.bodies import Body, ChatBody, CompletionBody, DetokenizeBody, TokenizeBody
+from relay.gateway.api.admission import Admissions
+from relay.gateway.api.bodies import Body
+from relay.gateway.api.choice import make_choices
+from relay.gateway.api.dialects import chat, completions, tokens
 from relay.gateway.api.exchange import Exchange
-from relay.gateway.api.parsing import order_chat, order_completion
-from relay.gateway.api.replies import ChatReply, CompletionReply
+from relay.gateway.api.intake import Intake
+from relay.gateway.api.order import Answer, Order
+from relay.gateway.api.outbox import HeldAnswer
+from relay.gateway.api.replies import Json, Reply
 from relay.gateway.api.served import ServedModel
-from relay.gateway.api.uploads import Uploads
-from relay.gateway.errors import bad_field
 from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 
-BODIES: tuple[type[Body], ...] = (CompletionBody, ChatBody, TokenizeBody, DetokenizeBody)
+
+class Route(NamedTuple):
+    body: type[Body]
+    understand: Callable[[Any, ServedModel, str | None], Order | Answer]
+    reply: type[Reply] | None = None  # If it makes orders.
+
+    def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> Order | Answer:
+        return self.understand(self.body.parse(content), model, tenant)
+
+
+ROUTES = {
+    "/v1/completions": Route(
+        completions.CompletionBody, completions.order_completion, completions.CompletionReply
+    ),
+    "/v1/chat/completions": Route(chat.ChatBody, chat.order_chat, chat.ChatReply),
+    "/tokenize": Route(tokens.TokenizeBody, tokens.tokenize),
+    "/detokenize": Route(tokens.DetokenizeBody, tokens.detokenize),
+}
+
+
+def open_intake(model: ServedModel) -> Intake:
+    """It forks, so call this before the process has threads or much memory."""
+    return Intake(model, {path: route.prepare for path, route in ROUTES.items()})
 
 
 class Api:
-    def __init__(self, model: ServedModel, cluster: Cluster, metrics: RequestMetrics) -> None:
-        self._model = model
-        self._cluster = cluster
-        self._metrics = metrics
+    def __init__(self, model: ServedModel, intake: Intake, cluster: Cluster, metrics: RequestMetrics) -> None:
+        self._model, self._intake, self._metrics = model, intake, metrics
+        self._admissions = Admissions(cluster)
         self._started = int(time.time())
-        self._uploads = Uploads(model.context)
 
     def router(self) -> APIRouter:
         router = APIRouter()
         router.get("/v1/models")(self.models)
-        router.post("/v1/completions", openapi_extra=_takes(CompletionBody))(self.complete)
-        router.post("/v1/chat/completions", openapi_extra=_takes(ChatBody))(self.chat)
-        router.post("/tokenize", openapi_extra=_takes(TokenizeBody))(self.tokenize)
-        router.post("/detokenize", openapi_extra=_takes(DetokenizeBody))(self.detokenize)
+        router.get("/v1/models/{name:path}")(self.model)
+        for path, route in ROUTES.items():
+            name = route.understand.__name__
+            router.post(path, name=name, openapi_extra=_takes(route.body))(self._handler(path, route))
         return router
 
     async def models(self) -> Response:
-        card = {"id": self._model.name, "object": "model", "created": self._started, "owned_by": "relay"}
-        return JSONResponse({"object": "list", "data": [card | {"max_model_len": self._model.context}]})
+        return JSONResponse({"object": "list", "data": [self._card(name) for name in self._model.names]})
 
-    async def complete(self, request: Request) -> Response:
-        tenant = request.scope.get("tenant")
-        order = await self._uploads.take(
-            request, lambda content: order_completion(CompletionBody.parse(content), self._model, tenant)
-        )
-        return Exchange(order, CompletionReply(order, self._model), self._cluster, self._metrics)
+    async def model(self, name: str) -> Response:
+        self._model.check_name(name)
+        return JSONResponse(self._card(name))
 
-    async def chat(self, request: Request) -> Response:
-        tenant = request.scope.get("tenant")
-        order = await self._uploads.take(
-            request, lambda content: order_chat(ChatBody.parse(content), self._model, tenant)
-        )
-        return Exchange(order, ChatReply(order, self._model), self._cluster, self._metrics)
+    def _card(self, name: str) -> Json:
+        card = {"id": name, "object": "model", "created": self._started, "owned_by": "relay"}
+        return card | {"max_model_len": self._model.context}
 
-    async def tokenize(self, request: Request) -> Response:
-        return await self._uploads.take(request, self._tokenize)
+    def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
+        async def handle(request: Request) -> Response:
+            arrived_s = time.monotonic()
+            order = await self._intake.take(path, request)
+            if isinstance(order, Answer):
+                return HeldAnswer(order.json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
+            assert route.reply is not None
+            self._admissions.check_share(order)
+            choices = make_choices(order, self._model)
+            reply = route.reply(order, choices, self._model)
+            return Exchange(order, choices, reply, self._admissions, self._metrics, arrived_s)
 
-    async def detokenize(self, request: Request) -> Response:
-        return await self._uploads.take(request, self._detokenize)
-
-    def _tokenize(self, content: bytes) -> Response:
-        body = TokenizeBody.parse(content)
-        self._model.check_name(body.model)
-        if body.prompt is not None and body.messages is None:
-            tokens = self._model.encode(body.prompt, add_special_tokens=body.add_special_tokens)
-        elif body.messages is not None and body.prompt is None:
-            tokens = self._model.encode_chat(body.messages, add_generation_prompt=body.add_generation_prompt)
-        else:
-            raise bad_field("prompt", "send either this or messages")
-        return JSONResponse({"count": len(tokens), "max_model_len": self._model.context, "tokens": tokens})
-
-    def _detokenize(self, content: bytes) -> Response:
-        body = DetokenizeBody.parse(content)
-        self._model.check_name(body.model)
-        self._model.check_tokens("tokens", body.tokens)
-        return JSONResponse({"prompt": self._model.decode(body.tokens)})
+        return handle
 
 
 def _takes(body: type[Body]) -> dict[str, object]:

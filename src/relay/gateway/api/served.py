@@ -1,6 +1,7 @@
 """The model as a gateway knows it: a name, limits, and the way between text and tokens. No weights."""
 
 from collections.abc import Iterable, Sequence
+from pathlib import Path
 
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.bodies import Message
@@ -17,8 +18,9 @@ _FILL_IN_MARKS = (
 
 
 class ServedModel:
-    def __init__(self, checkpoint: Checkpoint) -> None:
-        self.name = checkpoint.name
+    def __init__(self, checkpoint: Checkpoint, names: Sequence[str] = (), template: Path | None = None) -> None:
+        self.names = names or [checkpoint.name]
+        self.name = self.names[0]
         self.context = checkpoint.config.context
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
@@ -28,13 +30,13 @@ class ServedModel:
             b"" if token in added and added[token].special else spelling
             for token, spelling in enumerate(self.spellings)
         ]
-        source = checkpoint.chat_template
+        source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
         self._chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
         self.fingerprint = gateway_fingerprint(checkpoint, source)
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def check_name(self, name: str | None) -> None:
-        if name not in (None, self.name):
+        if name not in (None, *self.names):
             raise ApiError(404, "model_not_found", f"model: this cluster serves only '{self.name}'", "model")
 
     def check_tokens(self, field: str, tokens: Iterable[int]) -> None:

@@ -1,19 +1,18 @@
 """The two ways in which a reply leaves: as server-sent events, or whole.
 
-A stream of events ends in `[DONE]` or in an error. It never just ends: clients would take that for success.
+A stream of events ends in its dialect's last event or in an error. It never just ends: clients would take
+that for success.
 """
 
-import asyncio
+from collections.abc import Iterable, Mapping
 from typing import Protocol
 
-import msgspec
-from starlette.types import Send
-
-from relay.gateway.api.parsing import Choice, Order
-from relay.gateway.api.replies import Piece, Reply
+from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.outbox import Outbox
+from relay.gateway.api.pacing import paced
+from relay.gateway.api.replies import Reply, encode
 from relay.gateway.errors import ApiError
 
-_encode = msgspec.json.Encoder().encode
 _EVENT_HEADERS = {
     "content-type": "text/event-stream; charset=utf-8",
     "cache-control": "no-cache",
@@ -21,74 +20,53 @@ _EVENT_HEADERS = {
 }
 
 
-class Outlet(Protocol):
-    async def open(self) -> None:
-        """Every choice has been admitted."""
+class Writer(Protocol):
+    """Made once every choice has been admitted."""
 
-    async def put(self, choice: Choice, piece: Piece) -> None: ...
+    def put(self, choice: Choice, piece: Piece) -> None: ...
 
     async def finish(self) -> None: ...
 
     async def fail(self, error: ApiError) -> None: ...
 
 
-class EventOutlet:
-    def __init__(self, order: Order, reply: Reply, send: Send) -> None:
-        self._include_usage = order.body.stream_options.include_usage
-        self._reply = reply
-        self._send = send
-        self._unsent: list[bytes] = []  # At most one event for each choice, and the ending.
-        self._turn = asyncio.Lock()
+class EventWriter:
+    def __init__(self, reply: Reply, outbox: Outbox) -> None:
+        self._reply, self._outbox = reply, outbox
+        outbox.open(200, {**_EVENT_HEADERS, **reply.headers})
+        outbox.put(reply.first_events())
 
-    async def open(self) -> None:
-        await _start(self._send, 200, {**_EVENT_HEADERS, "x-request-id": self._reply.id})
-
-    async def put(self, choice: Choice, piece: Piece) -> None:
-        # An empty piece is sent too. It keeps a stalled stream alive, where a comment crashes some clients.
-        await self._event(_encode(self._reply.chunk(choice, piece)))
+    def put(self, choice: Choice, piece: Piece) -> None:
+        self._outbox.put(self._reply.events(choice, piece))
 
     async def finish(self) -> None:
-        if self._include_usage:
-            await self._event(_encode(self._reply.usage_chunk()))
-        await self._event(b"[DONE]", last=True)
+        self._outbox.put(self._reply.last_events())
 
     async def fail(self, error: ApiError) -> None:
-        await self._event(_encode(error.body(self._reply.committed())), last=True)
-
-    async def _event(self, data: bytes, *, last: bool = False) -> None:
-        # A choice that is waiting for a slow reader is cancelled when another fails. Its event is
-        # already part of the committed prefix, so it must still go out, ahead of the error.
-        self._unsent.append(b"data: %b\n\n" % data)
-        async with self._turn:
-            events = b"".join(self._unsent) if last else self._unsent[0]
-            await self._send({"type": "http.response.body", "body": events, "more_body": not last})
-            del self._unsent[0]
+        self._outbox.put(self._reply.error_events(error, await self._reply.committed()))
 
 
-class WholeOutlet:
-    def __init__(self, order: Order, reply: Reply, send: Send) -> None:
-        self._pieces = [Piece() for _ in order.choices]
-        self._reply = reply
-        self._send = send
+class WholeWriter:
+    """Sends nothing until the end, because the status depends on how the choices end."""
 
-    async def open(self) -> None:
-        """Nothing is sent yet, because the status depends on how the choices end."""
+    def __init__(self, reply: Reply, outbox: Outbox) -> None:
+        self._reply, self._outbox = reply, outbox
 
-    async def put(self, choice: Choice, piece: Piece) -> None:
-        self._pieces[choice.index].extend(piece)
+    def put(self, choice: Choice, piece: Piece) -> None:
+        self._outbox.hold(self._reply.keep(choice, piece))
 
     async def finish(self) -> None:
-        await self._respond(200, {}, _encode(self._reply.whole(self._pieces)))
+        self._outbox.release()  # What was kept is counted again as it is put.
+        await self._respond(200, {}, self._reply.whole())
 
     async def fail(self, error: ApiError) -> None:
-        await self._respond(error.status, error.headers, _encode(error.body(self._reply.committed())))
+        body = encode(self._reply.error_body(error, await self._reply.committed()))
+        await self._respond(error.status, error.headers, [body])
 
-    async def _respond(self, status: int, headers: dict[str, str], body: bytes) -> None:
-        content = {"content-type": "application/json", "content-length": str(len(body))}
-        await _start(self._send, status, {**headers, **content, "x-request-id": self._reply.id})
-        await self._send({"type": "http.response.body", "body": body})
-
-
-async def _start(send: Send, status: int, headers: dict[str, str]) -> None:
-    raw = [(name.encode(), value.encode()) for name, value in headers.items()]
-    await send({"type": "http.response.start", "status": status, "headers": raw})
+    async def _respond(self, status: int, headers: Mapping[str, str], parts: Iterable[bytes]) -> None:
+        length = 0
+        async for part in paced(parts):
+            self._outbox.put(part)
+            length += len(part)
+        content = {"content-type": "application/json", "content-length": str(length)}
+        self._outbox.open(status, {**headers, **content, **self._reply.headers})

@@ -5,7 +5,8 @@ const STATUS_TIMEOUT_MS = 3000;
 
 async function call(path, options) {
   const key = sessionStorage.getItem(KEY_SLOT);
-  const response = await fetch(path, { ...options, headers: key ? { Authorization: `Bearer ${key}` } : {} });
+  const headers = { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) };
+  const response = await fetch(path, { ...options, headers });
   if (response.status === 401) askForKey();
   if (!response.ok) throw new Error((await response.json()).error.message);
   return response;

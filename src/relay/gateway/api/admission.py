@@ -1,0 +1,51 @@
+"""How much of the cluster one tenant may have at once, and how fast its jobs reach a ring.
+
+A first stage reads every job that it is sent, even one that it must refuse, and verdicts wait meanwhile.
+So each tenant has only a few tokens' worth of jobs unanswered, and the rest queue here.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+from relay.gateway.api.order import Order
+from relay.gateway.api.shares import Ledger, Turns
+from relay.gateway.errors import ApiError
+from relay.gateway.interface import Cluster, Stream
+from relay.ring.messages import Job
+
+# For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
+MAX_OPEN_CHOICES = 2048
+MAX_OPEN_PROMPT_TOKENS = 2**21
+
+UNANSWERED_SLOTS = 32
+SLOT_TOKENS = 256
+
+
+class Admissions:
+    def __init__(self, cluster: Cluster) -> None:
+        self.unsent_bytes = Ledger()
+        self._cluster = cluster
+        self._choices, self._prompt_tokens = Ledger(), Ledger()
+        self._unanswered = Turns(UNANSWERED_SLOTS)
+
+    def check_share(self, order: Order) -> None:
+        rings = max(1, len(self._cluster.view.plans))
+        if (
+            self._choices.held(order.tenant) >= rings * MAX_OPEN_CHOICES
+            or self._prompt_tokens.held(order.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
+        ):
+            raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
+
+    @contextmanager
+    def counting(self, order: Order) -> Iterator[None]:
+        tokens = order.prompt_tokens + len(order.resumed) + len(order.prompts[0].job.prediction)
+        with (
+            self._choices.holding(order.tenant, len(order.prompts) * len(order.seeds)),
+            self._prompt_tokens.holding(order.tenant, tokens),
+        ):
+            yield
+
+    async def start(self, job: Job, committed: Sequence[int]) -> Stream:
+        tokens = len(job.prompt) + len(committed) + len(job.prediction) + len(job.sampling.logit_bias)
+        async with self._unanswered.take(job.tenant, 1 + tokens // SLOT_TOKENS):
+            return await self._cluster.start(job, committed)

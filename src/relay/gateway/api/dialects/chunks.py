@@ -1,0 +1,133 @@
+"""What OpenAI's completions and chat completions have in common: a list of choices, sent in chunks."""
+
+from abc import abstractmethod
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from typing import ClassVar
+
+from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.order import Order
+from relay.gateway.api.prediction import count_accepted
+from relay.gateway.api.replies import Json, Reply, encode, event
+from relay.gateway.api.served import ServedModel
+
+
+class _GrowingList:
+    """A JSON list that is encoded as it grows. As objects it would take ten times the memory."""
+
+    def __init__(self) -> None:
+        self._parts: list[bytes] = []
+
+    def extend(self, items: Sequence[object]) -> int:
+        if not items:
+            return 0
+        self._parts.append((b"," if self._parts else b"") + encode(items)[1:-1])
+        return len(self._parts[-1])
+
+    def parts(self) -> list[bytes]:
+        return [b"[", *self._parts, b"]"]
+
+
+class ChunkedReply(Reply):
+    whole_object: ClassVar[str]
+    chunk_object: ClassVar[str]
+
+    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(order, choices, model)
+        self._heading: Json = {
+            "id": self.id,
+            "object": self.chunk_object if order.wording.stream else self.whole_object,
+            "created": self._created,
+            "model": model.name,
+            "system_fingerprint": model.system_fingerprint,
+            "seed": order.seeds[0],
+        }
+        self._kept_logprobs: dict[int, dict[str, _GrowingList]] = defaultdict(dict)
+        self._kept_traces: dict[int, _GrowingList] = defaultdict(_GrowingList)
+        self._kept_text: dict[int, bytearray] = defaultdict(bytearray)
+        self._accepted_predictions = 0
+
+    def events(self, choice: Choice, piece: Piece) -> bytes:
+        fields = self._choice(choice, piece.tokens, self._delta(choice, piece))
+        fields["logprobs"] = None if choice.job.sampling.logprobs is None else self._logprobs(choice, piece)
+        if choice.job.trace:
+            fields["trace"] = piece.trace
+        return event({**self._heading, "choices": [fields]})
+
+    def last_events(self) -> bytes:
+        usage = {**self._heading, "choices": [], "usage": self._usage()}
+        return (event(usage) if self._order.wording.include_usage else b"") + b"data: [DONE]\n\n"
+
+    def keep(self, choice: Choice, piece: Piece) -> int:
+        self._kept_text[choice.index] += piece.text.encode()
+        kept_bytes = len(piece.text) + self._kept_traces[choice.index].extend(piece.trace)
+        if choice.job.sampling.logprobs is not None:
+            columns = self._kept_logprobs[choice.index]
+            for name, items in self._logprobs(choice, piece).items():
+                kept_bytes += columns.setdefault(name, _GrowingList()).extend(items)
+        return kept_bytes
+
+    def whole(self) -> Iterator[bytes]:
+        yield _left_open({**self._heading, "usage": self._usage()}) + b',"choices":['
+        for choice in self._choices:
+            fields = self._choice(
+                choice, choice.output.tokens[len(self._order.resumed) :], self._message(choice)
+            )
+            yield (b"," if choice.index else b"") + _left_open(fields)
+            if choice.job.trace:
+                yield from (b',"trace":', *self._kept_traces.pop(choice.index).parts())
+            yield from (b',"logprobs":', *_object_of(self._kept_logprobs.pop(choice.index, {})), b"}")
+        yield b"]}"
+
+    async def settle(self) -> None:
+        outputs = (choice.output.tokens for choice in self._choices)
+        if prediction := self._choices[0].job.prediction:
+            self._accepted_predictions = await count_accepted(prediction, outputs)
+
+    def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
+        fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
+        if self._order.wording.return_token_ids:
+            fields["token_ids"] = tokens
+        if len(self._order.seeds) > 1:
+            fields["seed"] = choice.seed
+        return fields
+
+    def _usage(self) -> Json:
+        prompt_tokens, completion_tokens = self._order.prompt_tokens, self._output_tokens
+        usage: Json = {
+            "prompt_tokens": prompt_tokens,
+            "completion_tokens": completion_tokens,
+            "total_tokens": prompt_tokens + completion_tokens,
+        }
+        if predicted := len(self._choices[0].job.prediction) * len(self._choices):
+            usage["completion_tokens_details"] = {
+                "accepted_prediction_tokens": self._accepted_predictions,
+                "rejected_prediction_tokens": predicted - self._accepted_predictions,
+            }
+        return usage
+
+    def _label(self, token: int) -> str:
+        # Escaped, not replaced, so that two fragments of characters do not get one label.
+        return self._model.spellings[token].decode(errors="backslashreplace")
+
+    @abstractmethod
+    def _delta(self, choice: Choice, piece: Piece) -> Json:
+        """What a chunk says."""
+
+    @abstractmethod
+    def _message(self, choice: Choice) -> Json:
+        """What a whole choice says."""
+
+    @abstractmethod
+    def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]: ...
+
+
+def _left_open(fields: Json) -> bytes:
+    return encode(fields)[:-1]
+
+
+def _object_of(columns: Mapping[str, _GrowingList]) -> list[bytes]:
+    parts: list[bytes] = []
+    for name, column in columns.items():
+        parts += [b"," if parts else b"{", encode(name), b":", *column.parts()]
+    return [*parts, b"}"] if parts else [b"null"]

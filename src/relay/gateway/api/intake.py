@@ -1,0 +1,129 @@
+"""Taking a request in: its body arrives within its tenant's share, and a helper process makes sense of it.
+
+What must always hold: the event loop never looks inside a body, so no body can hold it up.
+"""
+
+import asyncio
+import re
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+import structlog
+from starlette.requests import ClientDisconnect, Request
+
+from relay.gateway.api.helpers import Helpers, TooCostly
+from relay.gateway.api.order import Answer, Order
+from relay.gateway.api.served import ServedModel
+from relay.gateway.api.shares import Ledger, Turns
+from relay.gateway.errors import ApiError
+
+# Tokenizing takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
+BODY_BYTES_PER_POSITION = 32
+MIN_BODY_LIMIT_BYTES = 2**20
+MAX_UPLOAD_S = 30.0
+ALL_BODIES_BYTES = 128 * 2**20  # Arriving, or waiting for a helper. A tenant alone may have half.
+REQUEST_OVERHEAD_BYTES = 16 * 2**10  # So that empty bodies count too.
+SHORT_BODY_BYTES = 64 * 2**10
+HELPERS_FOR_A_LANE = 2  # A long body takes both, for the memory that it needs.
+
+_USER = re.compile(rb'"user"\s{0,8}:\s{0,8}"([^"]{0,256})"')
+
+# A route's work in a helper, given the body, the model and the tenant of the request's key.
+Prepare = Callable[[bytes, ServedModel, str | None], Order | Answer]
+
+log = structlog.get_logger()
+
+
+class _Lane(NamedTuple):
+    """Who shares with whom. Long bodies go apart, so that they crowd out no short one even without keys."""
+
+    tenant: str | bytes | None
+    is_long: bool
+
+
+class _Refusal(msgspec.Struct, tag=True):
+    status: int
+    code: str
+    message: str
+    param: str | None = None
+
+
+_decode_question = msgspec.msgpack.Decoder(tuple[str, str | None, bytes]).decode
+_decode_answer = msgspec.msgpack.Decoder(Order | Answer | _Refusal).decode
+
+
+class Intake:
+    def __init__(self, model: ServedModel, routes: Mapping[str, Prepare]) -> None:
+        self._limit_bytes = max(MIN_BODY_LIMIT_BYTES, model.context * BODY_BYTES_PER_POSITION)
+        self._helpers = Helpers(partial(_work, model, routes))
+        self._bodies = Ledger()
+        self._turns = Turns(HELPERS_FOR_A_LANE)
+
+    async def take(self, route: str, request: Request) -> Order | Answer:
+        tenant: str | None = request.scope.get("tenant")
+        declared_bytes = int(request.headers.get("content-length", self._limit_bytes))
+        lane = _Lane(tenant, declared_bytes > SHORT_BODY_BYTES)
+        content = bytearray()
+        try:
+            with self._bodies.holding(lane, REQUEST_OVERHEAD_BYTES):
+                await self._read(request, lane, content)
+                return await self._prepare(route, tenant, content)
+        finally:
+            self._bodies.add(lane, -len(content))
+            content.clear()  # A refusal's traceback would keep it until the next collection.
+
+    async def _read(self, request: Request, lane: _Lane, content: bytearray) -> None:
+        try:
+            async with asyncio.timeout(MAX_UPLOAD_S):
+                self._check_room(lane, 0)
+                async for part in request.stream():
+                    content += part
+                    self._bodies.add(lane, len(part))
+                    self._check_room(lane, len(content))
+        except (TimeoutError, ClientDisconnect):
+            raise ApiError(408, "body_incomplete", f"A body must arrive within {MAX_UPLOAD_S:g} s.") from None
+
+    def _check_room(self, lane: _Lane, body_bytes: int) -> None:
+        if body_bytes > self._limit_bytes:
+            raise ApiError(413, "body_too_large", f"A body may have {self._limit_bytes} bytes at most.")
+        if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
+            raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
+
+    async def _prepare(self, route: str, tenant: str | None, content: bytearray) -> Order | Answer:
+        is_long = len(content) > SHORT_BODY_BYTES
+        lane = _Lane(tenant if tenant is not None or is_long else _claimed_user(content), is_long)
+        async with self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1):
+            try:
+                reply = await self._helpers.run(msgspec.msgpack.encode((route, tenant, content)))
+            except TooCostly:
+                raise ApiError(*_TOO_COSTLY) from None
+        answer: Order | Answer | _Refusal = _decode_answer(reply)
+        if isinstance(answer, _Refusal):
+            raise ApiError(answer.status, answer.code, answer.message, answer.param)
+        return answer
+
+
+_TOO_COSTLY = (400, "too_costly", "This request takes too much time or memory to prepare. Simplify it.")
+
+
+def _claimed_user(content: bytearray) -> bytes | None:
+    """Without keys `user` names the tenant. This guess at it decides only which queue a body waits in."""
+    return bytes(found[1]) if (found := _USER.search(content)) else None
+
+
+def _work(model: ServedModel, routes: Mapping[str, Prepare], question: bytes) -> bytes:
+    """Runs in a helper."""
+    route, tenant, content = _decode_question(question)
+    answer: Order | Answer | _Refusal
+    try:
+        answer = routes[route](content, model, tenant)
+    except ApiError as error:
+        answer = _Refusal(error.status, error.code, str(error)[:2000], error.param and error.param[:256])
+    except (MemoryError, RecursionError):
+        answer = _Refusal(*_TOO_COSTLY)
+    except Exception:
+        log.exception("request failed", route=route)
+        answer = _Refusal(500, "internal_error", "The gateway failed. Its log has more.")
+    return msgspec.msgpack.encode(answer)

@@ -1,0 +1,102 @@
+"""The bytes of one reply on their way to its client, counted against its tenant's share.
+
+Tokens are turned into bytes as they arrive, however slowly the client reads. So a slow reader holds up
+nobody, what it costs is known exactly, and all that was put here leaves ahead of any error.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Mapping
+
+from starlette.responses import Response
+from starlette.types import Receive, Scope, Send
+
+from relay.gateway.api.shares import Ledger
+from relay.gateway.errors import ApiError
+
+ALL_REPLIES_BYTES = 192 * 2**20  # Unread, or not yet whole. A tenant alone may have half.
+WRITE_BYTES = 64 * 2**10  # A reply that holds less than this is not the one that used the share up.
+
+
+class Outbox:
+    def __init__(self, send: Send, ledger: Ledger, tenant: str) -> None:
+        self._send, self._ledger, self._tenant = send, ledger, tenant
+        self._parts: deque[bytes] = deque()
+        self._held_bytes = 0
+        self._head: dict[str, object] = {}
+        self._is_closed = False
+        self._news = asyncio.Event()
+
+    def check_share(self) -> None:
+        if self._held_bytes > WRITE_BYTES and self._ledger.is_over_share(self._tenant, ALL_REPLIES_BYTES):
+            advice = "Stream them and read as they come, or ask for fewer choices or log-probabilities."
+            raise ApiError(413, "reply_too_large", f"Your unsent replies have grown too large. {advice}")
+
+    def hold(self, size_bytes: int) -> None:
+        """Count bytes that are kept elsewhere for this reply."""
+        self._held_bytes += size_bytes
+        self._ledger.add(self._tenant, size_bytes)
+
+    def release(self) -> None:
+        self._parts.clear()
+        self.hold(-self._held_bytes)
+
+    def open(self, status: int, headers: Mapping[str, str]) -> None:
+        raw = [(name.encode(), value.encode()) for name, value in headers.items()]
+        self._head = {"type": "http.response.start", "status": status, "headers": raw}
+        self._news.set()
+
+    def put(self, part: bytes) -> None:
+        self._parts += (part[start : start + WRITE_BYTES] for start in range(0, len(part), WRITE_BYTES))
+        self.hold(len(part))
+        self._news.set()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._news.set()
+
+    async def deliver(self) -> None:
+        """Returns once all has been sent."""
+        while not self._head:
+            await self._next_news()
+        await self._send(self._head)
+        while self._parts or not self._is_closed:
+            if not self._parts:
+                await self._next_news()
+                continue
+            body = self._take()
+            await self._send({"type": "http.response.body", "body": body, "more_body": True})
+            self.hold(-len(body))
+            if self._parts:
+                await asyncio.sleep(0)  # Sending does not pause while the socket has room.
+        await self._send({"type": "http.response.body"})
+
+    async def _next_news(self) -> None:
+        await self._news.wait()
+        self._news.clear()
+
+    def _take(self) -> bytes:
+        body = bytearray()
+        while self._parts and len(body) < WRITE_BYTES:
+            body += self._parts.popleft()
+        return bytes(body)
+
+
+class HeldAnswer(Response):
+    """A reply that needed no ring. Tokens as JSON can be megabytes, so it too counts until it is read."""
+
+    def __init__(self, json: bytes, ledger: Ledger, tenant: str) -> None:
+        super().__init__(json, media_type="application/json")
+        self._ledger, self._tenant = ledger, tenant
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        outbox = Outbox(send, self._ledger, self._tenant)
+        try:
+            outbox.put(bytes(self.body))
+            self.body = b""
+            outbox.check_share()
+            outbox.open(200, self.headers)
+            outbox.close()
+            await outbox.deliver()
+        finally:
+            outbox.release()

@@ -1,0 +1,112 @@
+"""What one HTTP connection may cost the gateway before any route sees it, with or without a key.
+
+Uvicorn bounds neither the size of a request's head nor the time that it takes. It also stops reading when
+requests are pipelined, and so never sees such a client hang up. Here a connection has one request at a time.
+"""
+
+import asyncio
+from http import HTTPStatus
+from typing import ClassVar
+
+import msgspec
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+from relay.gateway.errors import ApiError
+
+MAX_HEAD_BYTES = 32 * 2**10
+MAX_HEADERS = 128
+MAX_HEAD_S = 10.0  # From a request's first byte to the end of its headers.
+MAX_BODY_PIECES = 16_384  # Each is a call into Python, and a chunked body can make one of every six bytes.
+IDLE_S = 75  # Longer than clients keep a connection, so that we do not close it as they reuse it.
+MAX_IDLE_CONNECTIONS = 2048  # Those without a whole request. Beyond this the oldest is closed.
+FEED_BYTES = 8 * 2**10  # The limits are checked after each such slice of what has arrived.
+
+
+class _Pipelined(Exception):
+    """Stops the parser, which has no other way to be stopped."""
+
+
+class BoundedConnection(HttpToolsProtocol):
+    _idle: ClassVar[dict["BoundedConnection", asyncio.TimerHandle]] = {}  # Oldest first.
+
+    _head_bytes = 0  # Read since the last piece of a body or the end of a request. Trailers count too.
+    _body_pieces = 0
+    _is_pipelined = False
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._await_head(IDLE_S)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._stop_waiting()
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        for start in range(0, len(data), FEED_BYTES):
+            if self.transport.is_closing():
+                return
+            piece = data[start : start + FEED_BYTES]
+            self._head_bytes += len(piece)
+            if not self._is_pipelined:
+                super().data_received(piece)
+            if self._head_bytes > MAX_HEAD_BYTES or len(self.headers or ()) > MAX_HEADERS:
+                limits = f"A request may have {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all."
+                self._refuse(ApiError(431, "headers_too_large", limits))
+            elif self._body_pieces > MAX_BODY_PIECES:
+                self._refuse(ApiError(413, "body_too_large", f"A body may come in {MAX_BODY_PIECES} chunks."))
+
+    def on_message_begin(self) -> None:
+        if self.cycle is not None and not self.cycle.response_complete:
+            # HTTP lets a server close after any response; the client then sends the rest again.
+            self._is_pipelined, self.cycle.keep_alive = True, False
+            raise _Pipelined
+        super().on_message_begin()
+        self._body_pieces = 0
+        self._await_head(MAX_HEAD_S)
+
+    def send_400_response(self, msg: str) -> None:
+        if not self._is_pipelined:
+            self._refuse(ApiError(400, "invalid_http", msg))
+
+    def on_headers_complete(self) -> None:
+        self._stop_waiting()
+        super().on_headers_complete()
+
+    def on_body(self, body: bytes) -> None:
+        self._head_bytes = 0
+        self._body_pieces += 1
+        super().on_body(body)
+
+    def on_message_complete(self) -> None:
+        self._head_bytes = 0
+        super().on_message_complete()
+
+    def on_response_complete(self) -> None:
+        self.cycle.body = bytearray()  # A refused request leaves its body unread.
+        super().on_response_complete()
+        if not self.transport.is_closing():
+            self._await_head(IDLE_S)  # Unlike uvicorn's timer, this one is not put off by a trickle of bytes.
+
+    def _await_head(self, limit_s: float) -> None:
+        self._stop_waiting()
+        self._idle[self] = self.loop.call_later(limit_s, self._drop)
+        if len(self._idle) > MAX_IDLE_CONNECTIONS:
+            next(iter(self._idle))._drop()
+
+    def _stop_waiting(self) -> None:
+        if timer := self._idle.pop(self, None):
+            timer.cancel()
+
+    def _drop(self) -> None:
+        self._stop_waiting()
+        self.transport.close()
+
+    def _refuse(self, error: ApiError) -> None:
+        if self.transport.is_closing():
+            return
+        if self.cycle is None or self.cycle.response_complete or not self.cycle.response_started:
+            body = msgspec.json.encode(error.body())
+            head = f"HTTP/1.1 {error.status} {HTTPStatus(error.status).phrase}\r\nconnection: close\r\n"
+            head += f"content-type: application/json\r\ncontent-length: {len(body)}\r\n\r\n"
+            self.transport.write(head.encode() + body)
+        self.transport.abort()  # Closing would wait for a client that does not read.

@@ -1,0 +1,95 @@
+"""The attacks, on a gateway that serves the toy. Most are legal requests."""
+
+import json
+import random
+from functools import cache
+from typing import Any
+
+from tokenizers import Tokenizer
+
+from relay.model.checkpoint import open_checkpoint
+from relay.testbed.attacks.attacker import Attack
+
+KEY = "key-of-the-attacker"
+MIB = 2**20
+CHAT = "/v1/chat/completions"
+HELLO = [{"role": "user", "content": "hi"}]
+
+
+def head(line: str, *headers: str) -> bytes:
+    lines = [f"{line} HTTP/1.1", "Host: localhost", f"Authorization: Bearer {KEY}", *headers]
+    return "\r\n".join([*lines, "", ""]).encode()
+
+
+def post(path: str = "/v1/completions", *, close: bool = True, **fields: object) -> bytes:
+    body = json.dumps(fields, separators=(",", ":")).encode()
+    return head(f"POST {path}", f"Content-Length: {len(body)}", *["Connection: close"] * close) + body
+
+
+@cache
+def _tokenizer() -> Tokenizer:
+    return open_checkpoint().tokenizer()
+
+
+def _only_a() -> dict[str, Any]:
+    """Output that drafts always predict, so that tokens come as fast as a ring can make them."""
+    return {"temperature": 0, "logit_bias": {_tokenizer().token_to_id("a"): 100}}
+
+
+def _noise(seed: int, count: int = 8000) -> list[int]:
+    return random.Random(seed).choices(range(300, 4096), k=count)
+
+
+def _stop_strings() -> list[bytes]:
+    # The first keeps 255 a's held back, and each of the others could begin at any of them.
+    stops = ["a" * 255 + "b", *("a" + letter * 255 for letter in "cdefghijklmnopq")]
+    return [post(prompt="a", n=64, max_tokens=8000, stream=True, stop=stops, **_only_a())]
+
+
+def _logprobs(*, stream: bool) -> list[bytes]:
+    wide: dict[str, Any] = {"n": 64, "max_tokens": 8000 if stream else 1000, "logprobs": True, "top_logprobs": 20}
+    return [post(CHAT, messages=HELLO, stream=stream, **wide, **_only_a())]
+
+
+def _endless(*, pipelined: bool) -> list[bytes]:
+    greedy = post(CHAT, close=False, messages=HELLO, n=64, ignore_eos=True, speculation="off")
+    return [greedy + (head("GET /health") if pipelined else b"")]
+
+
+def _submit_flood() -> list[bytes]:
+    biases = dict.fromkeys(range(300, 1324), 0.5)
+    prediction = {"type": "content", "content": _tokenizer().decode(_noise(0))}
+    return [post(prompt=_noise(0), n=64, max_tokens=1, logit_bias=biases, prediction=prediction)]
+
+
+def _long_resumes() -> list[bytes]:
+    resume = {"token_ids": [_tokenizer().token_to_id("a")] * 8000}
+    stops = ["a" * 255 + letter for letter in "bcdefghijklmnopq"]
+    return [post(prompt="a", max_tokens=8000, seed=1, resume=resume, stop=stops)]
+
+
+def _tiny_chunks() -> list[bytes]:
+    return [head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 200_000]
+
+
+ATTACKS = {
+    "none": Attack(0, lambda: [b""]),
+    "stop-strings": Attack(1, _stop_strings),
+    "whole-logprobs": Attack(1, lambda: _logprobs(stream=False)),
+    "unread-logprobs": Attack(4, lambda: _logprobs(stream=True), "never reads"),
+    "endless-headers": Attack(16, lambda: [b"GET /status HTTP/1.1\r\n" + b"ab:cd\r\n" * 600_000]),
+    "half-headers": Attack(4000, lambda: [b"GET /status HTTP/1.1\r\nab: " + b"c" * 30_000]),
+    "tiny-chunks": Attack(16, _tiny_chunks),
+    "cache-hog": Attack(4, lambda: _endless(pipelined=False)),
+    "many-streams": Attack(48, lambda: _endless(pipelined=False)),
+    "pipelined-hang-ups": Attack(4, lambda: _endless(pipelined=True), "hangs up"),
+    "unfinished-uploads": Attack(200, lambda: [post("/tokenize", prompt=" " * (MIB - 20))[:-1]]),
+    "long-prompts": Attack(60, lambda: [post(prompt="a b " * 260_000)]),
+    "unread-tokens": Attack(200, lambda: [post("/tokenize", prompt="a b " * 260_000)], "never reads"),
+    "submit-flood": Attack(40, _submit_flood),
+    "fresh-prompts": Attack(200, lambda: [post(prompt=_noise(seed), max_tokens=1) for seed in range(400)]),
+    "long-resumes": Attack(100, _long_resumes),
+    "many-messages": Attack(30, lambda: [post(CHAT, messages=HELLO * 30_000)]),
+    "tiny-requests": Attack(1000, lambda: [post(prompt="a", max_tokens=1)]),
+    "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close")]),
+}

@@ -1,0 +1,130 @@
+"""One attack on a fresh cluster, and what another tenant saw of it."""
+
+import resource
+import tempfile
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from itertools import pairwise
+from pathlib import Path
+from statistics import median
+
+import httpx
+import psutil
+import uvloop
+from msgspec import Struct
+from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
+
+from relay.testbed.attacks.attacker import carry_out
+from relay.testbed.attacks.catalogue import ATTACKS, KEY
+from relay.testbed.local import LocalCluster, local_cluster
+from relay.testbed.options import Options
+from relay.testbed.traffic.gateways import Gateways
+from relay.testbed.traffic.load import Load, start_traffic
+from relay.testbed.traffic.record import Record
+from relay.testbed.traffic.synthetic import find_workload
+from relay.testbed.traffic.workload import Request
+
+VICTIM_KEY = "key-of-the-victim"
+VICTIM_PERIOD_S = 0.5
+VICTIM_TOKENS = 40
+MEMORY_PERIOD_S = 0.1
+
+MAX_GAP_S = 1.0
+MAX_FIRST_TOKEN_S = 2.0
+MAX_GATEWAY_MB = 600
+
+
+class Outcome(Struct, frozen=True):
+    attack: str
+    requests: int
+    exact: int  # Neither refused nor cut short, and the reference's tokens.
+    tokens_per_s: float  # Of the median request. The next two are of the worst.
+    gap_s: float
+    first_token_s: float
+    gateway_mb: int  # At its peak, with its helper processes.
+    loop_lag_ms: float  # A bound on 99% of the gateway's samples.
+    attacker_got: dict[str, int]
+
+    @property
+    def held(self) -> bool:
+        return (
+            self.exact == self.requests
+            and self.gap_s <= MAX_GAP_S
+            and self.first_token_s <= MAX_FIRST_TOKEN_S
+            and self.gateway_mb < MAX_GATEWAY_MB
+        )
+
+
+def victim_requests(seconds: float, seed: int) -> list[Request]:
+    """New prompts all through the attack, so that first tokens are timed as well as gaps."""
+    requests = find_workload("steady", seed, round(seconds / VICTIM_PERIOD_S), VICTIM_TOKENS)
+    return [replace(request, at=index * VICTIM_PERIOD_S) for index, request in enumerate(requests)]
+
+
+def run_trial(
+    name: str, profile: str, requests: Sequence[Request], expected: Mapping[str, list[int]]
+) -> Outcome:
+    attack, seconds = ATTACKS[name], requests[-1].at + VICTIM_PERIOD_S
+    payloads = attack.payloads()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 2**16), most_files))
+    with _cluster_of_two_tenants(profile) as cluster, _watch_memory(cluster) as samples:
+        gateways = Gateways((cluster.url,), VICTIM_KEY)
+        with start_traffic(gateways, Load(requests)) as traffic:
+            statuses = uvloop.run(carry_out(attack, payloads, httpx.URL(cluster.url).port or 0, seconds))
+            records = traffic.records()
+        lag_ms = _loop_lag_ms(httpx.get(f"{cluster.url}/metrics", headers=gateways.headers, timeout=60).text)
+    served = [record for record in records if record.token_ids]
+    return Outcome(
+        attack=name,
+        requests=len(records),
+        exact=sum(r.end == "complete" and r.token_ids == expected[r.request.id] for r in records),
+        tokens_per_s=median([len(r.token_ids) / (r.ended_s - r.sent_s) for r in served] or [0]),
+        gap_s=max((b - a for record in served for a, b in pairwise(_token_times(record))), default=0),
+        first_token_s=max((_token_times(record)[0] - record.sent_s for record in served), default=0),
+        gateway_mb=max(samples) // 10**6,
+        loop_lag_ms=lag_ms,
+        attacker_got=dict(sorted(statuses.items())),
+    )
+
+
+def _token_times(record: Record) -> list[float]:
+    return [at_s for at_s, tokens in record.arrivals if tokens]
+
+
+@contextmanager
+def _cluster_of_two_tenants(profile: str) -> Iterator[LocalCluster]:
+    with tempfile.TemporaryDirectory() as folder:
+        keys = Path(folder, "keys")
+        keys.write_text(f"{VICTIM_KEY} victim\n{KEY} attacker\n")
+        with local_cluster(Options(profile=profile, spares=0, api_keys=keys)) as cluster:
+            yield cluster
+
+
+@contextmanager
+def _watch_memory(cluster: LocalCluster) -> Iterator[list[int]]:
+    gateway = psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
+    samples, done = [gateway.memory_info().rss], threading.Event()
+
+    def watch() -> None:
+        while not done.wait(MEMORY_PERIOD_S):
+            with suppress(psutil.Error):
+                # A helper shares most of its pages with the gateway, so only its own are added.
+                helpers = sum(child.memory_full_info().uss for child in gateway.children(recursive=True))
+                samples.append(gateway.memory_info().rss + helpers)
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield samples
+    finally:
+        done.set()
+        watcher.join()
+
+
+def _loop_lag_ms(metrics: str) -> float:
+    samples = [sample for family in text_string_to_metric_families(metrics) for sample in family.samples]
+    buckets = [sample for sample in samples if sample.name == "relay:event_loop_lag_seconds_bucket"]
+    return 1000 * next(float(each.labels["le"]) for each in buckets if each.value >= 0.99 * buckets[-1].value)

@@ -1,0 +1,210 @@
+"""What one caller can cost a gateway is bounded. `relay attack` times the same cases beside another tenant."""
+
+import asyncio
+import json
+import os
+import signal
+import socket
+from contextlib import ExitStack
+
+import httpx
+import psutil
+import pytest
+
+from relay.gateway.api import helpers
+from relay.gateway.api.detokenizer import Detokenizer, Ending
+from relay.gateway.api.intake import ALL_BODIES_BYTES
+from relay.gateway.api.outbox import ALL_REPLIES_BYTES, Outbox
+from relay.gateway.api.shares import Ledger
+from relay.gateway.connections import MAX_HEAD_S
+from relay.gateway.errors import ApiError
+from relay.testbed.attacks.catalogue import ATTACKS, MIB, head, post
+from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
+
+
+@pytest.fixture
+def http(cluster):
+    with connect(cluster.url) as client:
+        yield client
+
+
+def send(cluster, payload: bytes) -> socket.socket:
+    """The gateway may hang up before it has all."""
+    client = socket.create_connection(("127.0.0.1", httpx.URL(cluster.url).port), TIMEOUT_S)
+    try:
+        client.sendall(payload)
+    except ConnectionError:
+        pass
+    return client
+
+
+def status(client: socket.socket) -> int:
+    return int(client.recv(12)[-3:])
+
+
+def gateway_of(cluster) -> psutil.Process:
+    return psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
+
+
+def test_no_place_in_the_text_is_tried_twice_for_a_stop_string():
+    class Counted(str):
+        comparisons = 0
+
+        def startswith(self, text):
+            Counted.comparisons += 1
+            return super().startswith(text)
+
+    stops = ["a" * 255 + "b", *("a" + letter * 255 for letter in "cdefghijklmnopq")]
+
+    Detokenizer([b"a"], Ending(1000, stops=tuple(map(Counted, stops)))).take([0] * 1000)
+
+    assert Counted.comparisons <= 2 * 1000 * len(stops)
+
+
+def test_a_whole_reply_takes_little_more_memory_than_its_bytes(cluster, http):
+    fields = {"n": 64, "max_tokens": 200, "temperature": 0, "logprobs": True, "top_logprobs": 20}
+    gateway = gateway_of(cluster)
+    before, peak = gateway.memory_info().rss, 0
+
+    with http.stream(
+        "POST",
+        "/v1/chat/completions",
+        json={"messages": [{"role": "user", "content": "a"}], **fields, "ignore_eos": True},
+    ) as response:
+        peak = gateway.memory_info().rss
+        content = response.read()
+
+    assert [len(choice["logprobs"]["content"]) for choice in json.loads(content)["choices"]] == [200] * 64
+    assert peak - before < 2.5 * len(content)
+
+
+def test_unread_replies_use_up_only_their_own_tenants_share():
+    ledger = Ledger()
+    hog, neighbour, stranger = (Outbox(None, ledger, tenant) for tenant in ("mallory", "mallory", "alice"))
+    hog.hold(ALL_REPLIES_BYTES // 2)
+    hog.check_share()
+
+    neighbour.put(b"a token")
+    stranger.put(bytes(MIB))
+
+    with pytest.raises(ApiError, match="too large"):
+        hog.check_share()
+    neighbour.check_share()
+    stranger.check_share()
+    hog.release()
+    assert ledger.held("mallory") == len(b"a token")
+
+
+@pytest.mark.parametrize(
+    ("payload", "refusal"),
+    [
+        (b"GET /health HTTP/1.1\r\n" + b"a:b\r\n" * 1000, 431),
+        (b"GET /health HTTP/1.1\r\na: " + b"b" * 50_000, 431),
+        (b"GET /" + b"a" * 50_000, 431),
+        (head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n0\r\na: " + b"b" * 50_000, 431),
+        (head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 17_000, 413),
+    ],
+    ids=["many headers", "long header", "long path", "long trailer", "tiny chunks"],
+)
+def test_a_request_without_end_is_refused_before_it_ends(cluster, payload, refusal):
+    with send(cluster, payload) as client:
+        assert status(client) == refusal
+
+
+def test_half_a_header_is_not_held_for_long(cluster):
+    with send(cluster, b"GET /health HTTP/1.1\r\nHost:") as client:
+        client.settimeout(4 * MAX_HEAD_S)
+
+        assert client.recv(1) == b""
+
+
+def test_a_hang_up_is_noticed_behind_a_pipelined_request(cluster, http):
+    cluster.wait_until(lambda: metric(http, "vllm:num_requests_running") == 0)
+    finished = metric(http, "relay:committed_tokens_total")
+    endless = post(close=False, **request(max_tokens=8000, speculation="off"))
+
+    with send(cluster, endless + head("GET /health")):
+        cluster.wait_until(lambda: metric(http, "vllm:num_requests_running") == 1)
+
+    cluster.wait_until(lambda: metric(http, "vllm:num_requests_running") == 0)
+    assert metric(http, "relay:committed_tokens_total") - finished < 8000
+
+
+def test_the_first_of_two_pipelined_requests_is_answered_and_the_connection_closed(cluster):
+    with send(cluster, post(close=False, **request()) + head("GET /health")) as client:
+        headers, _, body = client.makefile("rb").read().partition(b"\r\n\r\n")
+
+    assert b"connection: close" in headers and json.loads(body)["choices"][0]["token_ids"] == reference(16)
+
+
+def test_unfinished_uploads_crowd_out_no_ordinary_request(cluster, http):
+    (unfinished,) = ATTACKS["unfinished-uploads"].payloads()
+    with ExitStack() as uploads:
+        for _ in range(ALL_BODIES_BYTES // MIB):
+            uploads.enter_context(send(cluster, unfinished))
+
+        assert Reading(http, prompt=PROMPT * 200).until().tokens == reference(16, PROMPT * 200)
+
+
+def test_a_flood_of_long_choices_leaves_the_link_to_the_ring_alone(cluster, http):
+    (flood,) = ATTACKS["submit-flood"].payloads()
+    recoveries = metric(http, "relay:recoveries_total")
+    victim = Reading(http, max_tokens=100, speculation="off", user="victim").until(1)
+
+    with ExitStack() as flooding:
+        for _ in range(30):
+            flooding.enter_context(send(cluster, flood))
+        assert Reading(http, user="victim").until().tokens == reference(16)
+
+    assert victim.until().tokens == reference(100)
+    assert metric(http, "relay:recoveries_total") == recoveries
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected"),
+    [
+        ({"Host": "evil.example"}, 403),
+        ({"Origin": "http://evil.example"}, 403),
+        ({"Origin": "null"}, 403),
+        ({"Host": "localhost:1", "Origin": "http://localhost:2"}, 403),
+        ({"Host": "localhost:1", "Origin": "http://localhost:1", "Content-Type": "text/plain"}, 415),
+        ({"Host": "localhost:1", "Origin": "http://localhost:1"}, 200),
+        ({"Host": "[::1]:1", "Content-Type": "application/x-www-form-urlencoded"}, 200),  # As curl sends it.
+    ],
+)
+def test_no_other_web_page_can_use_a_gateway_without_keys(http, headers, expected):
+    assert http.post("/tokenize", json={"prompt": "a"}, headers=headers).status_code == expected
+
+
+def test_requests_are_served_after_every_helper_process_is_killed(cluster, http):
+    http.post("/tokenize", json={"prompt": "a"}).raise_for_status()
+    killed = gateway_of(cluster).children(recursive=True)
+    for process in killed:
+        process.send_signal(signal.SIGKILL)
+    cluster.wait_until(lambda: not any(p.is_running() and p.status() != "zombie" for p in killed))
+
+    assert http.post("/tokenize", json={"prompt": PROMPT}).json()["tokens"] == TOKENIZER.encode(PROMPT).ids
+
+
+def misbehave(question: bytes) -> bytes:
+    while question == b"spin":
+        pass
+    try:
+        return bytes(len(bytearray(2**32)) // 2**32) if question == b"swell" else b"%d" % os.getpid()
+    except MemoryError:
+        return b"no memory"
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
+    async def story():
+        pool = helpers.Helpers(misbehave)
+        spinning = asyncio.create_task(pool.run(b"spin"))
+        await asyncio.sleep(0)
+
+        assert await pool.run(b"swell") == b"no memory"
+        with pytest.raises(helpers.TooCostly):
+            await spinning
+        assert await pool.run(b"who") == await pool.run(b"who") != b"%d" % os.getpid()
+
+    asyncio.run(story())
