@@ -34,7 +34,8 @@ class ServingOptions:
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
     served_model_name: Annotated[
-        str | None, Option(help="What clients call the model. Commas part several.", show_default="its file's")
+        str | None,
+        Option(help="What clients call the model. Commas part several.", show_default="its file's"),
     ] = None
     chat_template: Annotated[
         Path | None, Option(exists=True, dir_okay=False, help="A Jinja file.", show_default="the model's")

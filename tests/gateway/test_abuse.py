@@ -1,11 +1,11 @@
-"""What one caller can cost a gateway is bounded. `relay attack` times the same cases beside another tenant."""
+"""What one caller can cost a gateway is bounded. `relay attack` times these cases beside another tenant."""
 
 import asyncio
 import json
 import os
 import signal
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import httpx
 import psutil
@@ -31,10 +31,8 @@ def http(cluster):
 def send(cluster, payload: bytes) -> socket.socket:
     """The gateway may hang up before it has all."""
     client = socket.create_connection(("127.0.0.1", httpx.URL(cluster.url).port), TIMEOUT_S)
-    try:
+    with suppress(ConnectionError):
         client.sendall(payload)
-    except ConnectionError:
-        pass
     return client
 
 

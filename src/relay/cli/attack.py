@@ -18,7 +18,7 @@ def attack(
 ) -> None:
     """Attack fresh local clusters, and time another tenant's streams meanwhile.
 
-    Exits 1 unless they are all exact, with no gap above 1 s, first tokens within 2 s and a gateway under 600 MB.
+    Exits 1 unless all are exact, with no gap above 1 s, first tokens within 2 s and a gateway under 600 MB.
     """
     import multiprocessing
     from concurrent.futures import ProcessPoolExecutor

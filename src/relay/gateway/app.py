@@ -26,7 +26,13 @@ from relay.gateway.monitoring.routes import insight_router
 
 
 def build_app(
-    model: ServedModel, intake: Intake, cluster: Cluster, keys: ApiKeys | None, allowed_origins: Sequence[str], *, any_host: bool
+    model: ServedModel,
+    intake: Intake,
+    cluster: Cluster,
+    keys: ApiKeys | None,
+    allowed_origins: Sequence[str],
+    *,
+    any_host: bool,
 ) -> FastAPI:
     registry = CollectorRegistry()
     ring_metrics = RingMetrics(cluster, model.name)

@@ -18,7 +18,9 @@ _FILL_IN_MARKS = (
 
 
 class ServedModel:
-    def __init__(self, checkpoint: Checkpoint, names: Sequence[str] = (), template: Path | None = None) -> None:
+    def __init__(
+        self, checkpoint: Checkpoint, names: Sequence[str] = (), template: Path | None = None
+    ) -> None:
         self.names = names or [checkpoint.name]
         self.name = self.names[0]
         self.context = checkpoint.config.context

@@ -47,7 +47,12 @@ def _stop_strings() -> list[bytes]:
 
 
 def _logprobs(*, stream: bool) -> list[bytes]:
-    wide: dict[str, Any] = {"n": 64, "max_tokens": 8000 if stream else 1000, "logprobs": True, "top_logprobs": 20}
+    wide: dict[str, Any] = {
+        "n": 64,
+        "max_tokens": 8000 if stream else 1000,
+        "logprobs": True,
+        "top_logprobs": 20,
+    }
     return [post(CHAT, messages=HELLO, stream=stream, **wide, **_only_a())]
 
 
