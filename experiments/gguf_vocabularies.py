@@ -11,8 +11,8 @@ from pathlib import Path
 
 import gguf
 
-from relay.gateway.api.spelling import spell_tokens
 from relay.model.gguf_tokenizer import build_tokenizer
+from relay.model.spelling import spell_tokens
 
 VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "gpt-2")
 SEPARATOR = "\n__ggml_vocab_test__\n"

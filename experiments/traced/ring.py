@@ -14,6 +14,7 @@ from relay.control.plan import Peer, Plan, Seat
 from relay.ring.machine import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
+from relay.testbed.simulator.models import timeless_constraints, toy_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
 from relay.worker.stage_runner import StageRunner
@@ -68,7 +69,9 @@ class Ring:
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
         seats = tuple(Seat(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
         loader = self._loader(shares)
-        self._stages = [StageRunner(loader, speculation, layer) for _ in seats]
+        self._stages = [
+            StageRunner(loader, speculation, layer, timeless_constraints(toy_checkpoint())) for _ in seats
+        ]
         for number, stage in enumerate(self._stages):
             assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number, False)
             stage.prepare(assignment)

@@ -8,8 +8,8 @@ from tokenizers import Tokenizer, decoders, models
 
 from relay.gateway.api.detokenizer import Detokenizer, Ending
 from relay.gateway.api.served import ServedModel
-from relay.gateway.api.spelling import spell_tokens
 from relay.model.checkpoint import open_checkpoint
+from relay.model.spelling import spell_tokens
 
 TOY = ServedModel(open_checkpoint())
 # Stop strings overlap themselves and each other, and tokens split characters, in so small an alphabet.

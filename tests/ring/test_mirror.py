@@ -7,7 +7,7 @@ from relay.control.plan import Peer, Plan, Seat
 from relay.ring.machine import Mirror
 from relay.ring.messages import Cost, Job, Submit
 from relay.ring.speculation import Speculation
-from relay.testbed.simulator.models import tiny_checkpoint
+from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import load
 from relay.worker.stage_runner import MIRROR_HOLD_S, StageRunner
@@ -34,7 +34,12 @@ def pages_mirrored(occupant: StageRunner, from_s: float, until_s: float) -> int:
 
 
 def serving() -> StageRunner:
-    occupant = StageRunner(partial(load, tiny_checkpoint(), None), Speculation("off"), COST)
+    occupant = StageRunner(
+        partial(load, tiny_checkpoint(), None),
+        Speculation("off"),
+        COST,
+        timeless_constraints(tiny_checkpoint()),
+    )
     start_generation(occupant, 1, now_s=0)
     return occupant
 

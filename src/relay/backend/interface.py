@@ -41,10 +41,18 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     repetition_penalty: float = 1.0
     logit_bias: tuple[tuple[int, float], ...] = ()
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
+    grammar: str | None = None  # That the output must follow: see `relay.backend.grammar`.
+    # For `min_tokens`: these are not drawn before that position, unless the grammar allows nothing else.
+    stop_tokens: tuple[int, ...] = ()
+    stop_from: int = 0
+
+    @property
+    def penalises(self) -> bool:
+        return bool(self.presence_penalty or self.frequency_penalty or self.repetition_penalty != 1)
 
     @property
     def reads_history(self) -> bool:
-        return bool(self.presence_penalty or self.frequency_penalty or self.repetition_penalty != 1)
+        return self.penalises or self.grammar is not None
 
 
 class Logprobs(Struct, frozen=True, array_like=True):
@@ -59,8 +67,9 @@ class Draw(NamedTuple):
 
     sampling: Sampling
     position: int  # Of the token being drawn, counting the prompt.
-    prompt: Sequence[int] = ()  # This and `output` are needed only if `sampling.reads_history`.
+    prompt: Sequence[int] = ()  # This and `output` are needed only if `sampling.penalises`.
     output: Sequence[int] = ()
+    allowed: bytes | None = None  # The grammar's mask: a bit for each token, the lowest first.
 
 
 class Rows(NamedTuple):

@@ -15,7 +15,13 @@ from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 ROWS = 50
 SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, logprobs=2)
 ADJUSTED = Sampling(
-    seed=2, presence_penalty=2, frequency_penalty=1, repetition_penalty=3, logit_bias=((3, 4.0), (5, 3.0))
+    seed=2,
+    presence_penalty=2,
+    frequency_penalty=1,
+    repetition_penalty=3,
+    logit_bias=((3, 4.0), (5, 3.0)),
+    stop_tokens=(3,),
+    stop_from=ROWS // 2,
 )
 
 
@@ -31,6 +37,6 @@ def probe_arithmetic() -> str:
     model.rewind(sequence, ROWS - 1, [ROWS - 1])
     draws = [Draw(SAMPLING, position) for position in range(ROWS)]
     history = [token // 2 for token in range(ROWS)]
-    adjusted = [Draw(ADJUSTED, position, history[position:], history[:position]) for position in range(ROWS)]
+    adjusted = [Draw(ADJUSTED, at, history[at:], history[:at], allowed=b"\xfb" * 6) for at in range(ROWS)]
     results = states.tobytes(), noise(draws, model.vocabulary).tobytes(), model.sample(states, draws)
     return hashlib.sha256(repr((results, model.sample(states, adjusted))).encode()).hexdigest()[:16]

@@ -11,7 +11,8 @@ import numpy as np
 import psutil
 
 from relay.backend.cores import cores
-from relay.backend.interface import PAGE_SLOTS, Draw, Layers, Rows, Sampling
+from relay.backend.grammar import grammars_of
+from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, warm
 from relay.model.checkpoint import Checkpoint, open_checkpoint, slot_bytes
 
@@ -31,17 +32,20 @@ def whole_model(checkpoint: Checkpoint) -> LayerRange:
     return LayerRange(checkpoint, range(checkpoint.config.layers), checkpoint.config.context + PAGE_SLOTS)
 
 
-def decode(model: Layers, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
+def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
     """Write `max_tokens` tokens, one at a time, paying no heed to end-of-text."""
     sequence, _ = model.open(len(prompt) + max_tokens, [])
     output: list[int] = []
     unread = prompt
+    grammar = None if sampling.grammar is None else grammars_of(model.checkpoint).start(sampling.grammar)
     while len(output) < max_tokens:
         position = len(prompt) + len(output)
         slots = np.arange(position - len(unread), position, dtype=np.int32)
         rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
         states = model.run(rows, model.embed(np.array(unread, np.int32)))
-        unread, _ = model.sample(states[-1:], [Draw(sampling, position, prompt, output)])
+        draw = Draw(sampling, position, prompt, output, grammar.mask if grammar else None)
+        unread, _ = model.sample(states[-1:], [draw])
+        grammar = grammar.after(unread) if grammar else None
         output += unread
     model.close(sequence)
     return output

@@ -1,12 +1,13 @@
 """Turns the last layer's output into tokens, by Gumbel-max.
 
 A token is a pure function of its state and its `Draw`. Settings apply in vLLM's order: the bias, the
-penalties, the temperature, `min_p`, `top_k`, `top_p`.
+penalties, the grammar, `min_tokens`, the temperature, `min_p`, `top_k`, `top_p`.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
@@ -72,9 +73,17 @@ def draw_tokens(
         row: logits[row].copy() for row, draw in enumerate(draws) if draw.sampling.logprobs is not None
     }
     adjust(logits, draws)
+    allowed = {
+        row: mask for row, draw in enumerate(draws) if (mask := _allowed(draw, vocabulary)) is not None
+    }
+    for row, mask in allowed.items():
+        np.putmask(logits[row, :vocabulary], ~mask, -np.inf)
     drawn = np.empty(len(draws), np.int32)
     gumbel.draw(logits, vocabulary, settings(draws), drawn, threads())
     tokens: list[int] = drawn.tolist()
+    for row, mask in allowed.items():
+        if not mask[tokens[row]]:  # An extreme penalty has sunk every allowed token as low as the rest.
+            tokens[row] = int(mask.argmax())
     reports: list[Logprobs | None] = [None] * len(draws)
     for row, raw in untouched.items():
         reports[row] = _report(raw, vocabulary, tokens[row], draws[row].sampling.logprobs or 0)
@@ -85,7 +94,7 @@ def settings(draws: Sequence[Draw]) -> gumbel.Settings:
     """The draws, as kernels take them."""
     rows = [
         (how.seed, position, how.temperature, how.top_p, min(how.top_k or 0, 2**31), how.min_p)
-        for how, position, _, _ in draws
+        for how, position, *_ in draws
     ]
     return np.array(rows, gumbel.SETTINGS)
 
@@ -103,8 +112,25 @@ def adjust(logits: Floats, draws: Sequence[Draw]) -> None:
         if draw.sampling.logit_bias:
             tokens, biases = zip(*draw.sampling.logit_bias, strict=True)
             logits[row, list(tokens)] += np.array(biases, np.float32)
-        if draw.sampling.reads_history:
+        if draw.sampling.penalises:
             _penalise(logits[row], draw)
+
+
+def _allowed(draw: Draw, vocabulary: int) -> NDArray[np.bool_] | None:
+    """Which tokens may be drawn. None if all may."""
+    too_soon = draw.position < draw.sampling.stop_from
+    if draw.allowed is None and not too_soon:
+        return None
+    mask = np.ones(vocabulary, bool) if draw.allowed is None else unpack_mask(draw.allowed, vocabulary)
+    if too_soon:
+        going_on = mask.copy()
+        going_on[list(draw.sampling.stop_tokens)] = False
+        return going_on if going_on.any() else mask
+    return mask
+
+
+def unpack_mask(mask: bytes, vocabulary: int) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(mask, np.uint8), count=vocabulary, bitorder="little").view(np.bool_)
 
 
 @np.errstate(all="ignore")  # The draw copes with whatever an extreme penalty leaves.

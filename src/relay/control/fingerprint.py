@@ -6,6 +6,7 @@ purpose: they decide no token, so nodes with different ones may serve together.
 
 import hashlib
 from collections.abc import Collection
+from importlib.metadata import version
 
 import msgspec
 
@@ -20,7 +21,8 @@ _GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it ha
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
     weights, _, arithmetic = checkpoint.fingerprint().partition("-")
     tokenizer = _digest(checkpoint.tokenizer().to_str())
-    return f"protocol={PROTOCOL_VERSION} weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
+    model = f"weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
+    return f"protocol={PROTOCOL_VERSION} {model} llguidance={version('llguidance')}"
 
 
 def gateway_fingerprint(checkpoint: Checkpoint, chat_template: str | None) -> str:

@@ -149,6 +149,8 @@ class Dispatcher:
             return effects
         if admission.outcome == "spoiled":
             return effects + self._run_again(record, now_s)
+        if admission.outcome == "too_costly":
+            return effects + self.fail(record, Reason.GRAMMAR_TOO_COSTLY)
         if admission.outcome == "too_large" and not record.admitted and self._fits_nowhere(record):
             return effects + self.fail(record, Reason.TOO_LARGE)
         record.full_rings.add(record.ring)

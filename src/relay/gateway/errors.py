@@ -18,6 +18,7 @@ _REASONS = {
         500,
         "The model gave a non-finite value for this request, each time that it was run.",
     ),
+    Reason.GRAMMAR_TOO_COSTLY: (400, "The schema or grammar became too costly to follow. Simplify it."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),
 }

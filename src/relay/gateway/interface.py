@@ -14,6 +14,7 @@ class Reason(StrEnum):
     UNAVAILABLE = "unavailable"  # Before admission: 503.
     TOO_LARGE = "too_large"  # Before admission: 400, since trying again cannot help.
     NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
+    GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 

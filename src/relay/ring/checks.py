@@ -76,6 +76,7 @@ def _check_sampling(sampling: Sampling, layers: Layers) -> None:
         and 0 < sampling.repetition_penalty < math.inf
         and math.isfinite(sampling.presence_penalty + sampling.frequency_penalty)
         and all(0 <= token < layers.vocabulary and math.isfinite(b) for token, b in sampling.logit_bias)
+        and all(0 <= token < layers.vocabulary for token in sampling.stop_tokens)
         and 0 <= (sampling.logprobs or 0) <= MAX_LOGPROBS,
         "a sampling setting is out of range",
     )

@@ -7,6 +7,7 @@ import math
 from copy import copy
 from typing import NamedTuple
 
+from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.gauge import Gauge
@@ -37,12 +38,13 @@ class FirstStage:
         capacity_pages: int,
         speculation: Speculation,
         drafter: Drafter | None,
+        constraints: Constraints,
         now_s: float,
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
         self._capacity_pages = capacity_pages
         policy = speculation.policy(drafter, cache.layers.count)
-        self._scheduler = Scheduler(cache, costs, capacity_pages, policy, now_s)
+        self._scheduler = Scheduler(cache, costs, capacity_pages, policy, constraints, now_s)
         self._runner = ModelRunner(cache, drafter if policy else None)
         self._gauge = Gauge(costs[0])
         self._running: _Running | None = None

@@ -1,18 +1,21 @@
 """The last stage: runs only rows that may still be true, samples, and answers the head directly."""
 
+from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken
 from relay.ring.later_stage import LaterStage
 from relay.ring.machine import Effect, Forward, Step
-from relay.ring.messages import Cost, Verdicts
+from relay.ring.messages import Cost
 from relay.ring.verifier import Judgement, Verifier
 from relay.speculation.interface import LateHead
 
 
 class LastStage(LaterStage):
-    def __init__(self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None) -> None:
+    def __init__(
+        self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None, constraints: Constraints
+    ) -> None:
         super().__init__(generation, cache, cost)
-        self._judge = Verifier(cache, late_head)
+        self._judge = Verifier(cache, late_head, constraints)
         self._running: tuple[Taken, Judgement, Ran, float] | None = None
 
     def step(self, now_s: float) -> Step | None:
@@ -38,18 +41,5 @@ class LastStage(LaterStage):
         (taken, judgement, ran, began_s), self._running = self._running, None
         self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
         loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
-        verdicts, verified, feedback, spoiled, _ = judgement
-        return [
-            Forward(
-                Verdicts(
-                    self._generation,
-                    taken.serial,
-                    verdicts,
-                    verified,
-                    feedback,
-                    tuple(taken.gaps),
-                    loads,
-                    spoiled,
-                )
-            )
-        ]
+        latest = max(taken.batches, key=lambda batch: batch.serial)
+        return [Forward(judgement.message(latest, tuple(taken.gaps), loads))]

@@ -31,6 +31,7 @@ class Opening(Struct, frozen=True, array_like=True):
     sampling: Sampling
     prompt_length: Count
     text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
+    tenant: str = ""  # Who pays for the grammar's time, if there is one.
 
 
 class Window(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -136,6 +137,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
+    too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has given up.
 
 
 class Pages(Struct, frozen=True, tag=True):
@@ -176,11 +178,12 @@ class Admission(Struct, frozen=True, tag=True):
     """A first stage's answer to `Submit`.
 
     `stale` means that it does not lead that generation, and `too_large` that even an empty ring could not
-    hold the request. `spoiled` may follow `admitted`: the sequence met a non-finite value, and has ended.
+    hold the request. Two may follow `admitted`, and mean that the sequence has ended: `spoiled`, as it met
+    a non-finite value, and `too_costly`, as its grammar passed a limit.
     """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale", "too_large", "spoiled"]
+    outcome: Literal["admitted", "full", "stale", "too_large", "spoiled", "too_costly"]
 
 
 class TraceEvent(Struct, frozen=True):

@@ -7,8 +7,9 @@ that carried the root comes back without its verdict, something was lost, and a 
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
+from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.cache import Cache, pages_for
 from relay.ring.machine import GatewayId, Reply
@@ -48,7 +49,13 @@ class StepPlan(NamedTuple):
 
 class Scheduler:
     def __init__(
-        self, cache: Cache, costs: list[Cost], capacity_pages: int, policy: DraftPolicy | None, now_s: float
+        self,
+        cache: Cache,
+        costs: list[Cost],
+        capacity_pages: int,
+        policy: DraftPolicy | None,
+        constraints: Constraints,
+        now_s: float,
     ) -> None:
         """With no `policy`, speculation is off."""
         self.budget, self.queue, self.tally = TokenBudget(costs, now_s), WaitingQueue(), Tally()
@@ -56,7 +63,7 @@ class Scheduler:
         self.step_rows = self.budget.step_rows(0)
         self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
         self._cache, self._capacity_pages = cache, capacity_pages
-        self._policy, self._forest = policy, Forest()
+        self._policy, self._forest = policy, Forest(constraints)
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
@@ -175,14 +182,15 @@ class Scheduler:
         for gap in message.gaps:
             if (sequence := self._sequences.get(gap.sequence)) and gap.epoch == sequence.epoch:
                 self._rebuild(sequence, gap.held, now_s)
-        return commits + self._end_spoiled(message.spoiled)
-
-    def _end_spoiled(self, numbers: tuple[int, ...]) -> list[Reply]:
-        spoiled = [self._sequences[number] for number in set(numbers) if number in self._sequences]
-        for sequence in spoiled:
-            self._end(sequence)
+        spoiled = self._abort(message.spoiled, "spoiled")
         self.tally.spoiled += len(spoiled)
-        return [Reply(sequence.gateway, Admission(sequence.ticket, "spoiled")) for sequence in spoiled]
+        return commits + spoiled + self._abort(message.too_costly, "too_costly")
+
+    def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Reply]:
+        sequences = [self._sequences[number] for number in set(numbers) if number in self._sequences]
+        for sequence in sequences:
+            self._end(sequence)
+        return [Reply(sequence.gateway, Admission(sequence.ticket, why)) for sequence in sequences]
 
     def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Reply]:
         news = list(self._news(verdicts))

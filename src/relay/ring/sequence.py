@@ -111,7 +111,8 @@ class Sequence:
     def _opening(self) -> Opening:
         sampling = self.job.sampling
         text = tuple(self.text) if sampling.reads_history else ()
-        return Opening(self.limit_slots, sampling, len(self.job.prompt), text)
+        tenant = "" if sampling.grammar is None else self.job.tenant
+        return Opening(self.limit_slots, sampling, len(self.job.prompt), text, tenant)
 
     def commit(
         self, tokens: Tokens, logprobs: tuple[Logprobs, ...], outcomes: Iterable[Outcome], now_s: float

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
 from relay.ring.machine import Effect, Forward, Step
@@ -10,8 +11,8 @@ from relay.ring.verifier import Verifier
 
 
 class Solo:
-    def __init__(self, head: FirstStage, cache: Cache) -> None:
-        self._head, self._cache, self._judge = head, cache, Verifier(cache, late_head=None)
+    def __init__(self, head: FirstStage, cache: Cache, constraints: Constraints) -> None:
+        self._head, self._cache, self._judge = head, cache, Verifier(cache, None, constraints)
 
     @property
     def wake_s(self) -> float:
@@ -46,7 +47,4 @@ class Solo:
             sources += [first + offset for offset in self._judge.sift(window)]
             first += len(window.tokens)
         outputs = np.frombuffer(batch.states, np.float32).reshape(-1, self._cache.layers.width)
-        verdicts, verified, feedback, spoiled, _ = self._judge.judge(outputs[sources])
-        return Verdicts(
-            batch.generation, batch.serial, verdicts, verified, feedback, (), batch.loads, spoiled
-        )
+        return self._judge.judge(outputs[sources]).message(batch, (), batch.loads)

@@ -10,10 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.constraint import Constraint, Constraints
+from relay.backend.grammar import GrammarError
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.ring.cache import Cache
 from relay.ring.machine import Work
-from relay.ring.messages import Opening, Tokens, Verdict, Verified, Window
+from relay.ring.messages import Batch, Gap, Load, Opening, Tokens, Verdict, Verdicts, Verified, Window
 from relay.speculation.interface import LateHead
 
 LATE_DRAFTS = 2
@@ -25,6 +27,7 @@ class _Case:
 
     opening: Opening
     text: list[int]  # The true tokens, if the sampling reads them.
+    constraint: Constraint | None
     awaited: tuple[int, int] | None = None  # The last accepted slot, and the token sampled there.
     position: int = 0  # Of that token.
     # The step's rows that may yet prove true: by slot, their position and the drafts that lead to them.
@@ -44,19 +47,29 @@ class Judgement(NamedTuple):
     verified: tuple[Verified, ...]
     feedback: bytes
     spoiled: tuple[int, ...]
+    too_costly: tuple[int, ...]
     work: Work
+
+    def message(self, batch: Batch, gaps: tuple[Gap, ...], loads: tuple[Load, ...]) -> Verdicts:
+        """In answer to `batch`, and to any that were merged with it."""
+        verdicts, verified, feedback, spoiled, too_costly, _ = self
+        return Verdicts(
+            batch.generation, batch.serial, verdicts, verified, feedback, gaps, loads, spoiled, too_costly
+        )
 
 
 class Verifier:
     """For each step: `sift` every window, run the rows that it names, then `judge` their outputs."""
 
-    def __init__(self, cache: Cache, late_head: LateHead | None) -> None:
+    def __init__(self, cache: Cache, late_head: LateHead | None, constraints: Constraints) -> None:
+        self._constraints = constraints
         self._layers, self._soundness, self._late_head = cache.layers, cache.soundness, late_head
         self._cases: dict[int, _Case] = {}
         self._begin_step()
 
     def _begin_step(self) -> None:
         self._count = 0
+        self._too_costly: list[int] = []
         self._rows: list[_Row] = []  # Those to sample at.
         self._draws: list[Draw] = []
         self._fed: list[tuple[Window, range, range]] = []  # Slots known to be true, and their indices.
@@ -67,7 +80,7 @@ class Verifier:
     def sift(self, window: Window) -> list[int]:
         """The offsets of the window's rows that are not already known to be wrong."""
         if opening := window.opening:
-            self._cases[window.sequence] = _Case(opening, list(opening.text))
+            self._open(window.sequence, opening)
         if (case := self._cases.get(window.sequence)) is None:
             return []
         offsets = list(range(min(window.given - window.start, len(window.tokens))))
@@ -77,6 +90,13 @@ class Verifier:
             if self._sift_draft(case, window, offset):
                 offsets.append(offset)
         return offsets
+
+    def _open(self, sequence: int, opening: Opening) -> None:
+        before, grammar = self._cases.get(sequence), opening.sampling.grammar
+        constraint = before.constraint if before else None  # It may be part of the way through catching up.
+        if grammar is not None and not constraint:
+            constraint = Constraint(self._constraints, opening.tenant, grammar, opening.prompt_length)
+        self._cases[sequence] = _Case(opening, list(opening.text), constraint)
 
     def _sift_given(self, case: _Case, window: Window, count: int) -> None:
         stop = window.start + count
@@ -108,13 +128,28 @@ class Verifier:
 
     def _sample_at(self, row: _Row, position: int, path: Tokens) -> None:
         case, split = row.case, row.case.opening.prompt_length
+        draw = Draw(case.opening.sampling, position + 1)
+        if draw.sampling.penalises:
+            draw = draw._replace(prompt=case.text[:split], output=[*case.text[split:], *path])
+        if case.constraint:
+            if (allowed := self._mask(row, case.constraint, path)) is None:
+                return  # The row is still run, as it may be true. The first stage will ask again.
+            draw = draw._replace(allowed=allowed)
         case.open_rows[row.slot] = position, path
         self._rows.append(row)
-        self._draws.append(
-            Draw(case.opening.sampling, position + 1, case.text[:split], [*case.text[split:], *path])
-            if case.text
-            else Draw(case.opening.sampling, position + 1)
-        )
+        self._draws.append(draw)
+
+    def _mask(self, row: _Row, constraint: Constraint, path: Tokens) -> bytes | None:
+        """What the grammar allows after the true tokens and then these drafts, if it can say now."""
+        try:
+            place = constraint.at(row.case.text)
+            for token in path:
+                place = constraint.child(place, token) if place and place.state.allows(token) else None
+        except GrammarError:
+            if not path:
+                self._too_costly.append(row.window.sequence)
+            return None
+        return place.state.mask if place else None
 
     def judge(self, outputs: Floats) -> Judgement:
         assert len(outputs) == self._count, (len(outputs), self._count)
@@ -133,18 +168,20 @@ class Verifier:
         verified, feedback, work = self._feed_back(outputs)
         if self._late_head:
             work = work.plus(self._late_head.draft_share, len(drafts))
+        too_costly = tuple(self._too_costly)
         self._begin_step()
-        return Judgement(verdicts, verified, feedback, tuple(spoiled), work)
+        return Judgement(verdicts, verified, feedback, tuple(spoiled), too_costly, work)
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._soundness.sample(self._layers, states, self._draws) if self._rows else ([], [])
 
     def _drop(self, sequences: set[int]) -> None:
-        """Verify nothing more of these, in this step or later."""
+        """Sample none of these sequences' rows."""
         kept = [number for number, row in enumerate(self._rows) if row.window.sequence not in sequences]
         self._rows, self._draws = [self._rows[n] for n in kept], [self._draws[n] for n in kept]
         self._fed = [each for each in self._fed if each[0].sequence not in sequences]
-        self.keep_only(self._cases.keys() - sequences)
+        for sequence in sequences:
+            self._cases[sequence].open_rows.clear()
 
     def _accept(self, tokens: list[int]) -> list[list[int]]:
         """For each verdict, which of the sampled rows are true."""

@@ -15,6 +15,8 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
+from relay.backend.constraint import Clocks, Constraints
+from relay.backend.grammar import grammars_of
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
@@ -83,7 +85,8 @@ async def serve(settings: WorkerSettings) -> None:
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
         memory_bytes=settings.memory_bytes,
     )
-    occupant = StageRunner(partial(load, checkpoint, heads), settings.speculation, least)
+    constraints = Constraints(grammars_of(checkpoint), Clocks(time.monotonic, time.thread_time))
+    occupant = StageRunner(partial(load, checkpoint, heads), settings.speculation, least, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.

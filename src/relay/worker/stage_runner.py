@@ -7,6 +7,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
+from relay.backend.constraint import Constraints
 from relay.control.wire import ToStage
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
@@ -26,11 +27,15 @@ MIRROR_HOLD_S = 2.0
 
 class StageRunner:
     def __init__(
-        self, load: Callable[[range, int], Loaded], speculation: Speculation, layer_cost: Cost
+        self,
+        load: Callable[[range, int], Loaded],
+        speculation: Speculation,
+        layer_cost: Cost,
+        constraints: Constraints,
     ) -> None:
         """`load` takes layers and a capacity in pages. `layer_cost` is the least that a layer takes."""
         self.loaded: Loaded | None = None
-        self.soundness = Soundness()
+        self.soundness, self._constraints = Soundness(), constraints
         self._load, self._speculation, self._layer_cost = load, speculation, layer_cost
         self._assignment: Assignment | None = None
         self._cache: Cache | None = None
@@ -77,11 +82,19 @@ class StageRunner:
             costs = [seat.cost for seat in plan.seats]
             speculation, drafter = self._speculation, self.loaded.early_head
             self._head = FirstStage(
-                plan.ring, plan.generation, cache, costs, plan.capacity_pages, speculation, drafter, now_s
+                plan.ring,
+                plan.generation,
+                cache,
+                costs,
+                plan.capacity_pages,
+                speculation,
+                drafter,
+                self._constraints,
+                now_s,
             )
-            self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache)
+            self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache, self._constraints)
         elif assignment.stage == len(plan.seats) - 1:
-            self._machine = LastStage(plan.generation, cache, cost, self.loaded.late_head)
+            self._machine = LastStage(plan.generation, cache, cost, self.loaded.late_head, self._constraints)
         else:
             self._machine = Stage(plan.generation, cache, cost)
 

@@ -6,9 +6,9 @@ from pathlib import Path
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.api.spelling import spell_tokens
 from relay.gateway.errors import ApiError, bad_field
 from relay.model.checkpoint import Checkpoint
+from relay.model.spelling import spell_tokens
 
 # The marks before the prefix, the suffix and the middle: Qwen's, then StarCoder's.
 _FILL_IN_MARKS = (

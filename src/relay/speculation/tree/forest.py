@@ -10,10 +10,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.constraint import Constraint, Constraints
 from relay.backend.interface import Draw, Floats, Ints, Sampling
 from relay.backend.kernels.jit import kernel
 from relay.speculation.interface import CHOICES, Choices
 from relay.speculation.tree import nodes
+from relay.speculation.tree.guide import Guide
 from relay.speculation.tree.nodes import (
     Stream,
     Tree,
@@ -54,7 +56,10 @@ class Outcome(NamedTuple):
 class Forest:
     """Sequences go by their numbers. Those that were never added may be named too, and have no drafts."""
 
-    def __init__(self) -> None:
+    def __init__(self, constraints: Constraints | None = None) -> None:
+        """`constraints` are needed if any sequence has a grammar."""
+        self._constraints = constraints
+        self._guides: dict[int, Guide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
@@ -72,11 +77,16 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence] = stream.sampling
+        if (grammar := stream.sampling.grammar) is not None:
+            assert self._constraints
+            constraint = Constraint(self._constraints, stream.tenant, grammar, stream.prompt_length)
+            self._guides[sequence] = Guide(tree, constraint, stream.text)
 
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
             self._late_drafts.pop(sequence, None)
+            self._guides.pop(sequence, None)
 
     def uproot(self, sequence: int) -> None:
         """Its rows in flight have been given up."""
@@ -107,6 +117,8 @@ class Forest:
             pooled = _pool(self._trees, sequences, tokens.astype(np.int32, "C"), _probabilities(chances))
             for sequence in sequences[pooled].tolist():
                 del self._late_drafts[sequence]
+        for sequence in self._guides.keys() & roots.keys():
+            self._guides[sequence].plant()
 
     def grow_best_first(self, terms: Terms) -> None:
         grow_best_first(self._trees, terms)
@@ -116,6 +128,8 @@ class Forest:
 
     def drafts(self) -> dict[int, Drafts]:
         """What this step has added, by sequence."""
+        for guide in self._guides.values():
+            guide.check_fresh()
         spans, rows = _fresh_drafts(self._trees)
         (tokens, backs), first, drafts = rows.tolist(), 0, {}
         for sequence, start, position, count in spans.tolist():
@@ -129,7 +143,11 @@ class Forest:
         count, gain, offered = choose_queries(self._trees, terms, row_cost, records)
         records = records[:count]
         samplings = [self._samplings[sequence] for sequence in records["sequence"].tolist()]
-        return Queries(records, list(map(Draw, samplings, (records["position"] + 1).tolist())), gain, offered)
+        draws = list(map(Draw, samplings, (records["position"] + 1).tolist()))
+        for number, sequence in enumerate(records["sequence"].tolist() if self._guides else ()):
+            if guide := self._guides.get(sequence):
+                draws[number] = draws[number]._replace(allowed=guide.mask(int(records["slot"][number])))
+        return Queries(records, draws, gain, offered)
 
     def take_choices(self, queries: Queries, choices: Choices) -> None:
         """The drafter's answers. Nothing may have been committed since it was asked."""
@@ -138,6 +156,10 @@ class Forest:
         if ahead := choices.ahead:
             tokens = np.array(ahead.tokens, np.int32)
             _take_runs(self._trees, queries.records, tokens, _probabilities(ahead.chances))
+        if self._guides:
+            for sequence, slot in zip(queries.sequences, queries.slots.tolist(), strict=True):
+                if guide := self._guides.get(sequence):
+                    guide.steer(slot)
 
 
 def _table(pairs: Sequence[tuple[int, int]]) -> Table:

@@ -1,9 +1,10 @@
-"""Random requests that between them reach every path: shared prefixes, loops, penalties and predictions."""
+"""Random requests that between them reach every path: shared prefixes, penalties, grammars and more."""
 
 from random import Random
 
 from msgspec.structs import replace
 
+from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Job
@@ -11,6 +12,7 @@ from relay.testbed.simulator.models import unsplit
 
 MAX_PREFIX_TOKENS, MAX_OWN_TOKENS, MAX_OUTPUT_TOKENS = 120, 40, 100
 TENANTS = ("one", "another")
+GRAMMAR = regex_grammar("([a-h]{1,6}(and|or|andalso)[0-9]+)+STOP")  # Free runs, forced runs and an end.
 
 
 class Jobs:
@@ -44,5 +46,7 @@ class Jobs:
             top_k=rng.choice([None, 3]),
             logprobs=rng.choice([None, None, 2]),
         )
+        if sampling.seed % 5 == 0:
+            sampling = replace(sampling, grammar=GRAMMAR)
         penalised = replace(sampling, frequency_penalty=0.4, presence_penalty=0.3, repetition_penalty=1.2)
         return penalised if rng.random() < 0.3 else sampling

@@ -6,6 +6,8 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from relay.backend.constraint import Clocks, Constraints
+from relay.backend.grammar import grammars_of
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
@@ -32,3 +34,8 @@ def _whole(checkpoint: Checkpoint) -> LayerRange:
 
 def unsplit(checkpoint: Checkpoint, job: Job) -> list[int]:
     return decode(_whole(checkpoint), job.prompt, job.sampling, job.max_tokens)
+
+
+def timeless_constraints(checkpoint: Checkpoint) -> Constraints:
+    """Grammars take no time here, so that a run is a function of its seed."""
+    return Constraints(grammars_of(checkpoint), Clocks(wall_s=lambda: 0, processor_s=lambda: 0))

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from relay.backend.constraint import Constraints
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Planner, Settings
@@ -20,7 +21,7 @@ from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd
 from relay.testbed.simulator.gateway import Gateway
-from relay.testbed.simulator.models import tiny_checkpoint, unsplit
+from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
 from relay.testbed.simulator.network import Network
 from relay.testbed.simulator.worker import Worker
 from relay.testbed.simulator.world import Clock, SimulationError
@@ -49,6 +50,7 @@ class Simulation:
     speculation: Speculation = field(default_factory=Speculation)
     checkpoint: Checkpoint = field(default_factory=tiny_checkpoint)
     after_loading: Callable[[range, Loaded], Loaded] = lambda _layers, loaded: loaded
+    constraints: Callable[["Simulation"], Constraints] | None = None  # For each worker.
     poison: bool = True
     capacity_pages: int = 2048
     stall_s: float = 60.0
@@ -158,7 +160,8 @@ class Simulation:
         me = replace(
             self._member(name, site, "worker"), fingerprint="weights=other" if mismatched else FINGERPRINT
         )
-        occupant = StageRunner(load_layers, self.speculation, me.layer_cost)
+        constraints = self.constraints(self) if self.constraints else timeless_constraints(self.checkpoint)
+        occupant = StageRunner(load_layers, self.speculation, me.layer_cost, constraints)
         worker = self.workers[name] = Worker(
             self.etcd, me, self.checkpoint.config, occupant, self.suspect_after_s
         )

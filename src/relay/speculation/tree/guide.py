@@ -1,0 +1,94 @@
+"""Keeps one draft tree within its sequence's grammar, and gives it the tokens that the grammar forces.
+
+Forced tokens travel as drafts with a chance of one. Nothing here decides a token: the last stage applies
+the grammar itself. The tree is grown by compiled code that knows no grammar, so the guide corrects it
+between the calls: it rewrites each new row's candidates, and cuts off a draft that went astray.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from relay.backend.constraint import Constraint, Place
+from relay.backend.grammar import GrammarError, GrammarState
+from relay.speculation.interface import CHOICES, MAX_AHEAD
+from relay.speculation.tree.nodes import TREE_SLOTS, Tree
+
+_FEW_TOKENS = 12  # A grammar that allows no more than these is a drafter in itself.
+_LEAST_UNKNOWN = 0.05  # Of the chances, left for tokens that nobody has named.
+
+
+class Guide:
+    def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int]) -> None:
+        """`text` is the sequence's own list, which grows as tokens are committed."""
+        self._constraint, self._text = constraint, text
+        self._state, self._nodes = tree.state[0], tree.nodes
+        self._places: dict[
+            int, Place
+        ] = {}  # By slot. A row whose tenant had to wait has none, and no drafts.
+
+    def mask(self, slot: int) -> bytes | None:
+        return self._places[slot].state.mask if slot in self._places else None
+
+    def plant(self) -> None:
+        """The tree has a new root."""
+        root, self._places = int(self._state["root"]), {}
+        with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
+            if place := self._constraint.at(self._text):
+                self._places[root] = place
+        self.steer(root)
+
+    def check_fresh(self) -> None:
+        """Go through this step's drafts. From the first that is not allowed, they are taken back."""
+        state = self._state
+        if not state["has_root"] or state["fresh"] == state["stop"]:
+            return
+        root, fresh, stop = int(state["root"]), int(state["fresh"]), int(state["stop"])
+        for slot in range(max(fresh, root + 1), stop):
+            node = self._nodes[slot % TREE_SLOTS]
+            parent, token = self._places.get(int(node["parent"])), int(node["token"])
+            if not parent or not parent.state.allows(token):
+                self._state["stop"] = slot
+                break
+            with suppress(GrammarError):
+                if place := self._constraint.child(parent, token):
+                    self._places[slot] = place
+            self.steer(slot)
+        self._forget_before(root)
+
+    def steer(self, slot: int) -> None:
+        """Rewrite the candidates after a row."""
+        node, place = self._nodes[slot % TREE_SLOTS], self._places.get(slot)
+        count = int(node["choices"])
+        named = dict(zip(node["tokens"][:count].tolist(), node["chances"][:count].tolist(), strict=True))
+        choices = _within(place.state, named) if place else {}
+        if choices != named:
+            node["choices"], node["claim"], node["ahead_chances"][0] = len(choices), 0, 0
+            node["tokens"][: len(choices)] = list(choices)
+            node["chances"][: len(choices)] = list(choices.values())
+        if place and (run := place.state.forced[1 : 1 + MAX_AHEAD]):
+            node["ahead_tokens"][: len(run)] = run
+            node["ahead_chances"] = [1] * len(run) + [0] * (MAX_AHEAD - len(run))
+
+    def _forget_before(self, root: int) -> None:
+        """Or an epoch that is never rejected would keep every place since its start."""
+        if self._places and next(iter(self._places)) < root:
+            self._places = {slot: place for slot, place in self._places.items() if slot >= root}
+            with suppress(GrammarError):
+                self._constraint.at(self._text)
+
+
+def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:
+    """The chances of the `named` tokens, given that the next token is one that the grammar allows."""
+    if state.forced:
+        return {state.forced[0]: 1.0}
+    allowed = {token: chance for token, chance in named.items() if state.allows(token)}
+    unknown = max(1 - sum(named.values()), _LEAST_UNKNOWN)
+    if few := state.few(_FEW_TOKENS):
+        others = [token for token in few if token not in allowed]
+        allowed |= dict.fromkeys(others, unknown / max(len(others), 1))
+        unknown = 0
+    elif len(allowed) == len(named):
+        return named
+    whole = sum(allowed.values()) + unknown or 1
+    best = sorted(allowed, key=lambda token: -allowed[token])[:CHOICES]
+    return {token: allowed[token] / whole for token in best}

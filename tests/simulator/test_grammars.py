@@ -1,0 +1,148 @@
+"""Structured output on a simulated ring: valid, exact whatever happens, and no burden on other tenants."""
+
+import itertools
+import json
+import re
+
+import jsonschema_rs
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.constraint import Clocks, Constraints
+from relay.backend.grammar import GrammarError, choice_grammar, grammars_of, json_grammar, regex_grammar
+from relay.backend.interface import Sampling
+from relay.gateway.interface import Reason
+from relay.ring.messages import Job
+from relay.ring.speculation import Speculation
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.models import toy_checkpoint, unsplit
+from relay.testbed.traffic.schemas import draw_schema
+
+TOY = toy_checkpoint()
+TOKENIZER = TOY.tokenizer()
+PROMPT = tuple(TOKENIZER.encode("config = ").ids)
+(END,) = TOY.config.end_of_text
+SCHEMAS, SCHEMAS_A_TEST = 200, 50
+
+
+def job_for(grammar: str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
+    return Job(tenant, PROMPT, max_tokens, Sampling(seed, temperature=seed % 3 / 2, grammar=grammar))
+
+
+def finished_text(tokens: list[int]) -> str | None:
+    return TOKENIZER.decode(tokens[: tokens.index(END)]) if END in tokens else None
+
+
+def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
+    streams = [sim.submit_job(job) for job in jobs]
+    sim.finish()
+    assert not any(stream.failures for stream in streams)
+    return [stream.tokens for stream in streams]
+
+
+@pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
+def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
+    schemas = {seed: draw_schema(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
+    jobs = [job_for(json_grammar(schema), seed) for seed, schema in schemas.items()]
+    expected = [unsplit(TOY, job) for job in jobs]
+
+    for mode in ("adaptive", "off"):
+        sim = Simulation(checkpoint=TOY, speculation=Speculation.parse(mode), poison=False)
+        assert outputs(sim, jobs) == expected
+
+    finished = [
+        (s, text)
+        for s, tokens in zip(schemas.values(), expected, strict=True)
+        if (text := finished_text(tokens))
+    ]
+    assert len(finished) > 0.8 * SCHEMAS_A_TEST
+    for schema, text in finished:
+        jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
+
+
+@pytest.mark.parametrize("stages", [1, 4])
+def test_a_regex_and_a_choice_are_obeyed(stages):
+    pattern, choices = r"[0-9]{3}-(é|ab)+\.", ["yes", "no way", "né"]
+    jobs = [job_for(regex_grammar(pattern), 1, 400), job_for(choice_grammar(choices), 2, 10)]
+    matched, chosen = map(finished_text, outputs(Simulation(checkpoint=TOY, stages=stages), jobs))
+    assert re.fullmatch(pattern, matched) and chosen in choices
+
+
+def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
+    sim = Simulation(checkpoint=TOY)
+    text = " ".join(f"zq{number}" for number in range(20))  # Nothing that a drafter would foresee.
+    tokens = len(TOKENIZER.encode(text).ids)
+
+    (output,) = outputs(sim, [job_for(choice_grammar([text]), max_tokens=tokens)])
+    sim.run_for(0.5)
+
+    stream, tally = sim.streams[0], sim.statuses[0].tally
+    assert TOKENIZER.decode(output) == text
+    assert tally.accepted == tally.drafts >= tokens - 2  # The last token needs no row.
+    assert stream.arrivals_s[-1] - stream.arrivals_s[0] < 2 * sim.statuses[0].trip_s
+
+
+@pytest.mark.parametrize("victim", [0, 3, "gateway"])
+def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
+    sim = Simulation(checkpoint=TOY, gateway_count=2)
+    sim.network.mischief.chance = 0.05
+    streams = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 80)) for seed in range(6)]
+    sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
+    sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))
+    sim.finish()
+    assert [stream.tokens for stream in streams] == [sim.unsplit(stream.job) for stream in streams]
+
+
+def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
+    def slow_constraints(sim: Simulation) -> Constraints:
+        ticks = itertools.count()  # Each piece of work seems to take 50 ms.
+        return Constraints(grammars_of(TOY), Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
+
+    sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
+    slow = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]
+    other = sim.submit_job(job_for(choice_grammar(["yes", "no"]), max_tokens=1, tenant="other"), after_s=3)
+    sim.finish()
+
+    assert [stream.tokens for stream in sim.streams] == [sim.unsplit(stream.job) for stream in sim.streams]
+    assert other.arrivals_s[0] - other.sent_s < 0.5
+    assert max(stream.arrivals_s[-1] for stream in slow) > 60 * 0.05 / 0.25  # Under a quarter of the time.
+
+
+def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
+    wide = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
+    sim = Simulation(checkpoint=TOY)
+    costly = sim.submit_job(
+        job_for(json_grammar({"type": "array", "prefixItems": [{"const": "a b c"}, wide], "minItems": 2}))
+    )
+    sim.run_until(lambda: costly.failures)
+    costly.cancel()
+    assert costly.tokens and costly.failures[0][1] == Reason.GRAMMAR_TOO_COSTLY
+    assert outputs(sim, [job := job_for(choice_grammar(["a"]), max_tokens=3)]) == [sim.unsplit(job)]
+
+
+@pytest.mark.parametrize(
+    "grammar",
+    [
+        json_grammar({"type": "nonsense"}),
+        json_grammar({"$ref": "http://127.0.0.1:1/schema"}),
+        json_grammar({"type": "integer", "minimum": 3, "maximum": 1}),
+        json_grammar({"enum": list(range(100_000))}),
+        regex_grammar("(a"),
+        "start: missing",
+    ],
+    ids=range(6),
+)
+def test_a_grammar_that_is_invalid_or_too_large_is_refused(grammar):
+    with pytest.raises(GrammarError):
+        grammars_of(TOY).check(grammar)
+
+
+def test_a_resume_that_breaks_the_grammar_is_refused():
+    with pytest.raises(GrammarError):
+        grammars_of(TOY).check(regex_grammar("[0-9]+"), TOKENIZER.encode("12 monkeys").ids)
+
+
+def test_min_tokens_puts_off_the_end_unless_the_grammar_has_nothing_else():
+    eager = Sampling(1, logit_bias=((END, 100.0),), stop_tokens=(END,), stop_from=len(PROMPT) + 5)
+    jobs = [Job("a", PROMPT, 8, eager), Job("a", PROMPT, 8, replace(eager, grammar=choice_grammar(["a"])))]
+    assert [tokens.index(END) for tokens in outputs(Simulation(checkpoint=TOY), jobs)] == [5, 1]
