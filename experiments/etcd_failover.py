@@ -15,10 +15,10 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
-from relay.control.election import run_planner
+from relay.control.election import Candidacy, run_planner
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
-from relay.control.planner import Planner, Settings
+from relay.control.planner import Observation, Planner, Settings
 from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
@@ -50,7 +50,8 @@ async def measure(etcd: Etcd, credentials: Credentials, ports: Ports, fault: str
         )
     await asyncio.gather(*(node.join() for node in nodes.values()))
     planner = Planner(Settings(layers=2, fingerprint="", stages=2, rings=1, sites=("sydney", "brisbane")))
-    chores = [run_planner(nodes["gateway"], planner), *(node.run() for node in nodes.values())]
+    candidacy = Candidacy(planner, lambda _: Observation())
+    chores = [run_planner(nodes["gateway"], candidacy), *(node.run() for node in nodes.values())]
     tasks = [asyncio.create_task(chore) for chore in chores]
     await asyncio.sleep(3)
     leader = etcd.leader()

@@ -8,7 +8,7 @@ import timeit
 from itertools import pairwise
 
 from relay.control.plan import View
-from relay.control.planner import Planner, Settings
+from relay.control.planner import Observation, Planner, Settings
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.simulation import FINGERPRINT
 
@@ -25,7 +25,9 @@ def time_to_plan() -> None:
     settings = Settings(layers=4, fingerprint=FINGERPRINT, rings=RINGS, sites=sim.profile.sites)
     view = sim.etcd.state.view
     for name, seen in (("from nothing", View(view.members)), ("with nothing to do", view)):
-        runs = timeit.repeat(lambda v=seen: Planner(settings).decide(v, 0), timer=time.process_time, number=1)
+        runs = timeit.repeat(
+            lambda v=seen: Planner(settings).decide(v, Observation(), 0), timer=time.process_time, number=1
+        )
         print(f"  one decision {name}: {1000 * min(runs):.1f} ms of processor")
 
 

@@ -10,11 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from relay.control import keys
-from relay.control.election import commit, run_planner
+from relay.control.election import Candidacy, commit, run_planner
 from relay.control.etcd import EtcdError
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Planner, Settings
+from relay.control.planner import Observation, Planner, Settings
 from relay.errors import UserError
 from relay.processes import LOOPBACK, Ports
 from relay.testbed.etcd import Etcd, running_etcd
@@ -86,7 +86,8 @@ async def nodes(etcd: Etcd, credentials: Credentials) -> AsyncIterator[Start]:
         await node.membership.join()
         node.tasks.append(group.create_task(node.membership.run()))
         if plans:
-            node.tasks.append(group.create_task(run_planner(node.membership, Planner(SETTINGS))))
+            candidacy = Candidacy(Planner(SETTINGS), lambda _: Observation())
+            node.tasks.append(group.create_task(run_planner(node.membership, candidacy)))
         started.append(node)
         return node
 

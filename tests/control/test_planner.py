@@ -8,13 +8,14 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Planner, Settings
+from relay.control.planner import Observation, Planner, Settings
 from relay.control.planner.footprint import End, Footprint
 from relay.ring.messages import Cost
 
 SITES = ("syd", "mel", "per", "bri")
 ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
 FIRST = ["syd0", "mel0", "per0", "bri0"]
+SECOND = ["syd1", "mel1", "per1", "bri1"]
 
 
 def round_trips_ms(site: str) -> dict[str, float]:
@@ -28,6 +29,7 @@ class Cluster:
         self.members: dict[str, Member] = {}
         self.plans: dict[int, Plan] = {}
         self.now_s = 0.0
+        self.seen = Observation()
         self._incarnations = count()
         self.join("syd-gateway", role="gateway")
         self.join(*(f"{site}{number}" for site in SITES for number in range(each_city)))
@@ -50,15 +52,31 @@ class Cluster:
 
     def decide(self, after_s: float = 0.0) -> list[Plan]:
         self.now_s += after_s
-        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), self.now_s)
+        changes = self.planner.decide(View(dict(self.members), dict(self.plans)), self.seen, self.now_s)
         self.plans |= {plan.ring: plan for plan in changes}
         return changes
 
     def workers(self, ring: int = 0) -> list[str]:
         return [seat.worker.name for seat in self.plans[ring].seats]
 
-    def standbys(self, ring: int = 0) -> list[str | None]:
-        return [seat.standby and seat.standby.name for seat in self.plans[ring].seats]
+    def twins(self, ring: int = 0) -> list[str | None]:
+        return [seat.twin and seat.twin.name for seat in self.plans[ring].seats]
+
+    def see(self, *, answering=(), idle=(), unheard=(), limping=()) -> None:
+        """What the planner's gateway observes, of rings by number and of workers by name."""
+        self.seen = Observation(
+            {self.members[name].peer: 1.0 for name in unheard},
+            answering={self.plans[ring].generation for ring in (*answering, *idle)},
+            idle={self.plans[ring].generation for ring in idle},
+            limping={self.members[name].peer for name in limping},
+        )
+
+    def lose_perth(self) -> None:
+        """Its leases have yet to lapse."""
+        self.see(unheard=[name for name in self.members if name.startswith("per")])
+        for ring in self.plans:
+            self.accuse(2, ring)
+            self.accuse(2, ring, by=self.workers(ring)[1])
 
     def layers(self) -> list[int]:
         return [len(seat.layers) for seat in self.plans[0].seats]
@@ -87,16 +105,20 @@ def test_a_city_that_never_comes_is_done_without():
 
 
 def test_measurements_are_awaited_only_briefly():
-    cluster = Cluster()
+    cluster = Cluster(sites=())
     cluster.join(*FIRST, round_trips_ms={})
     assert cluster.decide() == []
     cluster.decide(after_s=2)
-    assert cluster.workers() == FIRST
+    assert cluster.workers() == ["syd0", "bri0", "mel0", "per0"]
 
 
-def test_a_clearly_longer_order_is_not_kept_and_the_head_is_with_the_gateway():
-    assert Cluster(1, sites=("mel", "bri", "per", "syd")).workers() == FIRST
-    assert Cluster(1, sites=("syd", "bri", "per", "mel")).workers() == ["syd0", "bri0", "per0", "mel0"]
+def test_a_clearly_longer_order_is_not_kept_and_the_first_stage_is_with_the_gateway():
+    assert Cluster(1, sites=("mel", "bri", "per")).workers() == FIRST
+    assert Cluster(1, sites=("syd", "bri", "per")).workers() == ["syd0", "bri0", "per0", "mel0"]
+
+
+def test_an_order_that_names_every_city_is_kept():
+    assert Cluster(1, sites=("mel", "bri", "per", "syd")).workers() == ["mel0", "bri0", "per0", "syd0"]
 
 
 def test_only_a_clear_difference_in_speed_moves_layers():
@@ -135,7 +157,7 @@ def test_other_weights_are_never_seated():
 
 def test_rings_are_added_while_each_city_keeps_a_spare():
     assert [Cluster(each, rings=None).rings for each in (1, 2, 3, 4)] == [1, 1, 2, 3]
-    assert [Cluster(each, rings=None, standby=True).rings for each in (4, 5)] == [1, 2]
+    assert [Cluster(each, rings=None, standby=True).rings for each in (4, 5)] == [2, 4]
 
 
 def test_a_surplus_ring_drains_and_then_dissolves():
@@ -167,14 +189,21 @@ def test_a_worker_outside_the_ring_cannot_accuse():
     assert cluster.decide() == []
 
 
-def test_a_doubtful_suspicion_is_believed_only_if_it_stands():
+def test_a_ring_that_answers_is_left_alone_whatever_etcd_says_of_it():
     cluster = Cluster(2)
-    plan = cluster.plans[0]
-    late = (Suspicion(plan.generation, plan.seats[1].worker, doubtful=True),)
-    for suspicions in (late, (), late):
-        cluster.say("per0", suspicions=suspicions)
-        assert cluster.decide(after_s=0.25) == cluster.decide(after_s=0.75) == []
-    cluster.decide(after_s=0.25)
+    cluster.see(answering=[0])
+    cluster.accuse(1)
+    assert cluster.decide() == cluster.decide(after_s=100) == []
+
+
+def test_nobody_is_blamed_during_an_outage_or_for_as_long_again():
+    cluster = Cluster(2)
+    cluster.accuse(1)
+    cluster.see(unheard=[name for name in cluster.members if not name.startswith("syd")])
+    assert cluster.decide() == cluster.decide(after_s=3) == []
+    cluster.see()
+    assert cluster.decide(after_s=4) == []
+    cluster.decide(after_s=1)
     assert cluster.workers()[1] == "mel1"
 
 
@@ -224,7 +253,7 @@ def test_leases_that_lapse_and_return_change_nothing():
     del cluster.members["mel0"]
     cluster.decide()
     cluster.decide(after_s=5)
-    assert cluster.workers()[1] == "mel1"
+    assert cluster.workers()[1] == "mel2"
 
 
 def test_a_draining_worker_drains_its_ring_until_it_can_be_replaced():
@@ -238,52 +267,84 @@ def test_a_draining_worker_drains_its_ring_until_it_can_be_replaced():
     assert (plan.draining, cluster.workers()[2]) == (False, "bri1")
 
 
-def test_a_standby_takes_over_and_is_refilled_in_the_same_generation():
-    cluster = Cluster(2, standby=True)
-    assert cluster.standbys() == ["syd1", "mel1", "per1", "bri1"]
-    cluster.accuse(2)
-    (repaired,) = cluster.decide()
-    assert (cluster.workers()[2], cluster.standbys()[2]) == ("per1", None)
-    cluster.join("per2")
-    (refilled,) = cluster.decide()
-    assert (refilled.generation, cluster.standbys()[2]) == (repaired.generation, "per2")
+def test_a_twin_forms_as_soon_as_each_city_has_a_second_worker():
+    cluster = Cluster(1, standby=True)
+    generation = cluster.plans[0].generation
+    cluster.join(*SECOND)
+    cluster.decide()
+    assert (cluster.twins(0), cluster.twins(1), cluster.workers(1)) == (SECOND, FIRST, SECOND)
+    assert cluster.plans[0].generation == generation
 
 
-def test_a_stage_that_left_its_city_gets_a_standby_there_when_the_city_returns():
-    cluster = Cluster(2, standby=True)
-    cluster.join("mel2")
-    del cluster.members["per0"], cluster.members["per1"]
+def test_a_ring_with_a_twin_is_repaired_only_if_the_suspicion_stands():
+    cluster = Cluster(3, standby=True)
+    twins_generation = cluster.plans[1].generation
+    cluster.see(answering=[1])
+    for _ in range(2):
+        cluster.accuse(2)
+        assert cluster.decide(after_s=0.25) == cluster.decide(after_s=2.25) == []
+        cluster.say("bri0", suspicions=())
+        assert cluster.decide() == []
     cluster.accuse(2)
     cluster.decide()
-    assert (cluster.workers()[2], cluster.standbys()[2]) == ("mel2", None)
-    cluster.join("per2")
-    cluster.decide(after_s=1)
-    assert cluster.standbys() == ["syd1", "mel1", "per2", "bri1"]
+    cluster.decide(after_s=2.5)
+    assert cluster.workers()[2] == cluster.twins(1)[2] == "per2"
+    assert cluster.plans[1].generation == twins_generation
 
 
-def test_a_lost_city_is_rebuilt_on_stolen_standbys_before_its_leases_lapse():
-    cluster = Cluster(4, rings=2, standby=True)
-    for ring in (0, 1):
-        cluster.accuse(2, ring)
+def test_twins_take_turns_to_drain_and_are_reseated_only_once_their_streams_have_left():
+    cluster = Cluster(3, standby=True)
+    cluster.see(answering=[0, 1])
+    cluster.say("mel0", draining=True)
+    cluster.say("per1", draining=True)
+    for ring, stage, successor in [(0, 1, "mel2"), (1, 2, "per2")]:
+        cluster.decide()
+        cluster.see(answering=[0, 1])
+        assert cluster.decide(after_s=5) == []
+        assert [plan.ring for plan in cluster.plans.values() if plan.draining] == [ring]
+        cluster.see(answering=[0, 1], idle=[ring])
+        cluster.decide()
+        assert (cluster.workers(ring)[stage], cluster.plans[ring].draining) == (successor, False)
+        cluster.see(answering=[0, 1])
+
+
+def test_a_lost_city_is_rebuilt_at_once_and_its_dead_spare_is_not_tried():
+    cluster = Cluster(3, standby=True)
+    cluster.lose_perth()
     cluster.decide()
-    assert [cluster.workers(ring)[2][:3] for ring in (0, 1)] == ["mel", "mel"]
-    assert cluster.standbys(0)[1] is cluster.standbys(1)[1] is None
+    assert [cluster.workers(ring)[2] for ring in (0, 1)] == ["mel2", "bri2"]
+
+
+def test_with_no_spares_twins_that_have_lost_a_city_become_one_ring_at_once():
+    cluster = Cluster(2, standby=True)
+    cluster.lose_perth()
+    cluster.decide()
+    assert (cluster.workers(0), cluster.workers(1)) == (["syd0", "mel0", "mel1", "bri0"], [])
+
+
+def test_a_stage_with_no_twin_goes_home_only_while_its_ring_is_idle():
+    cluster = Cluster(2)
+    cluster.lose_perth()
+    cluster.decide()
+    cluster.join("per0", "per1")
+    cluster.see(answering=[0])
+    assert cluster.decide() == cluster.decide(after_s=100) == []
+    cluster.see(idle=[0])
+    cluster.decide()
+    assert cluster.workers() == FIRST
 
 
 def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     cluster = Cluster(7, rings=6)
-    for ring in range(6):
-        cluster.accuse(2, ring)
+    cluster.lose_perth()
     mended = cluster.decide() + cluster.decide(after_s=1)
-    seated = [plan.seats[2].worker.name for plan in mended]
-    assert sorted(seated) == ["bri6", "mel6", "per6", "syd6"]  # The spares, of which one is yet to be missed.
+    assert sorted(plan.seats[2].worker.name for plan in mended) == ["bri6", "mel6", "syd6"]
     assert cluster.decide(after_s=1) == []
 
 
 def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either():
     cluster = Cluster(5, rings=5)
-    for ring in range(5):
-        cluster.accuse(2, ring)
+    cluster.lose_perth()
     cluster.decide()
     cluster.decide(after_s=3)
     assert (cluster.rings, cluster.workers(3)[2]) == (4, "per3")
@@ -292,8 +353,7 @@ def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either():
 
 def test_broken_rings_are_merged_into_fewer_whole_ones():
     cluster = Cluster(4, rings=4)
-    for ring in range(4):
-        cluster.accuse(2, ring)
+    cluster.lose_perth()
     assert cluster.decide() == []
     cluster.decide(after_s=3)
     seated = [name for ring in range(4) for name in cluster.workers(ring)]
@@ -323,12 +383,15 @@ def test_whatever_happens_a_worker_is_in_one_place_and_decisions_settle(events, 
             cluster.members.pop(name, None)
         elif event == "drain" and name in cluster.members:
             cluster.say(name, draining=True)
-        elif event == "accuse" and cluster.workers(number % len(cluster.plans)):
-            cluster.accuse(number % stages, number % len(cluster.plans))
+        elif event == "accuse" and cluster.workers(
+            ring := sorted(cluster.plans)[number % len(cluster.plans)]
+        ):
+            cluster.accuse(number % stages, ring)
         cluster.decide(after_s=number if event == "wait" else 0)
 
         seats = [seat for plan in cluster.plans.values() for seat in plan.seats]
-        places = Counter(peer for seat in seats for peer in (seat.worker, seat.standby) if peer)
+        places = Counter(seat.worker for seat in seats)
         assert set(places.values()) <= {1}
+        assert {(s.worker, s.twin) for s in seats if s.twin} == {(s.twin, s.worker) for s in seats if s.twin}
         assert len({plan.version for plan in cluster.plans.values()}) == len(cluster.plans)
     assert not all(cluster.decide() for _ in range(3))

@@ -7,16 +7,17 @@ from relay.gateway.monitoring.ring_metrics import RingTotals
 from relay.gateway.monitoring.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally
 
-HEAD, TAIL, STANDBY, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
-PLAN = Plan(0, 7, 7, (Seat(HEAD, 0, 4, Cost(0, 0), STANDBY), Seat(TAIL, 4, 8, Cost(0, 0))), 100)
+HEAD, TAIL, TWIN, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
+PLAN = Plan(0, 7, 7, (Seat(HEAD, 0, 4, Cost(0, 0)), Seat(TAIL, 4, 8, Cost(0, 0))), 100)
+OTHER = Plan(1, 8, 8, (Seat(TWIN, 0, 8, Cost(0, 0)),), 100)
 MEMBERS = {
     peer.name: Member(peer, "gateway" if peer is GATEWAY else "worker", pid, "print")
-    for pid, peer in enumerate((HEAD, TAIL, STANDBY, SPARE, GATEWAY))
+    for pid, peer in enumerate((HEAD, TAIL, TWIN, SPARE, GATEWAY))
 }
 
 
 def roles(members: dict[str, Member]) -> list[tuple[object, ...]]:
-    nodes = list_nodes(View(members, {0: PLAN}))
+    nodes = list_nodes(View(members, {0: PLAN, 1: OTHER}))
     return [(node.name, node.role, node.ring, node.stage, node.health) for node in nodes]
 
 
@@ -24,8 +25,8 @@ def test_roles_follow_the_plans():
     assert roles(MEMBERS) == [
         ("g", "gateway", None, None, "healthy"),
         ("h", "stage", 0, 0, "healthy"),
-        ("b", "standby", 0, 0, "healthy"),
         ("t", "stage", 0, 1, "healthy"),
+        ("b", "stage", 1, 0, "healthy"),
         ("s", "spare", None, None, "healthy"),
     ]
 

@@ -290,22 +290,22 @@ def test_a_stream_that_finds_no_room_after_a_failover_waits_its_turn_and_goes_fi
     assert max(s.arrivals_s[-1] for s in streams) < min(s.arrivals_s[0] for s in newcomers)
 
 
-def test_pages_for_an_unreachable_standby_wait_in_the_cache_and_follow_later():
+def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
     sim = Simulation(checkpoint=toy_checkpoint(), standby=True, poison=False)
     seat = sim.plans[0].seats[1]
     stage = sim.workers[seat.worker.name]
-    sim.network.cut([(seat.worker.name, seat.standby.name)])
-    streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(4)]  # 15 MB of pages.
+    sim.network.cut([(seat.worker.name, seat.twin.name)])
+    streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(8)]  # 15 MB a ring.
 
     sim.run_until(lambda: all(stream.tokens for stream in streams))
-    assert MAX_UNSENT_MIRROR_BYTES < stage.links.backlog_bytes(seat.standby) < 2 * MAX_UNSENT_MIRROR_BYTES
+    assert MAX_UNSENT_MIRROR_BYTES < stage.links.backlog_bytes(seat.twin) < 2 * MAX_UNSENT_MIRROR_BYTES
 
     sim.network.heal()
     sim.run_for(1)
     sim.crash(seat.worker.name)
     sim.finish()
-    assert sim.stage(1) == seat.standby.name
-    assert sim.statuses[-1].tally.rebuilds == 0
+    assert sim.gateways["gateway-0"].dispatcher.recoveries
+    assert not any(status.tally.rebuilds for status in sim.statuses)
 
 
 @pytest.mark.parametrize("flaw", ["a missing stage", "a cache too large"])

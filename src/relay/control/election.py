@@ -7,7 +7,7 @@ planner saw them, so two planners that commit at once can do no harm.
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Literal
 
@@ -17,7 +17,7 @@ from relay.control import keys
 from relay.control.etcd import EtcdError, Snapshot, last_changed_at, put, unchanged_since
 from relay.control.membership import Membership
 from relay.control.plan import Plan, View
-from relay.control.planner import Planner
+from relay.control.planner import Observation, Planner
 from relay.control.stopwatch import Stopwatch
 
 TICK_S = 0.1
@@ -34,13 +34,13 @@ Holder = Literal["us", "another", "nobody"]  # Of the election.
 class Candidacy:
     """One gateway's planner, and when it may be heard. No I/O."""
 
-    def __init__(self, planner: Planner) -> None:
-        self._planner = planner
+    def __init__(self, planner: Planner, observe: Callable[[float], Observation]) -> None:
+        self._planner, self._observe = planner, observe
         self._unrepaired = Stopwatch[int]()  # By generation.
 
     def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
         """What to commit, if anything. Committing takes the election, even with no plans."""
-        plans = self._planner.decide(view, now_s)
+        plans = self._planner.decide(view, self._observe(now_s), now_s)
         overdue = self._is_repair_overdue(view, plans, now_s)
         if holder == "us":
             return plans or None
@@ -55,9 +55,8 @@ class Candidacy:
         return bool(self._unrepaired.past(DEPOSE_AFTER_S))
 
 
-async def run_planner(membership: Membership, planner: Planner) -> None:
+async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
     """For ever. `membership` must watch members, and be running."""
-    candidacy = Candidacy(planner)
     while True:
         membership.changed.clear()
         seen = membership.snapshot

@@ -24,11 +24,10 @@ class Peer(Struct, frozen=True):
 
 
 class Suspicion(Struct, frozen=True):
-    """A node has stopped hearing a stage: a worker the one before it in its ring, a gateway a head."""
+    """A node has stopped hearing a stage: a worker one of its neighbours, a gateway a first stage."""
 
     generation: Id
     suspect: Peer
-    doubtful: bool = False  # The fault may well be the network's, so it must stand for a while.
 
 
 class Member(Struct, frozen=True):
@@ -53,7 +52,8 @@ class Seat(Struct, frozen=True):
     first_layer: Count
     stop_layer: Count
     cost: Cost  # What a step should take, until the stage has measured it.
-    standby: Peer | None = None
+    twin: Peer | None = None  # The same stage of the twin ring. The two mirror each other's pages.
+    home: str = ""  # The city that the ring was formed with, to which the stage returns when it can.
 
     @property
     def layers(self) -> range:
@@ -68,7 +68,16 @@ class Plan(Struct, frozen=True, tag=True):
     generation: Id  # The version at which its workers or their layers last changed.
     seats: tuple[Seat, ...]
     capacity_pages: Count  # Of every stage's cache.
-    draining: bool = False  # It finishes its streams and takes no new ones.
+    draining: bool = False  # It takes no new streams, and those that it has move to other rings.
+
+    @property
+    def twin(self) -> int | None:
+        """The ring that holds copies of this one's pages."""
+        return twin_of(self.ring) if self.seats and self.seats[0].twin else None
+
+
+def twin_of(ring: int) -> int:
+    return ring ^ 1
 
 
 class View(Struct, frozen=True):

@@ -15,7 +15,7 @@ def flaw(plan: Plan, layers: int | None = None) -> str | None:
     tiled = all(edge == s.first_layer < s.stop_layer for edge, s in zip(edges, plan.seats, strict=False))
     if not tiled or layers not in (None, edges[-1]):
         return "the plan's seats are not this model's layers"
-    peers = [peer for seat in plan.seats for peer in (seat.worker, seat.standby) if peer]
+    peers = [peer for seat in plan.seats for peer in (seat.worker, seat.twin) if peer]
     if len(set(peers)) < len(peers):
         return "the plan's seats share a worker"
     return None if plan.capacity_pages else "the plan's KV cache is empty"

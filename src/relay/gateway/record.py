@@ -4,6 +4,7 @@ What must always hold: its tokens only grow, each from its own absolute offset.
 """
 
 from dataclasses import dataclass, field
+from typing import Literal
 
 from relay.backend.interface import Logprobs
 from relay.control.silence import Silence
@@ -11,6 +12,18 @@ from relay.gateway.interface import Reason
 from relay.ring.messages import Commit, Job, TraceEvent
 
 MAX_TRACE_EVENTS = 20_000
+
+# Why a record was placed. A move is by choice, and ends in handing the stream over.
+Purpose = Literal["start", "recover", "move", "hand over"]
+
+
+@dataclass(slots=True, eq=False)
+class Placement:
+    record: "Record"
+    ring: int
+    ticket: int
+    purpose: Purpose
+    has_answered: bool = False  # With a token, even one that the record already had.
 
 
 @dataclass(slots=True, eq=False)
@@ -23,7 +36,8 @@ class Record:
     admitted: bool = False  # Once it has been, it may stall but is never refused.
     failure: Reason | None = None
     ring: int | None = None  # Where it is, or last was.
-    ticket: int | None = None  # While it is placed.
+    placements: list[Placement] = field(default_factory=list)  # The older first.
+    advanced_s: float = 0  # When it last gained a token, or stopped waiting to be placed.
     full_rings: set[int] = field(default_factory=set)  # That have turned it away since it was last admitted.
     retry_s: float = 0  # It is not placed again before this.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
@@ -32,11 +46,17 @@ class Record:
     def is_complete(self) -> bool:
         return len(self.tokens) == self.job.max_tokens
 
-    def extend(self, commit: Commit) -> None:
-        """Take those of its tokens that are new."""
+    def agrees_with(self, commit: Commit) -> bool:
+        """Whether it leaves no hole, and repeats exactly those of its tokens that are not new."""
+        known = self.tokens[commit.offset : commit.offset + len(commit.tokens)]
+        return commit.offset <= len(self.tokens) and tuple(known) == commit.tokens[: len(known)]
+
+    def extend(self, commit: Commit, now_s: float) -> None:
+        """Take those of its tokens that are new. Another placement may have brought the rest."""
         assert commit.offset <= len(self.tokens), (commit.offset, len(self.tokens))
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
-        self.tokens += commit.tokens[fresh]
-        self.spoilings = 0
+        if tokens := commit.tokens[fresh]:
+            self.tokens += tokens
+            self.advanced_s, self.spoilings = now_s, 0
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

@@ -1,44 +1,59 @@
 """What one gateway knows of one generation of one ring: whether it works, and how busy it is."""
 
+import math
+
 from msgspec.structs import replace
 
-from relay.control.plan import Plan, Suspicion
+from relay.control.plan import Plan
 from relay.control.router import Candidate
-from relay.control.silence import FIRST_CONTACT_S, Silence
+from relay.control.silence import Silence
+from relay.gateway.limping import Limping
+from relay.gateway.record import Placement
 from relay.ring.messages import Admission, Load, RingStatus
 
 FORMING_S = 3.0  # Streams may go to a new generation this long before it has shown that it works.
 GIVE_UP_S = 2.0  # If a ring has been down this long, no repair is on its way, and streams move to others.
-STATUS_LIFE_S = 5.0
+STATUS_LIFE_S, STATUS_LIFE_PATIENCES = 5.0, 3  # Whichever is longer. A first stage is mute while it computes.
+MIN_PATIENCE_S = 0.35  # An idle ring's answers are reported as much as 0.2 s apart.
+MIN_QUIET_S = 0.1
+SHAKY_S = 2.0  # After a stall, new streams go elsewhere for this long.
+WARM_AFTER_S = 6.0  # By then its twin has sent a new ring the pages of some hundreds of streams.
 
 
 class RingHealth:
-    def __init__(self, plan: Plan, before: "RingHealth | None", suspect_after_s: float, now_s: float) -> None:
-        self.plan, self.head = plan, plan.seats[0].worker
+    def __init__(
+        self, plan: Plan, before: "RingHealth | None", silence: Silence, suspect_after_s: float, now_s: float
+    ) -> None:
+        """`silence` is the first stage's, and is kept up by the caller."""
+        self.plan, self.first_stage = plan, plan.seats[0].worker
         self.status: RingStatus | None = None
+        self.placements: dict[int, Placement] = {}  # By ticket.
+        self.limping = Limping()
         # Whether its stages still have the rows of the streams that we placed there.
         self.holds_pages = before is not None and _inherits_pages(plan, before.plan)
-        self._suspect_after_s = suspect_after_s
-        same_head = before is not None and before.head == self.head
-        self._silence: Silence = before._silence if before and same_head else Silence(now_s, FIRST_CONTACT_S)
+        self.answered_s = now_s  # When we last had word of a batch coming back.
+        self.stalled_s = -math.inf  # When it was last stalled.
+        self.stopped_s = -math.inf  # When it was last quiet for so long that stages suspect each other.
+        self._closed_s = math.inf  # When its first batch came back.
+        self._silence, self._suspect_after_s = silence, suspect_after_s
         self._status_age = Silence(now_s)
         self._down = Silence(now_s, FORMING_S)
         self._unanswered: dict[int, int] = {}  # Rows, by ticket.
         self._unreported: list[int] = []  # Rows of each request admitted since the last status.
 
     @property
+    def route(self) -> list[str]:
+        return [seat.worker.site for seat in self.plan.seats]
+
+    @property
     def silent(self) -> bool:
         return self._silence.seconds >= self._suspect_after_s
 
     @property
-    def suspicion(self) -> Suspicion:
-        """We have one link to the head and no witness, so if a stage guards it, that one knows better."""
-        return Suspicion(self.plan.generation, self.head, doubtful=len(self.plan.seats) > 1)
-
-    @property
     def working(self) -> bool:
-        """Its head has lately told us that batches come back."""
-        fresh = not self.silent and self._status_age.seconds < STATUS_LIFE_S
+        """Its first stage has lately told us that batches come back."""
+        life_s = max(STATUS_LIFE_S, STATUS_LIFE_PATIENCES * self.patience_s)
+        fresh = not self.silent and self._status_age.seconds < life_s
         return fresh and self.status is not None and self.status.closed
 
     @property
@@ -58,41 +73,81 @@ class RingHealth:
     def given_up(self) -> bool:
         return not self.working and self._down.seconds > GIVE_UP_S
 
+    @property
+    def patience_s(self) -> float:
+        """The longest that a stream should wait for a token: a trip, with a long step at every stage."""
+        return max(self._steps_s + (self.status.trip_s if self.status else 0), MIN_PATIENCE_S)
+
+    @property
+    def _steps_s(self) -> float:
+        return len(self.plan.seats) * self.status.longest_step_s if self.status else 0
+
+    def quiet_s(self, now_s: float) -> float:
+        return now_s - self.answered_s
+
+    def has_gone_quiet(self, now_s: float) -> bool:
+        """A stream that is late while others are being answered is only waiting its turn."""
+        return not self.forming and self.quiet_s(now_s) > max(self._steps_s / 2, MIN_QUIET_S)
+
+    def is_stalled(self, now_s: float) -> bool:
+        return not self.forming and self.quiet_s(now_s) > self.patience_s
+
+    def is_being_left(self, now_s: float) -> bool:
+        return self.plan.draining or self.limping.loses_streams(now_s)
+
+    def is_sound(self, now_s: float) -> bool:
+        return self.working and not any(self.drawbacks(now_s))
+
+    def is_warm(self, now_s: float) -> bool:
+        return now_s - self._closed_s >= WARM_AFTER_S
+
+    def drawbacks(self, now_s: float) -> tuple[bool, ...]:
+        """Sorts the best ring for a stream first."""
+        shaky = now_s - self.stalled_s < SHAKY_S
+        return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams(now_s), shaky
+
     def serves(self, ticket: int) -> bool:
         return self.working and ticket not in self._unanswered
 
-    def hear(self, now_s: float) -> None:
-        self._silence.hear(now_s)
-
     def tick(self, now_s: float) -> None:
-        for silence in (self._silence, self._status_age, self._down):
-            silence.tick(now_s)
+        self._status_age.tick(now_s)
+        self._down.tick(now_s)
         if self.working:
             self._down.hear(now_s)
+        if self.is_stalled(now_s):
+            self.stalled_s = now_s
+            if self.quiet_s(now_s) > self._suspect_after_s:
+                self.stopped_s = now_s
 
     def on_status(self, status: RingStatus, now_s: float) -> None:
-        if status.generation == self.plan.generation:
-            self.status, self._unreported = status, []
-            self._status_age.hear(now_s)
-            self.holds_pages |= status.closed and not self._unanswered
+        if status.generation != self.plan.generation:
+            return
+        if status.answered > (self.status.answered if self.status else 0):
+            self.answered_s, self._closed_s = now_s, min(self._closed_s, now_s)
+        self.status, self._unreported = status, []
+        self._status_age.hear(now_s)
+        self.holds_pages |= status.closed and not self._unanswered
+        self.limping.on_status(status, self.plan)
 
     def on_link_lost(self) -> None:
         if self.status:
             self.status = replace(self.status, closed=False)
 
-    def on_submit(self, ticket: int, rows: int) -> None:
-        self._unanswered[ticket] = rows
+    def on_submit(self, placement: Placement) -> None:
+        self.placements[placement.ticket] = placement
+        self._unanswered[placement.ticket] = len(placement.record.job.prompt) + len(placement.record.tokens)
 
     def on_answer(self, admission: Admission) -> None:
         rows = self._unanswered.pop(admission.ticket, 0)
         if admission.outcome == "admitted":
             self._unreported.append(rows)
 
-    def on_withdraw(self, ticket: int) -> None:
+    def on_end(self, ticket: int) -> None:
+        del self.placements[ticket]
         self._unanswered.pop(ticket, None)
 
     def candidate(self) -> Candidate:
-        """For the router: the head's last word, with what we have sent it since."""
+        """For the router: the first stage's last word, with what we have sent it since."""
         plan, sent = self.plan, [*self._unanswered.values(), *self._unreported]
         status = self.status if self.status and self.status.loads else _idle_status(plan)
         waiting_rows = status.waiting_rows + sum(sent)
@@ -107,8 +162,8 @@ def _idle_status(plan: Plan) -> RingStatus:
 
 
 def _inherits_pages(plan: Plan, before: Plan) -> bool:
-    """Whether every stage holds what the last generation committed: it was there, or was its standby."""
+    """Whether every stage holds what the last generation committed: it was there, or was the twin."""
     return len(plan.seats) == len(before.seats) and all(
-        seat.layers == old.layers and seat.worker in (old.worker, old.standby)
+        seat.layers == old.layers and seat.worker in (old.worker, old.twin)
         for seat, old in zip(plan.seats, before.seats, strict=True)
     )

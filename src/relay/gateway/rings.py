@@ -1,4 +1,4 @@
-"""The gateway's shell towards the cluster: links to every head, etcd and the clock, around its records."""
+"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around its records."""
 
 import asyncio
 import os
@@ -13,7 +13,7 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control import wire
-from relay.control.election import run_planner
+from relay.control.election import Candidacy, run_planner
 from relay.control.fingerprint import workers_share
 from relay.control.links import Links
 from relay.control.membership import Membership
@@ -22,12 +22,13 @@ from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
 from relay.control.silence import BEAT_S
 from relay.errors import UserError
-from relay.gateway.dispatch import Dispatcher, Effect, Send
+from relay.gateway.dispatch import Dispatcher
 from relay.gateway.interface import Progress, Reason, StreamError
+from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
 from relay.model.checkpoint import Checkpoint
 from relay.ring.checks import check_commits
-from relay.ring.messages import Admission, Commits, Job, ProtocolError, RingStatus
+from relay.ring.messages import Commits, Job, RingStatus
 from relay.transport.tls import Credentials
 
 log = structlog.get_logger()
@@ -103,7 +104,8 @@ class Rings:
         await rings._membership.join()
         try:
             async with asyncio.TaskGroup() as group:
-                chores = (rings._membership.run(), run_planner(rings._membership, planner), rings._beat())
+                candidacy = Candidacy(planner, rings._dispatcher.health.observe)
+                chores = (rings._membership.run(), run_planner(rings._membership, candidacy), rings._beat())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield rings
                 for task in tasks:
@@ -123,9 +125,9 @@ class Rings:
     @property
     def rings(self) -> Mapping[int, RingStatus]:
         return {
-            ring: replace(outlook.status, closed=outlook.working)
-            for ring, outlook in self._dispatcher.outlooks.items()
-            if outlook.status
+            number: replace(ring.status, closed=ring.working)
+            for number, ring in self._dispatcher.health.rings.items()
+            if ring.status
         }
 
     @property
@@ -168,34 +170,28 @@ class Rings:
             now_s = time.monotonic()
             self._links.beat(now_s)
             self._perform(self._dispatcher.tick(now_s))
-            if (suspicions := self._dispatcher.suspicions) != self._membership.member.suspicions:
-                log.warning("heads", silent=[each.suspect.name for each in suspicions])
+            if (suspicions := self._dispatcher.health.suspicions) != self._membership.member.suspicions:
+                log.warning("first stages", silent=[each.suspect.name for each in suspicions])
                 self._membership.publish(replace(self._membership.member, suspicions=suspicions))
             await asyncio.sleep(BEAT_S)
 
     def _on_view(self, view: View) -> None:
-        now_s = time.monotonic()
-        effects = [effect for plan in view.plans.values() for effect in self._dispatcher.learn(plan, now_s)]
-        self._links.keep(self._dispatcher.heads)
+        effects = self._dispatcher.on_view(view, time.monotonic())
+        self._links.keep(self._dispatcher.health.links)
         self._perform(effects)
 
-    def _on_message(self, head: Peer, message: wire.Message) -> None:
-        now_s = time.monotonic()
-        self._dispatcher.hear(head, now_s)
+    def _on_message(self, worker: Peer, message: wire.Message) -> None:
         if isinstance(message, Commits):
             check_commits(message, self._vocabulary)
-        if isinstance(message, Commits | Admission | RingStatus):
-            self._perform(self._dispatcher.receive(message, now_s))
-        elif not isinstance(message, wire.Beat):
-            raise ProtocolError(f"a gateway takes no {type(message).__name__}")
+        self._perform(self._dispatcher.receive(worker, message, time.monotonic()))
 
-    def _on_link_lost(self, head: Peer) -> None:
-        self._perform(self._dispatcher.on_link_lost(head))
+    def _on_link_lost(self, worker: Peer) -> None:
+        self._perform(self._dispatcher.on_link_lost(worker))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
             if isinstance(effect, Send):
-                self._links.send(effect.head, effect.message)
+                self._links.send(effect.worker, effect.message)
             elif reader := self._readers.get(effect.record):
                 reader.news.set()
 

@@ -16,7 +16,6 @@ from relay.ring.soundness import Soundness, non_finite_rows
 from relay.ring.track import Fit, Track
 
 MAX_SEQUENCES = 4096
-MIRRORED_PAGES_A_STEP = 128
 
 
 def pages_for(slots: int) -> int:
@@ -82,7 +81,7 @@ class Cache:
         self.fenced_windows = self.fenced_rows = 0
         self._roster = Roster(0, frozenset())
         self._ended: set[int] = set()  # Those that the roster does not yet account for.
-        self._unmirrored: dict[int, Track] | None = None  # None without a standby.
+        self._sealed: list[bytes] = []
 
     def has_room(self, limit_slots: int, capacity_pages: int) -> bool:
         fits = self.reserved_pages + pages_for(limit_slots) <= min(capacity_pages, self.layers.capacity_pages)
@@ -131,13 +130,12 @@ class Cache:
     def run(self, rows: StepRows, inputs: Floats) -> Ran:
         ran = rows.run(self.layers, self.soundness, inputs)
         self._spoil(rows.tracks.values(), inputs, ran)
-        for sequence, track in rows.tracks.items():
+        for track in rows.tracks.values():
             first, stop = track.sealed_slots // PAGE_SLOTS, track.sealable_pages
             if first < stop:
                 self.layers.seal(track.handle, first, track.keys[first:stop])
                 track.sealed_slots = stop * PAGE_SLOTS
-            if self._unmirrored is not None and track.mirrored_pages < stop:
-                self._unmirrored[sequence] = track
+                self._sealed += track.keys[first:stop]
         return ran
 
     def _spoil(self, tracks: Iterable[Track], inputs: Floats, ran: Ran) -> None:
@@ -170,29 +168,13 @@ class Cache:
         if track := self.tracks.pop(sequence, None):
             self.layers.close(track.handle)
             self.reserved_pages -= pages_for(track.limit_slots)
-            if self._unmirrored:
-                self._unmirrored.pop(sequence, None)
 
     def close(self) -> None:
         """The generation is over. Committed pages stay in the prefix cache, for the next one."""
         for sequence in list(self.tracks):
             self._free(sequence)
 
-    def restart_mirror(self, *, wanted: bool) -> None:
-        """The standby has changed, or may have missed some pages."""
-        self._unmirrored = dict(self.tracks) if wanted else None
-        for track in self.tracks.values():
-            track.mirrored_pages = 0
-
-    def keys_to_mirror(self) -> list[bytes]:
-        """The next few sealed pages that the standby has not been sent."""
-        keys: list[bytes] = []
-        while self._unmirrored and (room := MIRRORED_PAGES_A_STEP - len(keys)):
-            sequence, track = next(iter(self._unmirrored.items()))
-            sealed = min(track.sealed_slots // PAGE_SLOTS, len(track.keys))
-            stop = min(sealed, track.mirrored_pages + room)
-            keys += track.keys[track.mirrored_pages : stop]
-            track.mirrored_pages = stop
-            if stop == sealed:
-                del self._unmirrored[sequence]
-        return keys
+    def take_sealed(self) -> list[bytes]:
+        """The keys of the pages that have been sealed since the last call."""
+        sealed, self._sealed = self._sealed, []
+        return sealed

@@ -13,9 +13,7 @@ class Forward(NamedTuple):
     message: Batch | Verdicts
 
 
-class Mirror(NamedTuple):
-    """To this stage's standby."""
-
+class ToTwin(NamedTuple):
     message: Pages
 
 
@@ -30,7 +28,7 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-Effect = Forward | Mirror | Reply | Announce
+Effect = Forward | ToTwin | Reply | Announce
 
 
 class Work(NamedTuple):

@@ -140,13 +140,22 @@ class Verdicts(Struct, frozen=True, tag=True):
     too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has given up.
 
 
-class Pages(Struct, frozen=True, tag=True):
-    """Committed pages of a stage's cache, for its standby."""
+class KeyChain(Struct, frozen=True, array_like=True):
+    """The keys of one stream's committed pages, in order."""
+
+    keys: tuple[bytes, ...]
+    may_ask: bool  # For those that are missing.
+
+
+class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
+    """What a stage tells its twin."""
 
     first_layer: Count
     stop_layer: Count
-    keys: tuple[bytes, ...]
-    contents: bytes
+    keys: tuple[bytes, ...] = ()  # Of committed pages...
+    contents: bytes = b""  # ...which these are.
+    in_use: tuple[KeyChain, ...] = ()
+    wanted: tuple[bytes, ...] = ()
 
 
 class Job(Struct, frozen=True):

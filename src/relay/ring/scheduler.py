@@ -35,7 +35,7 @@ from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import Stream
 from relay.speculation.tree.queries import Queries
 
-# A standby is about a trip behind. Starting a resumed stream this far back spares it a gap.
+# A twin is about a trip behind. Starting a resumed stream this far back spares it a gap.
 RESUME_MARGIN_SLOTS = PAGE_SLOTS
 
 

@@ -28,7 +28,6 @@ class Track:
     length: int = 0
     given: int = 0
     keys: list[bytes] = field(default_factory=list)
-    mirrored_pages: int = 0
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.ring.soundness`.
     # The newest rollback to have arrived, which may still be waiting its turn.
     fence_epoch: int = 0

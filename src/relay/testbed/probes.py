@@ -1,6 +1,5 @@
 """Asks a local cluster's gateways how it is doing, as any client could."""
 
-from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -41,12 +40,9 @@ def is_whole(nodes: Sequence[NodeState], options: Options) -> bool:
         return False
     listed = status(urls[0], options.api_keys)
     running = {(node.name, node.pid) for node in nodes if node.kind in ("worker", "gateway")}
-    roles = Counter(node["role"] for node in listed)
     rings = {node["ring"] for node in listed if node["role"] == "stage"}
-    return (
-        running == {(node["name"], node["pid"]) for node in listed}
-        and len(rings) == options.rings
-        and (not options.standby or roles["standby"] == roles["stage"])
+    return running == {(node["name"], node["pid"]) for node in listed} and len(rings) == options.rings * (
+        2 if options.standby else 1
     )
 
 

@@ -16,7 +16,6 @@ MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last loo
 class Assignment(NamedTuple):
     plan: Plan
     stage: int
-    standing_by: bool
 
     @property
     def seat(self) -> Seat:
@@ -48,27 +47,22 @@ class Assignments:
         return True
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
-        """As a stage or a standby, by the latest plan that we hold."""
-        seats = self._plans[ring].seats if ring in self._plans else ()
-        return any(peer in (seat.worker, seat.standby) for seat in seats)
+        """By the latest plan that we hold."""
+        return ring in self._plans and any(seat.worker == peer for seat in self._plans[ring].seats)
 
     def sends_windows(self, peer: Peer) -> bool:
         return peer == self._previous_stage
 
-    def sends_pages(self, peer: Peer) -> bool:
-        ours = self.assignment
-        return ours is not None and ours.standing_by and ours.seat.worker == peer
-
     def _find_assignment(self) -> Assignment | None:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
             for stage, seat in enumerate(plan.seats):
-                if self._me in (seat.worker, seat.standby):
-                    return Assignment(plan, stage, standing_by=seat.worker != self._me)
+                if seat.worker == self._me:
+                    return Assignment(plan, stage)
         return None
 
     @property
     def _previous_stage(self) -> Peer | None:
-        previous = self.assignment and not self.assignment.standing_by and self.assignment.neighbour(-1)
+        previous = self.assignment and self.assignment.neighbour(-1)
         return previous.worker if previous else None
 
     @property
@@ -77,8 +71,8 @@ class Assignments:
         return following.worker if following else None
 
     @property
-    def standby(self) -> Peer | None:
-        return self.assignment.seat.standby if self.assignment and not self.assignment.standing_by else None
+    def twin(self) -> Peer | None:
+        return self.assignment.seat.twin if self.assignment else None
 
     @property
     def downstream(self) -> set[Peer]:
@@ -86,17 +80,15 @@ class Assignments:
         following = self.assignment and self.assignment.neighbour(1)
         if not following:
             return set()
-        heirs = [following.standby] if following.standby else self._spares(following.worker.site)
-        return {following.worker, *heirs}
+        return {following.worker, *self._spares(following.worker.site)}
 
     def _spares(self, site: str) -> list[Peer]:
         """The first few, in the order that the planner takes them."""
-        seats = [seat for plan in self._plans.values() for seat in plan.seats]
-        placed = {peer for seat in seats for peer in (seat.worker, seat.standby)}
+        placed = {seat.worker for plan in self._plans.values() for seat in plan.seats}
         spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
         return sorted(spares, key=lambda peer: peer.name)[:MAX_EARLY_SPARES]
 
     @property
     def peers(self) -> set[Peer]:
         """Whom to keep a link to. The link to the stage before us is only for its beats."""
-        return self.downstream | {peer for peer in (self.standby, self._previous_stage) if peer}
+        return self.downstream | {peer for peer in (self.twin, self._previous_stage) if peer}

@@ -12,13 +12,13 @@ from relay.control import wire
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config, slot_bytes
-from relay.ring.machine import Announce, Effect, Forward, Mirror, Reply
+from relay.ring.machine import Announce, Effect, Forward, Reply, ToTwin
 from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task, Watchdog
 
-# Far below what costs a link its connection, which would start the mirroring all over again.
+# Far below what costs a link its connection.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
 MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
 CONFIRM_WITHIN_S = 1.0
@@ -46,7 +46,6 @@ class Engine(Protocol):
 
     def assign(self, assignment: Assignment | None) -> None: ...
     def deliver(self, message: wire.ToStage, source: int) -> None: ...
-    def restart_mirror(self) -> None: ...
 
     @property
     def task(self) -> Task | None:
@@ -108,7 +107,7 @@ class Dispatcher:
             case Batch() | Verdicts():
                 return self._post.sends_windows(hello.peer)
             case Pages():
-                return self._post.sends_pages(hello.peer)
+                return hello.peer == self._post.twin
             case Plan():
                 return hello.role == "gateway" or self._post.is_in_ring(hello.peer, message.ring)
         return hello.role == "gateway"
@@ -128,11 +127,7 @@ class Dispatcher:
         return self._hearsay_version if doubtful else 0
 
     def on_callee_beat(self, peer: Peer, now_s: float) -> None:
-        self._post.sentry.hear_callee(peer, now_s)
-
-    def on_link_lost(self, peer: Peer) -> None:
-        if peer == self._post.standby:
-            self._shell.engine.restart_mirror()
+        self._post.sentry.hear(peer, now_s)
 
     def beat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
@@ -148,8 +143,8 @@ class Dispatcher:
             match effect:
                 case Forward(message):
                     self._shell.links.send(self._post.next_stage, message)
-                case Mirror(pages):
-                    self._shell.links.send(self._post.standby, pages)
+                case ToTwin(pages):
+                    self._shell.links.send(self._post.twin, pages)
                     self._pace_mirror()
                 case Reply(gateway, reply):
                     self._shell.callers.send(gateway, reply)
@@ -167,13 +162,13 @@ class Dispatcher:
         self._shell.links.keep(dict.fromkeys(post.peers, ours.plan) if ours else {}, warm=post.downstream)
 
     def _pace_mirror(self) -> None:
-        unsent_bytes = self._shell.links.backlog_bytes(self._post.standby)
-        self._occupant.standby_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
+        unsent_bytes = self._shell.links.backlog_bytes(self._post.twin)
+        self._occupant.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
 
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:
     for seat in plan.seats:
         cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(seat.layers))
-        if me.peer in (seat.worker, seat.standby) and cache_bytes > me.memory_bytes:
+        if seat.worker == me.peer and cache_bytes > me.memory_bytes:
             return "the plan's cache does not fit this worker"
     return flaw(plan, config.layers)

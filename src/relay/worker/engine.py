@@ -69,9 +69,6 @@ class Engine:
     def disconnect(self, source: GatewayId) -> None:
         self._inbox.put(lambda: self._occupant.disconnect(source))
 
-    def restart_mirror(self) -> None:
-        self._inbox.put(self._occupant.restart_mirror)
-
     def _work(self) -> None:
         try:
             while True:

@@ -113,9 +113,7 @@ class Worker:
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
         self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
-        self.links = Links(
-            me, credentials, settings.proxy, self._on_callee_beat, self._switchboard.on_link_lost
-        )
+        self.links = Links(me, credentials, settings.proxy, self._on_callee_beat, on_lost=lambda _: None)
         self._membership = Membership(
             settings.etcd,
             credentials.client_context(),
@@ -167,7 +165,7 @@ class Worker:
         deadline_s, idle_s = time.monotonic() + DRAIN_LIMIT_S, 0.0
         while (ours := self._post.assignment) and idle_s < _DRY_S and time.monotonic() < deadline_s:
             await asyncio.sleep(BEAT_S)
-            idle = ours.standing_by or (ours.plan.draining and self.engine.idle)
+            idle = ours.plan.draining and self.engine.idle
             idle_s = idle_s + BEAT_S if idle else 0
 
     async def _beat(self) -> None:
@@ -179,7 +177,7 @@ class Worker:
             if version := self._switchboard.unconfirmed_version(time.monotonic()):
                 self._publish(version_seen=version)
             if suspicions != self._membership.member.suspicions:
-                log.warning("the stage before this one", silent=[each.suspect.name for each in suspicions])
+                log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self._publish(suspicions=suspicions)
             await asyncio.sleep(BEAT_S)
 
@@ -205,7 +203,6 @@ class Worker:
         if ours is None:
             log.info("assigned", role="spare")
             return
-        role = "standby" if ours.standing_by else "stage"
         log.info(
-            "assigned", role=role, ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation
+            "assigned", role="stage", ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation
         )

@@ -5,14 +5,13 @@ No I/O and no clock: the shell calls `advance` whenever it has delivered somethi
 
 import math
 from collections.abc import Callable
-from contextlib import suppress
 
 from relay.backend.constraint import Constraints
 from relay.control.wire import ToStage
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
 from relay.ring.last_stage import LastStage
-from relay.ring.machine import Effect, GatewayId, Machine, Mirror, Reply, Work
+from relay.ring.machine import Effect, GatewayId, Machine, Reply, ToTwin, Work
 from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, Submit, Verdicts
 from relay.ring.solo import Solo
 from relay.ring.soundness import Soundness
@@ -20,9 +19,7 @@ from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
 from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
-
-# After a failover every page is mirrored again. Getting the streams back comes first.
-MIRROR_HOLD_S = 2.0
+from relay.worker.mirror import Mirror
 
 
 class StageRunner:
@@ -44,8 +41,8 @@ class StageRunner:
         self._busy_until_s: float | None = None
         self._free_s = -math.inf
         self._may_step = False
-        self._mirror_from_s = -math.inf
-        self.standby_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
+        self._mirror: Mirror | None = None
+        self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
 
     def prepare(self, assignment: Assignment | None) -> None:
         """The slow part of taking a seat. The same layers are kept, and with them the prefix cache."""
@@ -58,21 +55,21 @@ class StageRunner:
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""
         before, self._assignment = self._assignment, assignment
-        if assignment is None or assignment.standing_by:
+        if assignment is None:
             self._leave()
             return
         if not self._machine or not before or before.plan.generation != assignment.plan.generation:
             self._leave()
             self._take_seat(assignment, now_s)
-            self._mirror_from_s = now_s + MIRROR_HOLD_S if before else now_s
-        elif before.seat.standby == assignment.seat.standby:
+        elif before.seat.twin == assignment.seat.twin:
             return
-        self.restart_mirror()
+        assert self._cache
+        self._mirror = Mirror(self._cache, assignment.seat.layers, now_s) if assignment.seat.twin else None
 
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._machine = self._head = self._busy_until_s = None
+        self._cache = self._machine = self._head = self._mirror = self._busy_until_s = None
 
     def _take_seat(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
@@ -98,11 +95,6 @@ class StageRunner:
         else:
             self._machine = Stage(plan.generation, cache, cost)
 
-    def restart_mirror(self) -> None:
-        """Send the standby everything again: its link has been broken."""
-        if self._cache and self._assignment:
-            self._cache.restart_mirror(wanted=self._assignment.seat.standby is not None)
-
     def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         """`source` numbers the connection. Raises ProtocolError."""
         self._may_step = True
@@ -115,19 +107,9 @@ class StageRunner:
                 return [Reply(source, Admission(message.ticket, "stale"))]
             case Cancel() if self._head:
                 self._head.cancel(source, message.ticket)
-            case Pages():
-                self._import(message)
+            case Pages() if self._mirror:
+                return [ToTwin(pages) for pages in self._mirror.receive(message)]
         return []
-
-    def _import(self, pages: Pages) -> None:
-        # Pages are named by their tokens, so they are right whichever generation sent them.
-        if (
-            self.loaded
-            and self._assignment
-            and self._assignment.seat.layers == range(pages.first_layer, pages.stop_layer)
-        ):
-            with suppress(ValueError):  # Of another size, as under another drafter: we will run them instead.
-                self.loaded.layers.import_pages(pages.keys, pages.contents)
 
     def disconnect(self, source: GatewayId) -> None:
         if self._head:
@@ -162,18 +144,18 @@ class StageRunner:
             return []
         self._busy_until_s = now_s + self._least_s(step.work)
         self._free_s = self._busy_until_s + self._least_s(step.afterwards)
-        return [] if self.standby_is_behind or now_s < self._mirror_from_s else self._mirror()
+        return self._mirror_pages(now_s)
 
     def _least_s(self, work: Work) -> float:
         return work.layer_steps * self._layer_cost.step_s + work.layer_rows * self._layer_cost.row_s
 
-    def _mirror(self) -> list[Effect]:
-        assert self._cache and self._assignment
-        if not (wanted := self._cache.keys_to_mirror()):
+    def _mirror_pages(self, now_s: float) -> list[Effect]:
+        assert self._cache
+        sealed = self._cache.take_sealed()
+        if not self._mirror:
             return []
-        keys, contents = self._cache.layers.export_pages(wanted)
-        seat = self._assignment.seat
-        return [Mirror(Pages(seat.first_layer, seat.stop_layer, tuple(keys), contents))]
+        self._mirror.on_sealed(sealed)
+        return [] if self.twin_is_behind else [ToTwin(pages) for pages in self._mirror.outgoing(now_s)]
 
 
 def _layers_of(assignment: Assignment | None) -> tuple[range, int] | None:

@@ -5,7 +5,8 @@ all together or not at all. What the planner remembers comes from views alone, n
 decisions, so a decision that is not committed leaves no trace.
 """
 
+from relay.control.planner.observation import Observation
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 
-__all__ = ["Planner", "Settings"]
+__all__ = ["Observation", "Planner", "Settings"]

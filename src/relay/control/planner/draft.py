@@ -3,13 +3,12 @@
 Every change goes through `put`, which is what keeps a worker in at most one place.
 """
 
-from collections.abc import Sequence
 from functools import cached_property
 from itertools import count
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Peer, Plan, Seat, View
+from relay.control.plan import Member, Peer, Plan, View, twin_of
 from relay.control.planner.evidence import Evidence
 from relay.control.planner.geography import Geography
 from relay.control.planner.settings import Settings
@@ -30,7 +29,6 @@ class Draft:
             if member.role == "worker" and member.fingerprint == settings.fingerprint and not member.draining
         ]
         self._seated = {seat.worker for plan in self.plans.values() for seat in plan.seats}
-        self.standbys = {s.standby: p.ring for p in self.plans.values() for s in p.seats if s.standby}
 
     @cached_property
     def geography(self) -> Geography:
@@ -42,7 +40,7 @@ class Draft:
 
     @property
     def unused_ring(self) -> int:
-        used = set(self.rings)
+        used = {*self.rings, *(twin_of(ring) for ring in self.rings if self.settings.standby)}
         return next(ring for ring in count() if ring not in used)
 
     @property
@@ -50,23 +48,23 @@ class Draft:
         return len(self._changed) >= MAX_CHANGED_RINGS
 
     def unseated(self) -> list[Member]:
-        """Spares and standbys."""
         return [member for member in self._eligible if member.peer not in self._seated]
 
     def spares(self) -> list[Member]:
         """Those that can be relied on."""
-        free = (member for member in self.unseated() if member.peer not in self.standbys)
-        return [member for member in free if self.evidence.is_trusted(member.peer)]
+        return [member for member in self.unseated() if self.evidence.is_trusted(member.peer)]
 
     def put(self, plan: Plan) -> None:
-        """Set a ring's plan, taking its workers from wherever they stand by. Versions are given later."""
+        """Set a ring's plan. Versions are given later."""
         if plan == self.plans.get(plan.ring):
             return
-        self._record(plan)
+        for seat in self.plans[plan.ring].seats if plan.ring in self.plans else ():
+            self._seated.discard(seat.worker)
         for seat in plan.seats:
-            if seat.worker in self.standbys:
-                robbed = self.plans[self.standbys[seat.worker]]
-                self._record(replace(robbed, seats=_without_standby(robbed.seats, seat.worker)))
+            assert seat.worker not in self._seated, seat
+            self._seated.add(seat.worker)
+        self.plans[plan.ring] = plan
+        self._changed.add(plan.ring)
 
     def dissolve(self, ring: int) -> None:
         self.put(replace(self.plans[ring], seats=(), draining=False))
@@ -76,28 +74,11 @@ class Draft:
         versions = count(self.view.latest_version + 1) if changed else count()
         return [self._numbered(plan, version) for plan, version in zip(changed, versions, strict=False)]
 
-    def _record(self, plan: Plan) -> None:
-        for seat in self.plans[plan.ring].seats if plan.ring in self.plans else ():
-            self._seated.discard(seat.worker)
-            if seat.standby:
-                self.standbys.pop(seat.standby, None)
-        for seat in plan.seats:
-            assert seat.worker not in self._seated, seat
-            self._seated.add(seat.worker)
-            if seat.standby:
-                self.standbys[seat.standby] = plan.ring
-        self.plans[plan.ring] = plan
-        self._changed.add(plan.ring)
-
     def _numbered(self, plan: Plan, version: int) -> Plan:
         old = self.view.plans.get(plan.ring)
         if old and (_work(old), old.capacity_pages) == (_work(plan), plan.capacity_pages):
             return replace(plan, version=version, generation=old.generation)
         return replace(plan, version=version, generation=version)
-
-
-def _without_standby(seats: Sequence[Seat], standby: Peer) -> tuple[Seat, ...]:
-    return tuple(replace(seat, standby=None) if seat.standby == standby else seat for seat in seats)
 
 
 def _work(plan: Plan) -> list[tuple[Peer, range]]:

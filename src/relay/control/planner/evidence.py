@@ -1,10 +1,15 @@
-"""Whom to believe dead: what suspicions and lapsed leases add up to, now and in the recent past."""
+"""Whom to believe dead: what suspicions, lapsed leases and the gateway's own observations add up to.
+
+Nobody is blamed during an outage, or in a ring whose batches are coming back. A ring with a twin is
+given time as well, because its streams have already left.
+"""
 
 import math
-from collections import Counter
 from typing import NamedTuple
 
-from relay.control.plan import Member, Peer, Suspicion, View
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner.observation import Observation
+from relay.control.planner.outage import Outage
 from relay.control.stopwatch import Stopwatch
 
 # Outlasts a lease, which a dead or paused worker keeps for a while.
@@ -12,10 +17,8 @@ SUSPECTED_FOR_S = 10.0
 # Heartbeats find a dead stage long before its lease lapses, so a lapse alone more likely means that
 # etcd was in trouble. Then many lapse at once, and their owners are about to register again.
 ABSENT_GRACE_S = 5.0
-# A doubtful suspicion may have been held up by an outage that is now over. If so, it is soon withdrawn.
-DOUBTFUL_GRACE_S = 1.0
-# If several are, there was an outage, after which other nodes' connections may back off for this long.
-SETTLING_S = 5.0
+PATIENCE_S = 2.5  # How long a suspicion must stand, in a ring with a twin.
+REMEMBERED_S = 60.0
 
 
 class _Accusation(NamedTuple):
@@ -23,90 +26,108 @@ class _Accusation(NamedTuple):
     suspicion: Suspicion
 
 
+class _Blame(NamedTuple):
+    at_s: float
+    was_heard: bool  # If so it was alive, and the fault was its speed or its links.
+
+
 class Evidence:
     def __init__(self) -> None:
+        self.seen = Observation()
         self._view = View()
         self._now_s = 0.0
+        self._outage = Outage()
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
         self._standing = Stopwatch[_Accusation]()
-        self._withdrawn_s: dict[Peer, float] = {}  # When each took back a doubtful suspicion.
-        self._accused_s: dict[_Accusation, float] = {}  # When each was last seen standing.
-        self._suspected_s: dict[Peer, float] = {}
+        self._believed_s: dict[_Accusation, float] = {}  # When each last was.
         self._blamed: set[Peer] = set()
-        self._dark_since_s: dict[str, float] = {}
-        self._fallen: set[str] = set()  # Dark sites where several stages have been silent at once.
+        self._limping: set[Peer] = set()
+        self._history: dict[Peer, _Blame] = {}
+        self._lit_sites: set[str] = set()  # Where some worker is heard.
 
-    def observe(self, view: View, now_s: float) -> None:
-        self._view, self._now_s = view, now_s
+    def observe(self, view: View, seen: Observation, now_s: float) -> None:
+        self._view, self.seen, self._now_s = view, seen, now_s
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
-        seats = [seat for plan in view.plans.values() for seat in plan.seats]
-        placed = (peer for seat in seats for peer in (seat.worker, seat.standby) if peer)
-        self._absent.observe((peer for peer in placed if not self.member(peer)), now_s)
-        self._accused_s = {a: at for a, at in self._accused_s.items() if now_s - at < SUSPECTED_FOR_S}
-        self._suspected_s = {p: at for p, at in self._suspected_s.items() if now_s - at < SUSPECTED_FOR_S}
-        self._blamed = set()
-        believed = self._believed()
-        self._hear_workers(believed)
-        self._hear_gateways(believed)
-        self._suspected_s.update(dict.fromkeys(self._blamed, now_s))
-        self._find_dark_sites({seat.worker for seat in seats})
+        workers = (member.peer for member in view.members.values() if member.role == "worker")
+        self._lit_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
+        excused = self._outage.is_on(view, seen.unheard_s, now_s)
+        silent = [] if excused else [p for p in view.plans.values() if p.generation not in seen.answering]
+        self._absent.observe((s.worker for p in silent for s in p.seats if not self.member(s.worker)), now_s)
+        generations = {plan.generation for plan in silent}
+        made = (_Accusation(m.peer, each) for m in view.members.values() for each in m.suspicions)
+        self._standing.observe((each for each in made if each.suspicion.generation in generations), now_s)
+        self._blamed = {
+            peer
+            for plan in silent
+            for stage in range(len(plan.seats))
+            if (peer := self._culprit(plan, stage))
+        }
+        self._limping = set() if excused else set(seen.limping)
+        self._remember(now_s)
 
     def member(self, peer: Peer) -> Member | None:
         member = self._view.members.get(peer.name)
         return member if member and member.peer == peer else None
 
     def is_lost(self, peer: Peer) -> bool:
-        """Whether a seated worker or a standby must be taken for dead."""
-        if peer in self._absent.seconds:
-            restarted = peer.name in self._view.members
-            if restarted or self._absent.seconds[peer] >= ABSENT_GRACE_S:
-                return True
-        return peer in self._blamed
+        """Whether a seated worker must be taken for dead."""
+        restarted = peer.name in self._view.members and not self.member(peer)
+        return restarted or self._absent.seconds.get(peer, 0) >= ABSENT_GRACE_S or peer in self._blamed
 
     def is_draining(self, peer: Peer) -> bool:
         member = self.member(peer)
         return member is not None and member.draining
 
+    def is_limping(self, peer: Peer) -> bool:
+        return peer in self._limping
+
     def is_trusted(self, peer: Peer) -> bool:
-        return peer not in self._suspected_s and not self._is_in_the_dark(peer)
+        lately_blamed = peer in self._history and self._now_s - self._history[peer].at_s < SUSPECTED_FOR_S
+        return not lately_blamed and peer not in self.seen.unheard_s
 
     def fell_with_its_site(self, peer: Peer) -> bool:
-        """Not worth trying even as a last resort: each try would put off the merging of broken rings."""
-        return peer.site in self._fallen and peer in self._suspected_s
+        """A lost city is one event. Its spares keep their leases for a while, but are not worth a try."""
+        return peer in self.seen.unheard_s and peer.site not in self._lit_sites
 
-    def doubt(self, peer: Peer) -> tuple[float, bool]:
-        """Sorts the likeliest to be alive first."""
-        return self._suspected_s.get(peer, -math.inf), self._is_in_the_dark(peer)
+    def live_culprits(self, site: str) -> int:
+        """How many of its workers have lately been blamed though alive. If several, its links are bad."""
+        return sum(blame.was_heard and peer.site == site for peer, blame in self._history.items())
+
+    def doubt(self, peer: Peer) -> tuple[bool, float, bool]:
+        """Sorts the likeliest to work first."""
+        blame = self._history.get(peer)
+        held_against = blame and (blame.was_heard or not self.is_trusted(peer))
+        blamed_s = blame.at_s if blame and held_against else -math.inf
+        return peer in self.seen.unheard_s, blamed_s, self.live_culprits(peer.site) > 1
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
 
-    def _believed(self) -> list[_Accusation]:
-        made = [_Accusation(m.peer, s) for m in self._view.members.values() for s in m.suspicions]
-        self._withdrawn_s = {p: at for p, at in self._withdrawn_s.items() if self._now_s - at < SETTLING_S}
-        self._withdrawn_s |= {
-            a.accuser: self._now_s for a in self._standing.seconds if self._was_false_alarm(a)
-        }
-        self._standing.observe(made, self._now_s)
-        grace_s = math.inf if len(self._withdrawn_s) > 1 else DOUBTFUL_GRACE_S
-        standing = self._standing.seconds.items()
-        return [each for each, for_s in standing if not each.suspicion.doubtful or for_s >= grace_s]
+    def _culprit(self, plan: Plan, stage: int) -> Peer | None:
+        """Who is to blame, if this stage has gone unheard by those whom it sends to."""
+        before, suspect, after = (plan.seats[(stage + n) % len(plan.seats)].worker for n in (-1, 0, 1))
+        suspicion, standing_s = Suspicion(plan.generation, suspect), self._standing.seconds
+        is_surrounded = (
+            _Accusation(before, suspicion) in standing_s or before == suspect or before in self.seen.unheard_s
+        )
+        patience_s = self._patience_s(plan, is_surrounded)
+        if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= patience_s:
+            self._believed_s[accusation] = self._now_s
+            return after if self._is_deaf(accusation) else suspect
+        if stage == 0:  # One gateway's silence from a first stage may be its own fault, so it takes them all.
+            gateways = (member.peer for member in self._view.members.values() if member.role == "gateway")
+            votes_s = [standing_s.get(_Accusation(gateway, suspicion), -1) for gateway in gateways]
+            return suspect if min(votes_s, default=-1) >= patience_s else None
+        return None
 
-    def _was_false_alarm(self, accusation: _Accusation) -> bool:
-        """Whether a node that heard nobody has withdrawn its word, though nothing was replaced."""
-        accuser, suspicion = self.member(accusation.accuser), accusation.suspicion
-        current = any(plan.generation == suspicion.generation for plan in self._view.plans.values())
-        return suspicion.doubtful and current and accuser is not None and not accuser.suspicions
-
-    def _hear_workers(self, believed: list[_Accusation]) -> None:
-        plans = self._view.plans.values()
-        generations = {seat.worker: plan.generation for plan in plans for seat in plan.seats}
-        for accusation in believed:
-            accuser, suspicion = accusation
-            if generations.get(accuser) == generations.get(suspicion.suspect) == suspicion.generation:
-                self._blamed.add(accuser if self._is_deaf(accusation) else suspicion.suspect)
-                self._accused_s[accusation] = self._now_s
+    def _patience_s(self, plan: Plan, is_surrounded: bool) -> float:
+        """If the twin is down as well, streams are waiting. But a stage that one neighbour still hears
+        is alive, and a link that has failed both twins would fail their replacements too."""
+        twin = self._view.plans.get(plan.twin) if plan.twin is not None else None
+        if twin is None or (is_surrounded and twin.generation not in self.seen.answering):
+            return 0.0
+        return PATIENCE_S
 
     def _is_deaf(self, accusation: _Accusation) -> bool:
         """Whether it now accuses the replacement too, though that one has shown etcd that it is alive."""
@@ -114,25 +135,10 @@ class Evidence:
         suspect = self.member(suspicion.suspect)
         if suspect is None or suspect.version_seen < suspicion.generation:
             return False
-        return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._accused_s)
+        return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._believed_s)
 
-    def _hear_gateways(self, believed: list[_Accusation]) -> None:
-        """One gateway's silence from a head may be its own fault, so it takes them all."""
-        gateways = {member.peer for member in self._view.members.values() if member.role == "gateway"}
-        heads = {plan.generation: plan.seats[0].worker for plan in self._view.plans.values() if plan.seats}
-        votes = Counter(suspicion for accuser, suspicion in believed if accuser in gateways)
-        for suspicion, count in votes.items():
-            if count == len(gateways) and heads.get(suspicion.generation) == suspicion.suspect:
-                self._blamed.add(suspicion.suspect)
-
-    def _find_dark_sites(self, seated: set[Peer]) -> None:
-        """Where most stages have fallen silent the spares have probably gone too, leases or not."""
-        suspected = Counter(peer.site for peer in self._suspected_s)
-        working = Counter(peer.site for peer in seated if peer not in self._suspected_s)
-        dark = (site for site, count in suspected.items() if count > max(1, working[site]))
-        self._dark_since_s = {site: self._dark_since_s.get(site, self._now_s) for site in dark}
-        blamed = Counter(peer.site for peer in self._blamed)
-        self._fallen = {site for site in self._dark_since_s if site in self._fallen or blamed[site] > 1}
-
-    def _is_in_the_dark(self, peer: Peer) -> bool:
-        return peer.site in self._dark_since_s and self._arrived_s[peer] <= self._dark_since_s[peer.site]
+    def _remember(self, now_s: float) -> None:
+        self._believed_s = {a: at_s for a, at_s in self._believed_s.items() if now_s - at_s < SUSPECTED_FOR_S}
+        self._history = {p: blame for p, blame in self._history.items() if now_s - blame.at_s < REMEMBERED_S}
+        for peer in self._blamed | self._limping:
+            self._history[peer] = _Blame(now_s, was_heard=peer not in self.seen.unheard_s)

@@ -33,15 +33,10 @@ def form_ring(draft: Draft) -> bool:
 
 
 def _available(draft: Draft) -> list[Member]:
-    """Whom a new ring may take, the best first. A ring that was asked for may take standbys."""
+    """Whom a new ring may take, the best first. One that nobody asked for leaves a spare in each city."""
     settings = draft.settings
-    optional = settings.rings is None and bool(draft.rings)
-    workers = draft.spares() if optional else draft.unseated()
-    workers = [w for w in workers if draft.evidence.is_trusted(w.peer)]
-    workers.sort(
-        key=lambda w: (w.peer in draft.standbys, -affordable_pages(w, range(settings.layers), settings))
-    )
-    if not optional:
+    workers = sorted(draft.spares(), key=lambda w: -affordable_pages(w, range(settings.layers), settings))
+    if settings.rings is not None or not draft.rings:
         return workers
     by_site = defaultdict(list)
     for worker in workers:
@@ -71,13 +66,15 @@ def _wait_s(draft: Draft, chosen: Sequence[Member]) -> float:
     fair_share = math.ceil(stages / (len(named) or stages))
     if max(seats.values()) > fair_share or any(site not in seats for site in named[:stages]):
         return AWAIT_SITES_S if named else SETTLE_S
-    has_one_tour = len(seats) <= 3
+    has_one_tour = len(seats) <= 3 or set(seats) <= set(named)
     return 0.0 if has_one_tour or draft.geography.is_measured(seats) else SETTLE_S
 
 
 def _in_ring_order(draft: Draft, chosen: Sequence[Member]) -> list[Member]:
     """The head goes where a gateway is, because every token passes from one to the other."""
     sites = sorted({worker.peer.site for worker in chosen}, key=lambda site: _preference(draft, site))
+    if set(sites) <= set(draft.settings.sites):  # The operator has fixed the order.
+        return sorted(chosen, key=lambda worker: sites.index(worker.peer.site))
     gateway_sites = {member.peer.site for member in draft.view.members.values() if member.role == "gateway"}
     first = next((i for i, site in enumerate(sites) if site in gateway_sites), 0)
     tour = draft.geography.order(sites[first:] + sites[:first])

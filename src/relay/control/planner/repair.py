@@ -1,4 +1,4 @@
-"""Fills the seats of lost and draining workers. A repair keeps a ring's layer ranges and their order."""
+"""Fills the seats of lost workers. A repair keeps a ring's layer ranges and their order."""
 
 from collections.abc import Sequence
 
@@ -15,19 +15,15 @@ def is_broken(draft: Draft, ring: int) -> bool:
 
 def repair(draft: Draft, ring: int) -> None:
     """Make the ring whole if that can be done. If not, leave it as it is: a paused stage may come back."""
-    plan, evidence = draft.plans[ring], draft.evidence
-    broken = is_broken(draft, ring)
-    if broken:
-        mended = _mended(draft, plan, draft.unseated())
-        if mended is None:
-            return
-        draft.put(mended)
-    for stage, seat in enumerate(draft.plans[ring].seats):
-        # A new generation is being paid for anyway, so an absent worker gets no more grace.
-        if evidence.is_draining(seat.worker) or (broken and not evidence.member(seat.worker)):
-            trusted = [worker for worker in draft.unseated() if evidence.is_trusted(worker.peer)]
-            if worker := _replacement(draft, seat, trusted):
-                draft.put(_seating(draft, draft.plans[ring], stage, worker))
+    if not is_broken(draft, ring) or (plan := _mended(draft, draft.plans[ring], draft.unseated())) is None:
+        return
+    draft.put(plan)
+    for stage, seat in enumerate(plan.seats):
+        # A new generation is being paid for anyway, so whoever else is about to go does so now.
+        member = draft.evidence.member(seat.worker)
+        leaving = not member or member.draining or draft.evidence.fell_with_its_site(seat.worker)
+        if leaving and (worker := replacement(draft, seat, draft.spares())):
+            draft.put(seating(draft, draft.plans[ring], stage, worker))
 
 
 def merge(draft: Draft, beyond_repair: Sequence[int]) -> None:
@@ -56,30 +52,28 @@ def _mended(draft: Draft, plan: Plan, workers: Sequence[Member]) -> Plan | None:
     left = list(workers)
     for stage, seat in enumerate(plan.seats):
         if draft.evidence.is_lost(seat.worker):
-            worker = _replacement(draft, seat, left)
+            worker = replacement(draft, seat, left)
             if worker is None:
                 return None
             left.remove(worker)
-            plan = _seating(draft, plan, stage, worker)
+            plan = seating(draft, plan, stage, worker)
     return plan
 
 
-def _replacement(draft: Draft, seat: Seat, workers: Sequence[Member]) -> Member | None:
-    """Of those likeliest to be alive: the seat's standby, else the nearest spare, else another's standby."""
+def replacement(draft: Draft, seat: Seat, workers: Sequence[Member]) -> Member | None:
+    """The nearest to the seat's home, of those that are likeliest to work."""
 
-    def rank(worker: Member) -> tuple[tuple[float, bool], bool, bool, float]:
-        peer = worker.peer
-        distance_ms = draft.geography.round_trip_ms(seat.worker.site, peer.site)
-        return draft.evidence.doubt(peer), peer != seat.standby, peer in draft.standbys, distance_ms
+    def rank(worker: Member) -> tuple[tuple[bool, float, bool], float]:
+        return draft.evidence.doubt(worker.peer), draft.geography.round_trip_ms(seat.home, worker.peer.site)
 
     able = (worker for worker in workers if can_hold(worker, seat.layers, draft.settings))
     hopeful = (worker for worker in able if not draft.evidence.fell_with_its_site(worker.peer))
     return min(hopeful, key=rank, default=None)
 
 
-def _seating(draft: Draft, plan: Plan, stage: int, worker: Member) -> Plan:
+def seating(draft: Draft, plan: Plan, stage: int, worker: Member) -> Plan:
     seats = list(plan.seats)
     layers = seats[stage].layers
-    seats[stage] = seat_for(worker, layers)
+    seats[stage] = replace(seat_for(worker, layers), twin=seats[stage].twin, home=seats[stage].home)
     capacity_pages = min(plan.capacity_pages, affordable_pages(worker, layers, draft.settings))
     return replace(plan, seats=tuple(seats), capacity_pages=capacity_pages)

@@ -11,8 +11,8 @@ class Settings:
     fingerprint: str  # Only workers that have it are seated.
     stages: int = 4
     rings: int | None = None  # None for as many as leave a spare in each city.
-    standby: bool = False
-    sites: tuple[str, ...] = ()  # The order to visit them in, unless another is clearly shorter.
+    standby: bool = False  # Each of those rings has a twin as well.
+    sites: tuple[str, ...] = ()  # The order to visit them in. Without one, the shortest is found.
     footprint: Footprint = field(default_factory=Footprint)  # By default it weighs nothing.
     first_stage_layers: int | None = None  # A drafter that reads the first stage's output fixes them.
     capacity_pages: int = 75_000  # Less if memory demands.

@@ -43,7 +43,7 @@ def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
 
 def seat_for(worker: Member, layers: range) -> Seat:
     cost = Cost(len(layers) * worker.layer_cost.step_s, len(layers) * worker.layer_cost.row_s)
-    return Seat(worker.peer, layers.start, layers.stop, cost)
+    return Seat(worker.peer, layers.start, layers.stop, cost, home=worker.peer.site)
 
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:

@@ -11,7 +11,7 @@ from relay.gateway.interface import Cluster
 from relay.ring.messages import RingStatus
 
 # `lost`: a plan still names it, but its lease has gone.
-Role = Literal["gateway", "stage", "standby", "spare", "lost"]
+Role = Literal["gateway", "stage", "spare", "lost"]
 Health = Literal["healthy", "draining", "suspected", "lost"]
 
 
@@ -35,6 +35,7 @@ class Ring(Struct, frozen=True):
     state: Literal["serving", "draining", "down"]
     # Its head's `RingStatus` with every field named, once that head has spoken.
     report: dict[str, Any] | None
+    twin: int | None = None  # The ring that mirrors it.
 
 
 class Status(Struct, frozen=True):
@@ -68,13 +69,11 @@ def _seated(plan: Plan, view: View) -> Iterator[Node]:
         if suspicion.generation == plan.generation
     }
     for stage, seat in enumerate(plan.seats):
-        holders: list[tuple[Role, Peer | None]] = [("stage", seat.worker), ("standby", seat.standby)]
-        for role, peer in holders:
-            if peer is not None:
-                node = _lost(peer) if (member := _living(peer, view)) is None else _node(member, role)
-                health = "suspected" if member and peer in suspects else node.health
-                layers = seat.first_layer, seat.stop_layer
-                yield replace(node, ring=plan.ring, stage=stage, layers=layers, health=health)
+        member = _living(seat.worker, view)
+        node = _node(member, "stage") if member else _lost(seat.worker)
+        health = "suspected" if member and seat.worker in suspects else node.health
+        layers = seat.first_layer, seat.stop_layer
+        yield replace(node, ring=plan.ring, stage=stage, layers=layers, health=health)
 
 
 def _living(peer: Peer, view: View) -> Member | None:
@@ -107,11 +106,11 @@ def _lost(peer: Peer) -> Node:
 
 def _ring(plan: Plan, report: RingStatus | None) -> Ring:
     if report is None or report.generation != plan.generation:
-        return Ring(plan.ring, plan.generation, "down", None)
+        return Ring(plan.ring, plan.generation, "down", None, plan.twin)
     figures = asdict(report) | {
         "loads": [asdict(load) | {"cost": asdict(load.cost)} for load in report.loads]
     }
     del figures["ring"], figures["generation"]
     if not report.closed:
-        return Ring(plan.ring, plan.generation, "down", figures)
-    return Ring(plan.ring, plan.generation, "draining" if plan.draining else "serving", figures)
+        return Ring(plan.ring, plan.generation, "down", figures, plan.twin)
+    return Ring(plan.ring, plan.generation, "draining" if plan.draining else "serving", figures, plan.twin)

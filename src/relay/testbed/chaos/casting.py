@@ -34,7 +34,13 @@ class Cast:
                 return next(([base64.b64decode(entry["value"]).decode()] for entry in entries), [])
         status = self._gateways.status()
         nodes = status.nodes if status else []
-        return [node.name for node in nodes if (node.role, node.stage) == (part.role, part.stage)]
+        # Scripts call the stages of the second of two twins standbys, so that they can aim at either.
+        seconds = {ring.ring for ring in status.rings if ring.twin == ring.ring - 1} if status else set()
+        roles = (
+            (node, "standby" if node.role == "stage" and node.ring in seconds else node.role)
+            for node in nodes
+        )
+        return [node.name for node, role in roles if (role, node.stage) == (part.role, part.stage)]
 
     def etcd_is_whole(self) -> bool:
         return len(list(self._read_planner())) == len(self._members)

@@ -46,9 +46,6 @@ class Engine:
     def disconnect(self, source: int) -> None:
         self._put(partial(self._occupant.disconnect, source))
 
-    def restart_mirror(self) -> None:
-        self._put(self._occupant.restart_mirror)
-
     def _put(self, task: Action) -> None:
         self._inbox.append(task)
         self._wake_at(self._clock.now_s)

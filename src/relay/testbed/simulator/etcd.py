@@ -97,8 +97,7 @@ class Etcd:
 
 
 def _check_plans(view: View) -> None:
-    seats = [seat for plan in view.plans.values() for seat in plan.seats]
-    placed = [peer for seat in seats for peer in (seat.worker, seat.standby) if peer]
+    placed = [seat.worker for plan in view.plans.values() for seat in plan.seats]
     if len(set(placed)) < len(placed):
         raise SimulationError(f"a worker is in two places: {view.plans}")
 

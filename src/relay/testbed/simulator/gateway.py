@@ -8,10 +8,11 @@ from relay.control.election import TICK_S, Candidacy
 from relay.control.plan import Member, Peer, View
 from relay.control.planner import Planner
 from relay.control.silence import BEAT_S
-from relay.gateway.dispatch import Dispatcher, Effect, Send
+from relay.gateway.dispatch import Dispatcher
 from relay.gateway.interface import Reason
+from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
-from relay.ring.messages import Admission, Commits, Job, RingStatus
+from relay.ring.messages import Job, RingStatus
 from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Links
 from relay.testbed.simulator.world import Process
@@ -26,7 +27,7 @@ class Gateway:
         self.readers: dict[Record, Callable[[Record | None], None]] = {}  # Told None if this gateway dies.
         self.statuses: dict[int, RingStatus] = {}  # The last of every generation.
         self._links = Links(etcd.network, self.process, me, self._on_message, self._on_link_lost)
-        self._candidacy = Candidacy(planner)
+        self._candidacy = Candidacy(planner, dispatcher.health.observe)
         self._committing = False
         self.process.every(BEAT_S, self._beat)
         self.process.every(TICK_S, self._plan)
@@ -52,12 +53,12 @@ class Gateway:
     def _beat(self) -> None:
         self._links.beat(self._clock.now_s)
         self._perform(self.dispatcher.tick(self._clock.now_s))
-        self.session.publish(suspicions=self.dispatcher.suspicions)
+        self.session.publish(suspicions=self.dispatcher.health.suspicions)
 
     def _on_view(self, view: View) -> None:
-        learned = [self.dispatcher.learn(plan, self._clock.now_s) for plan in view.plans.values()]
-        self._links.keep(self.dispatcher.heads)
-        self._perform([effect for effects in learned for effect in effects])
+        effects = self.dispatcher.on_view(view, self._clock.now_s)
+        self._links.keep(self.dispatcher.health.links)
+        self._perform(effects)
         self._plan()
 
     def _plan(self) -> None:
@@ -70,20 +71,18 @@ class Gateway:
                 self._committing = True
                 self.session.commit(plans, then=answered)
 
-    def _on_message(self, head: Peer, message: wire.Message) -> None:
-        self.dispatcher.hear(head, self._clock.now_s)
+    def _on_message(self, worker: Peer, message: wire.Message) -> None:
         if isinstance(message, RingStatus):
             self.statuses[message.generation] = message
-        if isinstance(message, Admission | Commits | RingStatus):
-            self._perform(self.dispatcher.receive(message, self._clock.now_s))
+        self._perform(self.dispatcher.receive(worker, message, self._clock.now_s))
 
-    def _on_link_lost(self, head: Peer) -> None:
-        self._perform(self.dispatcher.on_link_lost(head))
+    def _on_link_lost(self, worker: Peer) -> None:
+        self._perform(self.dispatcher.on_link_lost(worker))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
             if isinstance(effect, Send):
-                self._links.send(effect.head, effect.message)
+                self._links.send(effect.worker, effect.message)
             else:
                 self.process.after(0, partial(self._wake, effect.record))
 

@@ -80,8 +80,9 @@ class Simulation:
     @property
     def is_whole(self) -> bool:
         """Whether every live gateway would admit a request to every ring."""
-        live = [gateway.dispatcher.outlooks for gateway in self.gateways.values() if gateway.process.alive]
-        return all(len(each) == self.rings and all(o.admitting for o in each.values()) for each in live)
+        live = [g.dispatcher.health.rings for g in self.gateways.values() if g.process.alive]
+        count = self.rings * (1 + self.standby)
+        return all(len(each) == count and all(ring.admitting for ring in each.values()) for each in live)
 
     @property
     def statuses(self) -> list[RingStatus]:

@@ -34,7 +34,7 @@ class Worker:
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self.post, occupant)
         self.engine = Engine(self.process, occupant, self._perform)
         self.callers = Callers(me, self._on_message, self.engine.disconnect)
-        self.links = Links(network, self.process, me, self._on_callee_beat, self._switchboard.on_link_lost)
+        self.links = Links(network, self.process, me, self._on_callee_beat, on_lost=lambda _: None)
         self._clock, self._watchdog = network.clock, Watchdog(me.peer.name)
         network.listeners[me.peer.address] = self.process, self.callers.accept
         self.process.every(BEAT_S, self._beat)

@@ -39,14 +39,13 @@ function drawLink(stages, stage, ring) {
   );
 }
 
-function drawCity([worker, standby], stages, load, everyone) {
+function drawCity([worker], stages, load, everyone) {
   const { x, y, angle } = onRing(worker.stage, stages);
   const r = Math.min(MAX_DISC_RADIUS, 320 / stages);
   const busy = load?.busy_share ?? 0;
   const activity = load ? `${percent(busy)} busy` : "waiting";
   const spares = everyone.filter((node) => node.role === "spare" && node.site === worker.site).length;
   const duty = [worker.stage === 0 && "head", worker.stage === stages - 1 && "tail"].filter(Boolean);
-  const reserves = [standby?.role === "standby" && "standby", `${spares} spare`].filter(Boolean);
   const outward = Math.sin(angle) > 0 ? r + 16 : -r - 30;
   return svg("g", { class: `stage ${worker.health}`, transform: `translate(${x} ${y})` },
     svg("title", {}, `${worker.name} at ${worker.address}`),
@@ -55,7 +54,7 @@ function drawCity([worker, standby], stages, load, everyone) {
     svg("text", { y: -7, class: "strong city" }, worker.site),
     svg("text", { y: 12, class: "toned" }, worker.health === "healthy" ? activity : worker.health),
     svg("text", { y: outward }, [...duty, `layers ${worker.layers[0]}–${worker.layers[1] - 1}`].join(" · ")),
-    svg("text", { y: outward + 15 }, [worker.name, ...reserves].join(" · ")),
+    svg("text", { y: outward + 15 }, `${worker.name} · ${spares} spare`),
   );
 }
 

@@ -1,0 +1,105 @@
+"""Notices a ring that works, but far more slowly than its twin or its own past. No I/O.
+
+Being busy is not limping. So what is compared is what load does not change: the part of a trip that is
+spent between stages, and each stage's cost of a step of one size.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from relay.control.plan import Plan
+from relay.control.planner.sizing import TYPICAL_STEP_ROWS
+from relay.ring.messages import RingStatus
+
+SLOW_LINKS_RATIO, SLOW_LINKS_S = 1.3, 0.04  # The links' time must pass both, one on top of the other.
+SLOW_STAGE_RATIO = 2.2
+LOSES_STREAMS_S = 1.0  # Of symptoms.
+LOSES_PLACE_S = 5.0
+SHUNNED_S = 10.0  # Then a ring gets streams again, since only work shows whether a slow stage has recovered.
+RELAPSE_S = 120.0
+_BUSY_SHARE = 0.05  # A stage that is less busy than this has nothing new to say of its cost.
+_BLEND = 0.3  # For each status.
+_PAST_BLEND = 0.005
+_SETTLING_STATUSES = 10
+
+
+class Timings(NamedTuple):
+    links_s: float
+    stages: tuple[float, ...]  # Each one's cost, over what its machine measured when it joined.
+
+    def towards(self, other: "Timings", share: float) -> "Timings":
+        stages = (a + share * (b - a) for a, b in zip(self.stages, other.stages, strict=True))
+        return Timings(self.links_s + share * (other.links_s - self.links_s), tuple(stages))
+
+
+class Limping:
+    """Of one generation of one ring."""
+
+    def __init__(self) -> None:
+        self.timings: Timings | None = None
+        self.slow_stage: int | None = None  # The latest to have been found slow.
+        self._past: Timings | None = None
+        self._statuses = 0
+        self._busy: Sequence[bool] = ()
+        self._symptoms_s = 0.0  # Rises while there are any, and falls while there are none.
+        self._shunned_until_s = -math.inf
+        self._has_relapsed = False
+
+    def loses_streams(self, now_s: float) -> bool:
+        return now_s < self._shunned_until_s
+
+    def loses_place(self, now_s: float) -> bool:
+        return self._symptoms_s >= LOSES_PLACE_S or (self._has_relapsed and self.loses_streams(now_s))
+
+    def on_status(self, status: RingStatus, plan: Plan) -> None:
+        if not status.closed or len(status.loads) != len(plan.seats):
+            return
+        latest = _timings(status, plan)
+        self.timings = self.timings.towards(latest, _BLEND) if self.timings else latest
+        self._busy = [load.busy_share > _BUSY_SHARE for load in status.loads]
+        self._statuses += 1
+        if self._statuses <= _SETTLING_STATUSES or self._past is None:
+            self._past = self.timings
+        elif not self._symptoms_s:
+            self._past = self._past.towards(self.timings, _PAST_BLEND)
+
+    def judge(self, twin: Timings | None, has_stalled: bool, elapsed_s: float, now_s: float) -> None:
+        """`twin` is given if it takes the same route. `has_stalled` is true if only this ring lately has."""
+        if self.timings is None or (usual := twin or self._past) is None:
+            return
+        slow_links = self.timings.links_s > SLOW_LINKS_RATIO * usual.links_s + SLOW_LINKS_S
+        slow_stage = self._find_slow_stage(self.timings, usual)
+        if not (slow_links or has_stalled or slow_stage is not None):
+            self.excuse(elapsed_s)
+            return
+        self._symptoms_s = min(self._symptoms_s + elapsed_s, LOSES_PLACE_S + LOSES_STREAMS_S)
+        if self._symptoms_s >= LOSES_STREAMS_S:
+            if not self.loses_streams(now_s):
+                again = slow_stage is not None and slow_stage == self.slow_stage
+                self._has_relapsed = again and now_s - self._shunned_until_s < RELAPSE_S
+                self.slow_stage = None
+            self.slow_stage = self.slow_stage if slow_stage is None else slow_stage
+            self._shunned_until_s = now_s + SHUNNED_S
+
+    def excuse(self, elapsed_s: float) -> None:
+        self._symptoms_s = max(self._symptoms_s - elapsed_s, 0)
+
+    def _find_slow_stage(self, ours: Timings, usual: Timings) -> int | None:
+        """Long contexts and crowded processors slow every stage, so it must stand out from the others."""
+        ratios = [now / before for now, before in zip(ours.stages, usual.stages, strict=True)]
+        worst = ratios.index(max(ratios))
+        others = sorted(ratios)[:-1]
+        stands_out = bool(others) and ratios[worst] > SLOW_STAGE_RATIO * max(others[len(others) // 2], 1)
+        return worst if stands_out and self._busy[worst] else None
+
+
+def _timings(status: RingStatus, plan: Plan) -> Timings:
+    def ratio(step_s: float, row_s: float, expected_s: float) -> float:
+        return max(step_s + TYPICAL_STEP_ROWS * row_s, expected_s) / expected_s if expected_s else 1.0
+
+    stages = (
+        ratio(load.cost.step_s, max(load.cost.row_s, load.link_row_s), seat.cost.of(TYPICAL_STEP_ROWS))
+        for load, seat in zip(status.loads, plan.seats, strict=True)
+    )
+    return Timings(max(status.trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))

@@ -1,0 +1,68 @@
+"""Which streams should be placed on a second ring while they are still on their first. No I/O.
+
+A request's output does not depend on where it runs, so two placements can only agree, and a needless one
+costs a few rows. A *race* rescues a stream that has stalled. A *move* takes one that has not, from a ring
+that is draining, limping or busier than its twin.
+
+Racing cannot feed on itself. A busy ring goes on answering, so nothing leaves it; only an answer from the
+twin starts a race, so none starts while everything is down; and a record has two placements at most.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from relay.gateway.cluster_health import ClusterHealth
+from relay.gateway.record import Record
+from relay.gateway.ring_health import RingHealth
+
+MAX_MOVES = 64  # At once, off one ring. If their pages have not been mirrored, each is a whole prefill.
+MAX_BALANCING_MOVES = 8
+UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins may differ by both of these together.
+
+
+def races_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
+    """Call when this ring's twin has just answered.
+
+    Each stream waits out its own patience. Their last tokens came at different moments of the last
+    trip, so the twin gets them spread over a trip too.
+    """
+    if ring.has_gone_quiet(now_s):
+        for record in _movable(ring, now_s):
+            if max(now_s - record.advanced_s, ring.quiet_s(now_s)) > ring.patience_s:
+                yield record
+
+
+def moves(health: ClusterHealth, now_s: float) -> Iterator[tuple[Record, RingHealth]]:
+    """Each record, with the ring to move it to."""
+    for ring in health.rings.values():
+        twin = health.twin_of(ring)
+        if ring.is_being_left(now_s):
+            target, count = _refuge(health, ring, now_s), MAX_MOVES
+        elif twin and twin.is_sound(now_s) and twin.is_warm(now_s):
+            target, count = twin, min(_excess(ring, twin), MAX_BALANCING_MOVES)
+        else:
+            continue
+        if target and count > 0:
+            moving = sum(len(each.record.placements) > 1 for each in ring.placements.values())
+            begun = (record for record in _movable(ring, now_s) if record.admitted)
+            yield from ((record, target) for record in islice(begun, max(count - moving, 0)))
+
+
+def _movable(ring: RingHealth, now_s: float) -> list[Record]:
+    """The newest first: they have the most left to gain."""
+    records = (placement.record for placement in reversed(ring.placements.values()))
+    return [record for record in records if len(record.placements) == 1 and record.retry_s <= now_s]
+
+
+def _refuge(health: ClusterHealth, ring: RingHealth, now_s: float) -> RingHealth | None:
+    twin = health.twin_of(ring)
+    if twin and twin.is_sound(now_s):
+        return twin if twin.is_warm(now_s) or ring.limping.loses_streams(now_s) else None
+    sound = (other for other in health.rings.values() if other.is_sound(now_s))
+    return min(sound, key=lambda other: other.candidate().load, default=None)
+
+
+def _excess(ring: RingHealth, twin: RingHealth) -> int:
+    """Each gateway evens out its own streams, so that several do not all mend the same difference."""
+    ours, theirs = len(ring.placements), len(twin.placements)
+    return (ours - theirs) // 2 if ours - theirs > UNEVEN_SHARE * ours + UNEVEN_STREAMS else 0

@@ -1,0 +1,100 @@
+"""Keeps a stage's twin supplied with the committed pages of its streams. No I/O.
+
+A page is sent as it is sealed. Each stream's keys are also sent in turn, which keeps its pages from being
+evicted over there, and lets the twin ask for any that it lacks. So a new twin, a lost message and an
+eviction are all mended in one way, and nothing is sent that the twin has. No token depends on any of
+this: a page that is missing is computed again.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import islice
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.ring.cache import Cache
+from relay.ring.messages import KeyChain, Pages
+
+ROUND_S = 2.0  # In which every stream's keys are sent.
+MAX_BYTES_PER_S = 64 * 2**20  # Filling a new twin must leave time for the streams.
+MAX_BURST_BYTES = 4 * 2**20
+MESSAGE_BYTES = 2**20  # Or one page, if that is more.
+MAX_UNSENT_PAGES = 2**17
+MAX_CHAINS_A_MESSAGE = 64
+
+
+class Mirror:
+    def __init__(self, cache: Cache, layers: range, now_s: float) -> None:
+        self._cache, self._layers = cache, layers
+        self._fresh: dict[bytes, None] = {}
+        self._wanted: dict[bytes, None] = {}
+        self._turns: deque[int] = deque()  # The sequences left in this round.
+        self._rounds: dict[int, int] = {}  # How many each sequence has been in.
+        self._chains_due = self._allowance_bytes = 0.0
+        self._page_bytes = MESSAGE_BYTES  # Until one has been seen.
+        self._sent_s = now_s
+
+    def on_sealed(self, keys: Iterable[bytes]) -> None:
+        _queue(self._fresh, keys)
+
+    def outgoing(self, now_s: float) -> list[Pages]:
+        elapsed_s, self._sent_s = now_s - self._sent_s, now_s
+        self._allowance_bytes = min(self._allowance_bytes + elapsed_s * MAX_BYTES_PER_S, MAX_BURST_BYTES)
+        messages, in_use = [], self._next_chains(elapsed_s)
+        while in_use or (self._allowance_bytes > 0 and (self._fresh or self._wanted)):
+            keys, contents = self._export()
+            messages.append(Pages(self._layers.start, self._layers.stop, tuple(keys), contents, in_use))
+            in_use = ()
+        return messages
+
+    def receive(self, pages: Pages) -> list[Pages]:
+        """Pages are named by their tokens, so they are right whichever generation sent them."""
+        if range(pages.first_layer, pages.stop_layer) != self._layers:
+            return []
+        if pages.keys:
+            with suppress(ValueError):  # Of another size, as under another drafter: we will run them instead.
+                self._cache.layers.import_pages(pages.keys, pages.contents)
+        _queue(self._wanted, pages.wanted)
+        missing = [key for chain in pages.in_use[:MAX_CHAINS_A_MESSAGE] for key in self._refresh(chain)]
+        return [Pages(self._layers.start, self._layers.stop, wanted=tuple(missing))] if missing else []
+
+    def _export(self) -> tuple[list[bytes], bytes]:
+        queue = self._fresh or self._wanted
+        count = max(MESSAGE_BYTES // self._page_bytes, 1) if self._allowance_bytes > 0 else 0
+        taken = list(islice(queue, count))
+        for key in taken:
+            del queue[key]
+        keys, contents = self._cache.layers.export_pages(taken)
+        self._allowance_bytes -= len(contents)
+        self._page_bytes = len(contents) // len(keys) if keys else self._page_bytes
+        return keys, contents
+
+    def _next_chains(self, elapsed_s: float) -> tuple[KeyChain, ...]:
+        tracks, chains = self._cache.tracks, []
+        if not self._turns:
+            self._rounds = {sequence: self._rounds.get(sequence, 0) for sequence in tracks}
+            self._turns.extend(tracks)
+        self._chains_due = min(
+            self._chains_due + len(self._rounds) * elapsed_s / ROUND_S, MAX_CHAINS_A_MESSAGE
+        )
+        while self._turns and self._chains_due >= 1:
+            self._chains_due -= 1
+            if track := tracks.get(sequence := self._turns.popleft()):
+                self._rounds[sequence] += 1
+                # Ever more seldom, or a twin with no room for them would be sent its pages for ever.
+                may_ask = self._rounds[sequence].bit_count() == 1
+                keys = track.keys[: track.sealed_slots // PAGE_SLOTS]
+                chains.append(KeyChain(tuple(key for key in keys if key not in self._fresh), may_ask))
+        return tuple(chains)
+
+    def _refresh(self, chain: KeyChain) -> Sequence[bytes]:
+        """Make its pages the last to be evicted. Returns those to ask for."""
+        layers = self._cache.layers
+        keys = chain.keys[: layers.context // PAGE_SLOTS]
+        handle, held_slots = layers.open(len(keys) * PAGE_SLOTS, keys)
+        layers.close(handle)
+        return keys[held_slots // PAGE_SLOTS :] if chain.may_ask else ()
+
+
+def _queue(queue: dict[bytes, None], keys: Iterable[bytes]) -> None:
+    queue.update(dict.fromkeys(islice(keys, max(MAX_UNSENT_PAGES - len(queue), 0))))
