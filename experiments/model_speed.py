@@ -12,7 +12,8 @@ import numpy as np
 import psutil
 
 from relay.backend.interface import Draw, Rows, Sampling
-from relay.backend.layers import LayerRange, set_threads, warm
+from relay.backend.layers import LayerRange, set_threads
+from relay.backend.probe import warm
 from relay.model.checkpoint import open_checkpoint
 
 THREADS = (1, 2, 4)

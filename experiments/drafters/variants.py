@@ -16,6 +16,7 @@ import typer
 from torch import Tensor, nn
 from torch.nn.utils import parameters_to_vector
 
+from relay.backend import tensors
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.distill import recipe
 from relay.speculation.distill.corpus import read_corpus
@@ -28,8 +29,8 @@ from relay.speculation.shape import Shape
 
 TOY = open_checkpoint()
 WIDTH, VOCABULARY = TOY.config.width, TOY.config.vocabulary
-EMBEDDING = normed(torch.tensor(TOY.embedding()))
-OUTPUT = torch.tensor(TOY.output_matrix() * TOY.output_gains())
+EMBEDDING = normed(torch.tensor(tensors.embedding(TOY)))
+OUTPUT = torch.tensor(tensors.output_matrix(TOY) * tensors.output_gains(TOY))
 LESSONS_A_STEP, MAX_HELD_OUT, HIT_RATE = 4, 100, 0.72
 app = typer.Typer()
 

@@ -52,6 +52,6 @@ def test_a_new_protocol_parts_nodes_but_lets_a_client_resume():
 
 
 def test_the_code_for_bias_and_penalties_is_probed(monkeypatch):
-    right = probe.probe_arithmetic()
+    right = probe.probe_arithmetic(open_checkpoint())
     monkeypatch.setattr(sampler, "adjust", lambda *_: None)  # The planted bug.
-    assert probe.probe_arithmetic.__wrapped__() != right
+    assert probe.probe_arithmetic(open_checkpoint()) != right

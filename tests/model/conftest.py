@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from relay.backend.layers import set_threads, warm
+from relay.backend.layers import set_threads
+from relay.backend.probe import warm
 from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
 
 

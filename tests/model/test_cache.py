@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.backend.kernels.slots import write_plane
 from relay.backend.layers import LayerRange, kernel_rows
 from relay.backend.pages import PagePool
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
@@ -120,8 +119,13 @@ def test_an_extra_plane_moves_and_travels_with_its_slots(tiny):
     sequence, _ = primary.open(32, [])
     rows = kernel_rows(rows_of(*((sequence, slot, 1) for slot in range(15)), (sequence, 20, 6)))
     primary.run(rows, primary.embed(np.zeros(16, np.int32)))
-    notes = np.random.default_rng(0).random((16, 2 * tiny.config.key_width), np.float32)
-    write_plane(primary.cache.slots, rows, primary.count, notes)
+    notes, slots = (
+        np.random.default_rng(0).random((16, 2, tiny.config.key_width), np.float32),
+        primary.cache.slots,
+    )
+    for slot, (key, value) in zip(rows.slots, notes, strict=True):
+        values, keys = slots.planes[slots.tables[sequence, slot // PAGE_SLOTS], 0, 0]
+        keys[slot % PAGE_SLOTS :: PAGE_SLOTS], values.reshape(PAGE_SLOTS, -1)[slot % PAGE_SLOTS] = key, value
 
     primary.rewind(sequence, 16, [20])
     primary.seal(sequence, 0, [b"a"])
@@ -129,9 +133,9 @@ def test_an_extra_plane_moves_and_travels_with_its_slots(tiny):
 
     sequence, _ = standby.open(32, [b"a"])
     slots = standby.cache.slots
-    values, keys = slots.planes[slots.tables[sequence, 0], standby.count].swapaxes(0, 1)
+    values, keys = slots.planes[slots.tables[sequence, 0], 0].swapaxes(0, 1)
     found = [keys.reshape(-1, PAGE_SLOTS).T, *(head.reshape(PAGE_SLOTS, -1) for head in values)]
-    assert same_bits(np.hstack(found), notes)
+    assert same_bits(np.hstack(found), notes.reshape(16, -1))
 
 
 def test_poison_shows_a_read_of_a_dropped_slot(tiny):

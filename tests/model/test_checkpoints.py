@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -15,11 +16,15 @@ import transformers
 
 import relay
 from relay.backend.layers import LayerRange
+from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.gguf_tokenizer import build_tokenizer
+from relay.model.stored import KINDS
 from relay.speculation.heads import default_path, load_heads
-from tests.model.steps import feed, some_tokens
+from relay.worker.loading import time_one_layer
+from tests.model.gguf_writer import write_gguf
+from tests.model.steps import alone, feed, same_bits, some_tokens
 
 TEXT = "def f(x):\n\n    return x*1234567 + 'café'  # It's ☃\r\n"
 PRECISIONS = (torch.float32, torch.float16, torch.bfloat16)
@@ -32,6 +37,7 @@ SHAPE = {
     "num_key_value_heads": 2,
     "max_position_embeddings": 256,
 }
+WIDE = {"hidden_size": 256, "intermediate_size": 256, "num_attention_heads": 4, "head_dim": 64}
 LLAMA3_ROPE = {
     "rope_type": "llama3",
     "rope_theta": 5000.0,
@@ -40,64 +46,51 @@ LLAMA3_ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
-CONFIGS = {
-    "llama": transformers.LlamaConfig(**SHAPE, tie_word_embeddings=True),
-    "llama3": transformers.LlamaConfig(**SHAPE, head_dim=80, rope_parameters=LLAMA3_ROPE),
-    "qwen2": transformers.Qwen2Config(**SHAPE),
+GEMMA_ROPE = {
+    "full_attention": {"rope_type": "linear", "factor": 8.0, "rope_theta": 1e6},
+    "sliding_attention": {"rope_type": "default", "rope_theta": 1e4},
 }
+EXPERTS = {"num_experts": 5, "num_experts_per_tok": 2, "moe_intermediate_size": 256, "head_dim": 16}
+GEMMA = {"num_hidden_layers": 6, "head_dim": 16, "sliding_window": 23, "rope_parameters": GEMMA_ROPE}
+CONFIGS = {
+    "llama": ("llama", {"tie_word_embeddings": True}),
+    "llama3": ("llama", {"head_dim": 80, "rope_parameters": LLAMA3_ROPE}),
+    "mistral": ("mistral", {"sliding_window": 23}),
+    "qwen2": ("qwen2", {}),
+    "qwen3": ("qwen3", {"head_dim": 16}),
+    "qwen3_moe": ("qwen3_moe", EXPERTS | {"norm_topk_prob": True}),
+    "qwen3_moe_unnormalised": ("qwen3_moe", EXPERTS),
+    "gemma3": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 16}),
+    "gemma3_27b": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 8}),
+}
+IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]  # It cannot describe the others.
 
 
-def random_model(name):
+def random_model(name, deviation=0.15, **changes):
     torch.manual_seed(0)
-    model = transformers.AutoModelForCausalLM.from_config(CONFIGS[name]).eval()
+    model_type, fields = CONFIGS[name]
+    config = transformers.AutoConfig.for_model(model_type, **SHAPE | fields | changes)
+    model = transformers.AutoModelForCausalLM.from_config(config).eval()
     for weights in model.parameters():
-        weights.data += 0.15 * torch.randn_like(weights)
+        weights.data += deviation * torch.randn_like(weights)
     return model
 
 
-def worst_error(path, oracle, tokens):
+def logits_of_both(path, oracle, tokens):
     model = whole_model(open_checkpoint(path))
     logits = model.sampler.logits(feed(model, model.open(len(tokens), [])[0], 0, tokens))
     with torch.no_grad():
-        return np.abs(logits - oracle(torch.tensor([tokens])).logits[0].numpy()).max()
+        return logits, oracle(torch.tensor([tokens])).logits[0].numpy()
 
 
-def write_gguf(path, model):
-    """As llama.cpp's converter does. The model is left with the weights that quantising made."""
-    config = model.config
-    writer = gguf.GGUFWriter(path, config.model_type)
-    head_width = model.model.layers[0].self_attn.head_dim
-    writer.add_block_count(config.num_hidden_layers)
-    writer.add_context_length(config.max_position_embeddings)
-    writer.add_embedding_length(config.hidden_size)
-    writer.add_feed_forward_length(config.intermediate_size)
-    writer.add_head_count(config.num_attention_heads)
-    writer.add_head_count_kv(config.num_key_value_heads)
-    writer.add_key_length(head_width)
-    writer.add_layer_norm_rms_eps(config.rms_norm_eps)
-    writer.add_rope_freq_base(config.rope_parameters["rope_theta"])
-    writer.add_token_list([f"t{token}" for token in range(config.vocab_size)])
-    writer.add_eos_token_id(2)
-    writer.add_chat_template("{{ eos_token }}")
-    if config.rope_parameters["rope_type"] == "llama3":
-        plain = config.rope_parameters["rope_theta"] ** -(torch.arange(0, head_width, 2) / head_width)
-        writer.add_tensor("rope_freqs.weight", (plain / model.model.rotary_emb.inv_freq).numpy())
-    names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config.num_hidden_layers)
-    for name, weights in model.named_parameters():
-        values, kind = weights.detach().numpy(), gguf.GGMLQuantizationType.F32
-        if config.model_type == "llama" and name.split(".")[-2] in ("q_proj", "k_proj"):
-            values = (
-                values.reshape(-1, 2, head_width // 2, values.shape[1]).swapaxes(1, 2).reshape(values.shape)
-            )
-        elif values.ndim == 2 and values.shape[1] % 32 == 0:
-            kind = gguf.GGMLQuantizationType.Q4_1
-            values = gguf.quantize(values, kind)
-            weights.data = torch.from_numpy(gguf.dequantize(values, kind))
-        writer.add_tensor(names.get_name(name, (".weight", ".bias")), values, raw_dtype=kind)
-    writer.write_header_to_file()
-    writer.write_kv_data_to_file()
-    writer.write_tensors_to_file()
-    writer.close()
+def worst_error(path, oracle, tokens):
+    return np.abs(np.subtract(*logits_of_both(path, oracle, tokens))).max()
+
+
+def relative_errors(path, oracle):
+    """Of each row."""
+    ours, theirs = logits_of_both(path, oracle, some_tokens(100, vocabulary=101))
+    return np.linalg.norm(ours - theirs, axis=1) / np.linalg.norm(theirs, axis=1)
 
 
 def test_the_toys_logits_are_those_of_transformers(toy):
@@ -119,7 +112,7 @@ def test_a_sharded_folder_gives_the_logits_of_transformers(name, tmp_path):
     assert worst_error(tmp_path, oracle.float(), some_tokens(200, vocabulary=101)) < 1e-3
 
 
-@pytest.mark.parametrize("name", CONFIGS)
+@pytest.mark.parametrize("name", IN_GGUF)
 def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     oracle = random_model(name)
     write_gguf(tmp_path / "small.gguf", oracle)
@@ -128,6 +121,35 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     assert worst_error(checkpoint.path, oracle, some_tokens(200, vocabulary=101)) < 1e-3
     assert (checkpoint.name, checkpoint.chat_template) == ("small", "{{ eos_token }}")
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
+
+
+@pytest.mark.parametrize("name", IN_GGUF)
+def test_a_wide_model_of_all_ten_types_in_three_parts_is_near_transformers(name, tmp_path):
+    # Every expert is used, since rounding may swap two whose scores are close. Float32 tests the choosing.
+    oracle = random_model(name, 0.02, **WIDE, query_pre_attn_scalar=64, num_experts_per_tok=5)
+    write_gguf(tmp_path / "wide.gguf", oracle, list(KINDS), parts=3)
+
+    assert relative_errors(tmp_path / "wide-00002-of-00003.gguf", oracle).max() < 0.05
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
+    oracle = random_model("llama", 0.02, **WIDE)
+    write_gguf(tmp_path / "wide.gguf", oracle, [kind])
+
+    assert relative_errors(tmp_path / "wide.gguf", oracle).max() < (0.04 if "Q" in kind else 0.01)
+
+
+def test_a_missing_part_and_a_cut_file_are_named(tmp_path):
+    write_gguf(tmp_path / "m.gguf", random_model("llama"), parts=2)
+    first, second = sorted(tmp_path.iterdir())
+
+    os.truncate(second, second.stat().st_size - 100)
+    with pytest.raises(CheckpointError, match=r"00002\.gguf is cut short"):
+        open_checkpoint(first)
+    second.unlink()
+    with pytest.raises(CheckpointError, match=r"00002\.gguf is missing"):
+        open_checkpoint(first)
 
 
 def test_one_gguf_files_drafters_do_not_stop_its_neighbour_from_loading(toy, tmp_path):
@@ -195,7 +217,7 @@ def change_config(folder, **fields):
 def test_an_unsupported_model_gets_one_line_that_says_what_is_supported(tmp_path, fields):
     change_config(write_random_checkpoint(tmp_path), **fields)
 
-    with pytest.raises(CheckpointError, match=r"\A.* is not supported: Relay runs Llama and Qwen2 .*\Z"):
+    with pytest.raises(CheckpointError, match=r"\A.* is not supported: Relay runs Llama, Mistral, .*\Z"):
         open_checkpoint(tmp_path)
 
 
@@ -207,13 +229,33 @@ def test_a_broken_file_gets_a_message(tmp_path, contents):
         open_checkpoint(tmp_path / "model.gguf")
 
 
-def test_a_range_reads_only_its_own_layers(tmp_path):
+def test_a_folder_that_lacks_a_layer_is_refused_at_once(tmp_path):
     change_config(write_random_checkpoint(tmp_path, layers=2), num_hidden_layers=3)
-    checkpoint = open_checkpoint(tmp_path)
 
-    LayerRange(checkpoint, range(2), 16)
-    with pytest.raises(CheckpointError, match=r"cannot read model\.layers\.2"):
-        LayerRange(checkpoint, range(2, 3), 16)
+    with pytest.raises(CheckpointError, match=r"lacks the tensor model\.layers\.2"):
+        open_checkpoint(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["model.gguf", "folder"])
+def test_a_range_reads_only_its_own_layers(tmp_path, name):
+    original, copy = tmp_path / "original", tmp_path / "copy"
+    write_random_checkpoint(original / "folder", layers=3)
+    write_gguf(original / "model.gguf", random_model("llama3", num_hidden_layers=3))
+    whole = open_checkpoint(original / name)
+    (copy / "folder").mkdir(parents=True)
+    for file, start, stop in (*whole.header_extents, *whole.extents(range(2))):
+        (target := copy / file.relative_to(original)).touch()
+        os.truncate(target, file.stat().st_size)
+        with target.open("r+b") as stream:
+            stream.seek(start)
+            stream.write(file.read_bytes()[start:stop])
+
+    with_holes = open_checkpoint(copy / name, whole.digests())
+
+    assert fingerprint(with_holes) == fingerprint(whole) and time_one_layer(with_holes).step_s > 0
+    assert same_bits(*(alone(LayerRange(each, range(2), 16), [1, 2, 3]) for each in (whole, with_holes)))
+    with pytest.raises(CheckpointError, match=r"blk\.2\..* is damaged"):
+        LayerRange(with_holes, range(2, 3), 16)
 
 
 def test_the_fingerprint_tells_weights_and_shapes_apart(tmp_path):
@@ -221,12 +263,15 @@ def test_the_fingerprint_tells_weights_and_shapes_apart(tmp_path):
     folders = [write_random_checkpoint(tmp_path / name, seed) for name, seed in seeds.items()]
     change_config(tmp_path / "reshaped", rope_theta=500)
 
-    one, copy, other, reshaped = (open_checkpoint(folder).fingerprint() for folder in folders)
+    one, copy, other, reshaped = (fingerprint(open_checkpoint(folder)) for folder in folders)
 
     assert one == copy and len({one, other, reshaped}) == 3
 
 
 def test_a_gateway_can_open_a_checkpoint_without_numba():
-    script = "import sys, relay.model.checkpoint as c; c.open_checkpoint(); sys.exit('numba' in sys.modules)"
+    script = (
+        "import sys, relay.backend.footprint, relay.model.checkpoint as c;"
+        "c.open_checkpoint(); sys.exit('numba' in sys.modules)"
+    )
 
     subprocess.run([sys.executable, "-c", script], cwd=Path(relay.__file__).parents[1], check=True)

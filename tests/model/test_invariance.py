@@ -17,6 +17,7 @@ import relay
 from relay.backend.interface import Draw, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.reference import whole_model
+from tests.model.shapes import CONFIGS, mixed
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 examples = settings(max_examples=40, deadline=None)
@@ -96,6 +97,39 @@ def test_a_branch_that_is_kept_continues_as_if_it_had_been_straight(tiny, backs,
     assert same_bits(model.recall(sequence, 0, len(path) + 3), expected)
 
 
+@pytest.mark.parametrize("name", CONFIGS)
+@settings(max_examples=8, deadline=None)
+@given(st.sampled_from([0, 470, 500, 1000]), trees(), seeds, st.integers(1, 60), st.integers(1, 4))
+def test_quantized_bits_do_not_change_with_the_batch_tree_split_or_threads(
+    name, trunk, branches, seed, step_rows, threads
+):
+    """The trunks put the branches across the edges of attention's segments."""
+    checkpoint, backs = mixed(CONFIGS[name]), [1] * trunk + branches
+    whole, tokens = whole_model(checkpoint), some_tokens(len(backs) + 1, seed)
+    stages = [LayerRange(checkpoint, range(layer, layer + 1), 2400, poison=True) for layer in range(2)]
+    path = path_to(backs, len(backs) - 1)
+    set_threads(1)
+    expected = alone(whole, [tokens[slot] for slot in path] + tokens[-1:])
+    set_threads(threads)
+
+    states = whole.embed(np.array(tokens, np.int32)).repeat(2, axis=0)
+    for stage in stages:
+        sequence, neighbour = (stage.open(len(tokens), [])[0] for _ in range(2))
+        rows = [
+            row for slot, back in enumerate(backs) for row in ((sequence, slot, back), (neighbour, slot, 1))
+        ]
+        order = sorted(range(len(rows)), key=lambda row: (row // (2 * step_rows), row % 2))
+        for start in range(0, len(rows), 2 * step_rows):
+            step = order[start : start + 2 * step_rows]
+            states[step] = stage.run(rows_of(*(rows[row] for row in step)), states[step])
+        stage.rewind(sequence, len(path), [slot for position, slot in enumerate(path) if slot != position])
+        states[-2:] = stage.run(rows_of((sequence, len(path), 1)), states[-1:])
+        states = stage.decode_rows(stage.encode_rows(states))
+
+    assert same_bits(states[::2][[*path, -1]], expected)
+    assert same_bits(stages[1].recall(sequence, 0, len(path) + 1), expected)
+
+
 def test_slots_that_were_never_written_do_no_harm(tiny):
     model = LayerRange(tiny, range(4), 256, poison=True)
     sequence, _ = model.open(128, [])
@@ -141,17 +175,24 @@ BUILD_REPORT = """
 from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
 from relay.backend.kernels.dense import TILE_COLUMNS
+from relay.backend.probe import fingerprint
 from relay.backend.reference import decode, whole_model
+from tests.model.shapes import CONFIGS, mixed
 toy = open_checkpoint()
-print(TILE_COLUMNS, toy.fingerprint())
+print(TILE_COLUMNS, fingerprint(toy))
 model = whole_model(toy)
 print(decode(model, range(200), Sampling(seed=1, top_p=0.9), 100))
 print(model.cache.slots.outputs[:18].tobytes().hex())
+print([fingerprint(mixed(config)) for config in CONFIGS.values()])
 """
 
 
 def build_report(**environment):
-    environment = os.environ | {"PYTHONPATH": str(Path(relay.__file__).parents[1])} | environment
+    environment = (
+        os.environ
+        | {"PYTHONPATH": os.pathsep.join(map(str, Path(relay.__file__).parents[1:3]))}
+        | environment
+    )
     command = [sys.executable, "-c", BUILD_REPORT]
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=True).stdout.split(
         " ", 1

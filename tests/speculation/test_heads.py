@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 
+from relay.backend import tensors
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
@@ -94,7 +95,7 @@ def trained_choices(lesson: Lesson, bench: Bench) -> tuple[Choices, Choices]:
     heads, model = bench.heads, bench.layers.checkpoint
     network = Network(model.config, heads.shape)
     network.load_state_dict({name: torch.tensor(tensor) for name, tensor in heads.tensors.items()})
-    early, boosts, late = network(lesson, normed(torch.tensor(model.embedding())), torch.arange(ROWS))
+    early, boosts, late = network(lesson, normed(torch.tensor(tensors.embedding(model))), torch.arange(ROWS))
 
     def choose(chooser: Chooser, features: torch.Tensor, boosts: torch.Tensor) -> Choices:
         x, draws = (features * chooser.gain).numpy(), bench.draws(bench.all[-ROWS:])

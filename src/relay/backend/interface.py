@@ -1,6 +1,6 @@
 """All that the ring knows of a model. Another backend takes this one's place by implementing `Layers`.
 
-A *sequence* is one sequence's attention cache: an array of *slots*, each holding one row. Drafts
+A *sequence*'s KV cache is an array of *slots*, each holding one row. Drafts
 form a tree, so a row names its parent, and attends to its ancestors and itself only. A row is
 *straight* when its slot equals its position; then so are all its ancestors.
 
@@ -92,6 +92,10 @@ class Layers(Protocol):
         """Floats in one row's state."""
 
     @property
+    def row_bytes(self) -> int:
+        """What one row's state takes on the wire."""
+
+    @property
     def vocabulary(self) -> int: ...
 
     @property
@@ -116,6 +120,12 @@ class Layers(Protocol):
 
     def embed(self, tokens: Ints) -> Floats:
         """The first range's input."""
+
+    def encode_rows(self, states: Floats) -> bytes:
+        """For the wire. Nothing of what `run` or `recall` returned is lost."""
+
+    def decode_rows(self, encoded: bytes) -> Floats:
+        """From a whole number of `row_bytes`."""
 
     def run(self, rows: Rows, states: Floats) -> Floats:
         """Run rows through the layers, writing their slots. A slot with no descendant may be skipped.

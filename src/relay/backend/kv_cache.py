@@ -1,6 +1,7 @@
-"""The paged attention cache: its memory, and each open sequence's table of pages.
+"""The paged KV cache: its memory, and each open sequence's table of pages.
 
-A sequence takes pages as its rows reach them, and keeps them until it closes.
+A sequence takes pages as its rows reach them, and keeps them until it closes. A page takes memory
+only once it has been written.
 """
 
 from collections.abc import Sequence
@@ -8,12 +9,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from relay.backend import wire_rows
+from relay.backend.footprint import number_bytes, page_heads, row_bytes, slot_bytes
+from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
-from relay.backend.kernels.jit import aligned
-from relay.backend.kernels.slots import KEYS, VALUES, Slots, straighten
+from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
+from relay.backend.memory import reserve
 from relay.backend.pages import PagePool
-from relay.model.config import Config, slot_bytes
+from relay.model.config import Config
 
+POISON = 0xFF  # Repeated, it is a NaN in every type.
 # Pages kept only for the prefix cache make the process grow up to the larger of these, and no further.
 IDLE_SHARE = 0.45
 IDLE_BYTES = 256 * 2**20
@@ -26,18 +31,27 @@ class _Sequence:
 
 
 class PagedCache:
-    def __init__(self, config: Config, planes: int, capacity_slots: int, poison: bool) -> None:
+    def __init__(self, config: Config, layers: int, planes: int, capacity_slots: int, poison: bool) -> None:
         """With `poison`, whatever must not be read again is filled with NaN."""
         pages = capacity_slots // PAGE_SLOTS
-        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, planes))
+        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, planes))
         self.pool = PagePool(pages, thrifty_from=max(int(IDLE_SHARE * pages), affordable))
+        part = PAGE_SLOTS * config.head_width
         self.slots = Slots(
-            planes=aligned(pages, planes, config.key_heads, 2, PAGE_SLOTS * config.head_width),
-            outputs=aligned(pages, PAGE_SLOTS, config.width),
-            lags=np.zeros((pages, PAGE_SLOTS), np.int32),
-            backs=np.zeros((pages, PAGE_SLOTS), np.int32),
+            kv=reserve((pages, page_heads(config, layers), 2, part * number_bytes(config)), np.uint8),
+            outputs=reserve((pages, PAGE_SLOTS, row_bytes(config)), np.uint8),
+            number_bytes=number_bytes(config),
+            planes=reserve((pages, planes, config.key_heads, 2, part), np.float32),
+            lags=reserve((pages, PAGE_SLOTS), np.int32),
+            backs=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
         )
+        # What travels with a page, each as `[page, bytes]`.
+        self._contents: list[Bytes] = [
+            part.view(np.uint8).reshape(pages, -1 if pages else 0)
+            for part in (self.slots.kv, self.slots.outputs, self.slots.planes)
+        ]
+        self.furthest_slot = 0  # No sequence has ever held one beyond it.
         self._poison = poison
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
@@ -49,7 +63,7 @@ class PagedCache:
         self._open[sequence] = _Sequence(pages, limit_slots)
         self._grow_tables(sequence + 1, max(len(pages), -(-limit_slots // PAGE_SLOTS)))
         self.slots.tables[sequence, : len(pages)] = pages
-        self._held_slots[sequence] = len(pages) * PAGE_SLOTS
+        self._hold(sequence)
         return sequence, len(pages) * PAGE_SLOTS
 
     def close(self, sequence: int) -> None:
@@ -71,15 +85,13 @@ class PagedCache:
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         assert 0 <= start <= stop <= self._held_slots[sequence], (start, stop)
         slots = np.arange(start, stop)
-        outputs: Floats = self.slots.outputs[
-            self.slots.tables[sequence, slots // PAGE_SLOTS], slots % PAGE_SLOTS
-        ]
-        return outputs
+        outputs = self.slots.outputs[self.slots.tables[sequence, slots // PAGE_SLOTS], slots % PAGE_SLOTS]
+        return wire_rows.decode(outputs, self.slots.number_bytes)
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         if len(moved):
             assert len(moved) <= length <= moved[-1] + 1 <= self._held_slots[sequence], (length, moved)
-            straighten(self.slots, sequence, length - len(moved), np.array(moved, np.int32))
+            compact(self.slots, sequence, length - len(moved), np.array(moved, np.int32))
         if self._poison:
             self._spoil_from(sequence, length)
 
@@ -90,23 +102,22 @@ class PagedCache:
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         found = [(key, page) for key in keys if (page := self.pool.find(key)) is not None]
-        parts = (part[page].data for _, page in found for part in (self.slots.planes, self.slots.outputs))
+        parts = (part[page].data for _, page in found for part in self._contents)
         return [key for key, _ in found], b"".join(parts)
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
-        planes, outputs = self.slots.planes, self.slots.outputs
-        page_bytes = planes.strides[0] + outputs.strides[0]
+        *edges, page_bytes = np.cumsum([part.shape[1] for part in self._contents]).tolist()
         if len(contents) != len(keys) * page_bytes:
             raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {page_bytes}")
-        pages = np.frombuffer(contents, np.float32).reshape(-1, page_bytes // 4)
+        pages = np.frombuffer(contents, np.uint8).reshape(-1, page_bytes)
         held = []
-        for key, floats in zip(keys, pages, strict=True):
+        for key, imported in zip(keys, pages, strict=True):
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:
                 page = self.pool.take()
-                planes[page] = floats[: planes[page].size].reshape(planes.shape[1:])
-                outputs[page] = floats[planes[page].size :].reshape(outputs.shape[1:])
+                for part, piece in zip(self._contents, np.split(imported, edges), strict=True):
+                    part[page] = piece
                 self.slots.lags[page] = 0
                 self.pool.name(page, key)
                 held.append(page)
@@ -120,7 +131,11 @@ class PagedCache:
             record.pages.append(page)
             if self._poison:
                 self._spoil(page)
-        self._held_slots[sequence] = len(record.pages) * PAGE_SLOTS
+        self._hold(sequence)
+
+    def _hold(self, sequence: int) -> None:
+        self._held_slots[sequence] = held = len(self._open[sequence].pages) * PAGE_SLOTS
+        self.furthest_slot = max(self.furthest_slot, held - 1)
 
     def _grow_tables(self, sequences: int, pages: int) -> None:
         height, length = self.slots.tables.shape
@@ -131,13 +146,17 @@ class PagedCache:
             self._held_slots = np.pad(self._held_slots, more_sequences)
 
     def _spoil(self, pages: int | list[int]) -> None:
-        self.slots.planes[pages] = self.slots.outputs[pages] = np.nan
+        for part in self._contents:
+            part[pages] = POISON
 
     def _spoil_from(self, sequence: int, slot: int) -> None:
         index, offset = divmod(slot, PAGE_SLOTS)
         for page in self._open[sequence].pages[index:]:
-            planes = self.slots.planes[page]
-            planes[:, :, VALUES].reshape(*planes.shape[:2], PAGE_SLOTS, -1)[:, :, offset:] = np.nan
-            planes[:, :, KEYS].reshape(*planes.shape[:2], -1, PAGE_SLOTS)[..., offset:] = np.nan
-            self.slots.outputs[page, offset:] = np.nan
+            planes = self.slots.planes[page].view(np.uint8)
+            by_head = planes.reshape(-1, *planes.shape[2:])
+            for heads, size in ((self.slots.kv[page], self.slots.number_bytes), (by_head, 4)):
+                width = heads.shape[2] // (PAGE_SLOTS * size)
+                heads[:, VALUES, offset * width * size :] = POISON
+                heads[:, KEYS].reshape(-1, width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+            self.slots.outputs[page, offset:] = POISON
             offset = 0

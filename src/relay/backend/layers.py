@@ -1,27 +1,33 @@
 """A range of a checkpoint's layers on the CPU, with their cache: Relay's own implementation of `Layers`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
 
+from relay.backend import wire_rows
+from relay.backend.footprint import number_bytes, row_bytes
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
-from relay.backend.kernels.dense import pack
-from relay.backend.kernels.forward import Weights, forward
-from relay.backend.kernels.jit import aligned
+from relay.backend.kernels.forward import forward
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
-from relay.backend.rotary import rotary_table
+from relay.backend.rotary import rotary
 from relay.backend.sampler import Sampler
+from relay.backend.tensors import Table, embedding_scale
+from relay.backend.tiles.compiler import NATIVE, Processor
+from relay.backend.weights import load_weights
 from relay.model.checkpoint import Checkpoint
+from relay.model.config import EMBEDDING
 
-__all__ = ["LayerRange", "set_threads", "warm"]
+__all__ = ["LayerRange", "set_threads"]
+
+MAX_ROWS_AT_ONCE = 512  # This bounds a step's scratch memory. More would be no faster.
 
 
 class LayerRange:
     """See `Layers` for what each method promises.
 
-    The cache's planes from `count` on are the `extra_planes`, for a drafter to write and attend over.
+    The cache's `extra_planes` are for a drafter to write and attend over.
     """
 
     def __init__(
@@ -32,27 +38,35 @@ class LayerRange:
         *,
         extra_planes: int = 0,
         poison: bool = False,
+        processor: Processor = NATIVE,
     ) -> None:
         config = checkpoint.config
         assert 0 <= layers.start < layers.stop <= config.layers and layers.step == 1, layers
         self.checkpoint, self.layers = checkpoint, layers
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
-        self.weights = _load_weights(checkpoint, layers)
-        self.cache = PagedCache(config, len(layers) + extra_planes, capacity_slots, poison)
+        self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
+        self.weights, self._matrices = load_weights(checkpoint, layers, processor)
+        self.cache = PagedCache(config, len(layers), extra_planes, capacity_slots, poison)
+        self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
+        self._processor = processor
         # The ends of the model need these, and must not wait for the disk in their first step.
         if layers.start == 0:
-            self.embedding = checkpoint.embedding()
+            _ = self._embedding
         if layers.stop == config.layers:
-            self.sampler = Sampler(checkpoint)
+            _ = self.sampler
 
     @cached_property
-    def embedding(self) -> Floats:
-        return self.checkpoint.embedding()
+    def _embedding(self) -> Table:
+        return Table(self.checkpoint, EMBEDDING, embedding_scale(self.checkpoint))
+
+    @cached_property
+    def _output_table(self) -> Table:
+        return Table(self.checkpoint, self.checkpoint.config.output_name)
 
     @cached_property
     def sampler(self) -> Sampler:
-        return Sampler(self.checkpoint)
+        return Sampler(self.checkpoint, self._processor)
 
     @property
     def capacity_pages(self) -> int:
@@ -69,14 +83,31 @@ class LayerRange:
         self.cache.close(sequence)
 
     def embed(self, tokens: Ints) -> Floats:
-        return self.embedding.take(tokens, axis=0)
+        return self._embedding[tokens]
+
+    def output_rows(self, tokens: Ints) -> Floats:
+        """Of the output matrix, for a drafter."""
+        return self._output_table[tokens]
+
+    def encode_rows(self, states: Floats) -> bytes:
+        return wire_rows.encode(states, self._number_bytes)
+
+    def decode_rows(self, encoded: bytes) -> Floats:
+        return wire_rows.decode(
+            np.frombuffer(encoded, np.uint8).reshape(-1, self.row_bytes), self._number_bytes
+        )
 
     def run(self, rows: Rows, states: Floats) -> Floats:
         rows = kernel_rows(rows)
         assert states.shape == (len(rows.slots), self.width), states.shape
         outputs = np.array(states, np.float32, order="C")
         self.cache.reach(rows)
-        forward(self.weights, self.cache.slots, rows, outputs, threads())
+        for table in self._rotaries:
+            table.reach(self.cache.furthest_slot)
+        for start in range(0, len(outputs), MAX_ROWS_AT_ONCE):
+            some = slice(start, start + MAX_ROWS_AT_ONCE)
+            part = Rows(rows.sequences[some], rows.slots[some], rows.backs[some])
+            forward(self.weights, self.cache.slots, part, outputs[some], threads())
         return outputs
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
@@ -106,39 +137,3 @@ def kernel_rows(rows: Rows) -> Rows:
     """A copy in the one form that kernels are compiled for. A read-only array would compile them anew."""
     columns = np.array(rows, np.int32)
     return Rows(columns[0], columns[1], columns[2])
-
-
-def warm() -> None:
-    """Load every kernel now, compiling them the first time, so that no step waits for that."""
-    from relay.backend.probe import probe_arithmetic  # It imports this module.
-
-    probe_arithmetic()
-
-
-def _load_weights(checkpoint: Checkpoint, layers: range) -> Weights:
-    config = checkpoint.config
-
-    def stack(arrange: Callable[[Floats], Floats], *names: str) -> Floats:
-        """Join the named tensors of each layer. Only one layer's are in memory twice."""
-        stacked = None
-        for index, layer in enumerate(layers):
-            tensors = [checkpoint.tensor(f"model.layers.{layer}.{name}") for name in names]
-            joined = arrange(np.concatenate(tensors))
-            stacked = aligned(len(layers), *joined.shape) if stacked is None else stacked
-            stacked[index] = joined
-        assert stacked is not None
-        return stacked
-
-    no_bias = np.zeros((len(layers), 1, config.heads * config.head_width + 2 * config.key_width), np.float32)
-    biases = [f"self_attn.{name}_proj.bias" for name in "qkv"]
-    return Weights(
-        epsilon=config.norm_epsilon,
-        rotary=rotary_table(config),
-        attention_gains=stack(np.asarray, "input_layernorm.weight"),
-        qkv=stack(pack, *(f"self_attn.{name}_proj.weight" for name in "qkv")),
-        qkv_bias=stack(np.atleast_2d, *biases) if config.qkv_bias else no_bias,
-        attention_out=stack(pack, "self_attn.o_proj.weight"),
-        mlp_gains=stack(np.asarray, "post_attention_layernorm.weight"),
-        gate_up=stack(pack, "mlp.gate_proj.weight", "mlp.up_proj.weight"),
-        down=stack(pack, "mlp.down_proj.weight"),
-    )

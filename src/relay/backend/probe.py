@@ -1,16 +1,21 @@
-"""Proves this machine's arithmetic, by running every kernel on a tiny fixed model."""
+"""Proves this machine's arithmetic, by running a model's kernels on a small random model like it."""
 
 import functools
 import hashlib
-import tempfile
-from pathlib import Path
+import itertools
+import math
 
 import numpy as np
+from msgspec.structs import replace
 
+from relay.backend.footprint import is_16_bit
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.sampler import noise
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.backend.synthetic import RandomCheckpoint
+from relay.backend.weights import SEGMENT_POSITIONS
+from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.config import Config, Experts
 
 ROWS = 50
 SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, logprobs=2)
@@ -25,16 +30,50 @@ ADJUSTED = Sampling(
 )
 
 
+def fingerprint(checkpoint: Checkpoint) -> str:
+    """`weights-arithmetic`: two workers that show the same one compute the same bits."""
+    return f"{checkpoint.digest()}-{probe_arithmetic(checkpoint)}"
+
+
 @functools.cache
-def probe_arithmetic() -> str:
-    with tempfile.TemporaryDirectory() as folder:
-        checkpoint = open_checkpoint(write_random_checkpoint(Path(folder), layers=2, context=ROWS))
-        model = LayerRange(checkpoint, range(2), capacity_slots=2 * ROWS)
-    sequence, _ = model.open(ROWS, [])
-    slots, backs = np.arange(ROWS, dtype=np.int32), np.ones(ROWS, np.int32)
+def warm() -> None:
+    """Load every kernel now, compiling them the first time, so that no step waits for that."""
+    probe_arithmetic(open_checkpoint())
+
+
+def probe_arithmetic(checkpoint: Checkpoint) -> str:
+    """It reads none of the checkpoint's weights."""
+    kinds = sorted({tensor.kind for tensor in checkpoint.tensors.values() if len(tensor.shape) > 1})
+    return _probe(_shrink(checkpoint.config, kinds), kinds)
+
+
+def _shrink(config: Config, kinds: list[str]) -> Config:
+    """Keeps every option of its architecture, and a width that each type allows."""
+    width = 256 if is_16_bit(config) or any(kind.endswith("_K") for kind in kinds) else 32
+    heads = width // math.gcd(width, config.head_width)
+    return replace(
+        config,
+        layers=2,
+        width=width,
+        mlp_width=width,
+        heads=heads,
+        key_heads=1,
+        vocabulary=64,
+        context=ROWS + SEGMENT_POSITIONS * is_16_bit(config),
+        window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
+        experts=config.experts and Experts(4, 2, config.experts.normalised),
+    )
+
+
+def _probe(config: Config, kinds: list[str]) -> str:
+    turns, count = itertools.cycle(kinds), config.context
+    model = LayerRange(RandomCheckpoint(config, lambda _: next(turns)), range(2), capacity_slots=2 * count)
+    sequence, _ = model.open(count, [])
+    slots, backs = np.arange(count, dtype=np.int32), np.ones(count, np.int32)
     backs[-1] = 2
-    states = model.run(Rows(np.full(ROWS, sequence, np.int32), slots, backs), model.embed(slots))
-    model.rewind(sequence, ROWS - 1, [ROWS - 1])
+    rows = Rows(np.full(count, sequence, np.int32), slots, backs)
+    states = model.run(rows, model.embed(slots % config.vocabulary))[-ROWS:]
+    model.rewind(sequence, count - 1, [count - 1])
     draws = [Draw(SAMPLING, position) for position in range(ROWS)]
     history = [token // 2 for token in range(ROWS)]
     adjusted = [Draw(ADJUSTED, at, history[at:], history[:at], allowed=b"\xfb" * 6) for at in range(ROWS)]

@@ -11,10 +11,12 @@ import numpy as np
 import psutil
 
 from relay.backend.cores import cores
+from relay.backend.footprint import model_bytes, slot_bytes
 from relay.backend.grammar import grammars_of
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
-from relay.backend.layers import LayerRange, warm
-from relay.model.checkpoint import Checkpoint, open_checkpoint, slot_bytes
+from relay.backend.layers import LayerRange
+from relay.backend.probe import warm
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 
 PROCESS_BYTES = 300 * 2**20  # Besides the weights and the cache.
 
@@ -53,17 +55,22 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
 
 def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None = None) -> Iterator[list[int]]:
     """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
-    warm()  # Or each process would compile the kernels for itself.
-    processes = min(processes or _affordable_processes(open_checkpoint(path)), max(1, len(tasks)))
+    checkpoint = open_checkpoint(path)
+    # Or each process would compile the kernels, and pack the weights, for itself.
+    warm()
+    whole_model(checkpoint)
+    longest = max((len(task.prompt) + task.max_tokens for task in tasks), default=0)
+    processes = min(processes or _affordable_processes(checkpoint, longest), max(1, len(tasks)))
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         yield from pool.map(functools.partial(_decode_task, path), tasks)
 
 
-def _affordable_processes(checkpoint: Checkpoint) -> int:
+def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
     config = checkpoint.config
-    weight_bytes = 2 * 4 * config.weights  # In 32 bits, with room for a copy while they are packed.
-    each_bytes = PROCESS_BYTES + weight_bytes + config.context * slot_bytes(config, config.layers)
-    return max(1, min(cores(), int(psutil.virtual_memory().available) // each_bytes))
+    # Large weights are mapped, so the processes share them.
+    free_bytes = int(psutil.virtual_memory().available) - model_bytes(checkpoint)
+    each_bytes = PROCESS_BYTES + longest * slot_bytes(config, config.layers)
+    return max(1, min(cores(), free_bytes // each_bytes))
 
 
 @functools.cache

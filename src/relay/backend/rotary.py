@@ -12,31 +12,48 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats
-from relay.model.config import Config, Llama3Scaling
+from relay.backend.memory import reserve
+from relay.model.config import Config, Llama3Scaling, Rope
 
 TAYLOR_TERMS = 12  # Exact to 1e-12 between -pi and pi.
-BLOCK_POSITIONS = 1024
+BLOCK_POSITIONS = 256
+FILLED_AT_FIRST = 2048
 
 
-@functools.lru_cache(maxsize=4)
+class Rotary:
+    """A table that is filled only as far as it is used: Llama 3's would take 67 MB and a second."""
+
+    def __init__(self, rope: Rope, head_width: int, context: int) -> None:
+        self._frequencies, self._filled = _frequencies(rope, head_width), 0
+        self.table = reserve((context, 2, head_width // 2), np.float32)  # [position, cosine or sine, pair]
+        self.reach(FILLED_AT_FIRST - 1)
+
+    def reach(self, position: int) -> None:
+        while (start := self._filled) <= min(position, len(self.table) - 1):
+            block = self.table[start : start + BLOCK_POSITIONS]
+            angles = np.arange(start, start + len(block), dtype=np.float32)[:, None] * self._frequencies
+            block[:, 0], block[:, 1] = _cos_sin(angles.astype(np.float64))
+            self._filled = start + len(block)
+
+
+@functools.cache
+def rotary(config: Config, rope: Rope) -> Rotary:
+    return Rotary(rope, config.head_width, config.context)
+
+
 def rotary_table(config: Config) -> Floats:
-    """`[position, cosine or sine, pair]`"""
-    frequencies = _frequencies(config)
-    table = np.empty((config.context, 2, len(frequencies)), np.float32)
-    for start in range(0, config.context, BLOCK_POSITIONS):
-        block = table[start : start + BLOCK_POSITIONS]
-        angles = np.arange(start, start + len(block), dtype=np.float32)[:, None] * frequencies
-        block[:, 0], block[:, 1] = _cos_sin(angles.astype(np.float64))
-    return table
+    """The whole of it."""
+    rotary(config, config.rope).reach(config.context)
+    return rotary(config, config.rope).table
 
 
-def _frequencies(config: Config) -> Floats:
-    exponents = [Decimal(pair / config.head_width) for pair in range(0, config.head_width, 2)]
-    periods = [float(Context(prec=30).power(Decimal(config.rope_theta), power)) for power in exponents]
+def _frequencies(rope: Rope, head_width: int) -> Floats:
+    exponents = [Decimal(pair / head_width) for pair in range(0, head_width, 2)]
+    periods = [float(Context(prec=30).power(Decimal(rope.theta), power)) for power in exponents]
     frequencies = np.reciprocal(np.array(periods, np.float32))
-    if isinstance(config.rope_scaling, Llama3Scaling):
-        return _stretch(frequencies, config.rope_scaling)
-    return np.asarray(frequencies / np.array(config.rope_scaling or 1, np.float32), np.float32)
+    if isinstance(rope.scaling, Llama3Scaling):
+        return _stretch(frequencies, rope.scaling)
+    return np.asarray(frequencies / np.array(rope.scaling or 1, np.float32), np.float32)
 
 
 def _stretch(frequencies: Floats, scaling: Llama3Scaling) -> Floats:

@@ -9,28 +9,32 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.formats import PANEL
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.dense import PANEL, matmul, pack, rms_norm
-from relay.backend.kernels.jit import aligned
+from relay.backend.kernels.dense import rms_norm
 from relay.backend.kernels.thread_pool import threads
+from relay.backend.matrix import Matrix
+from relay.backend.memory import reserve
+from relay.backend.tensors import output_gains
+from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.checkpoint import Checkpoint
 
 # These bound the memory that sampling takes, whatever the step.
-BATCH_LOGITS = 4 * 2**20
+BATCH_LOGITS = 8 * 2**20
 BATCH_ROWS = 512
 
 
 class Sampler:
     """The final norm, the output matrix and the draw."""
 
-    def __init__(self, checkpoint: Checkpoint) -> None:
+    def __init__(self, checkpoint: Checkpoint, processor: Processor = NATIVE) -> None:
         self.vocabulary = checkpoint.config.vocabulary
-        self.gains = checkpoint.output_gains()
-        self.matrix = pack(checkpoint.output_matrix())
+        self.gains = output_gains(checkpoint)
+        self.matrix = Matrix.load(checkpoint, checkpoint.config.output_name, processor)
         self._epsilon = checkpoint.config.norm_epsilon
         columns = padded(self.vocabulary)
-        self._logits = aligned(max(1, min(BATCH_LOGITS // columns, BATCH_ROWS)), columns)
+        self._logits = reserve((max(1, min(BATCH_LOGITS // columns, BATCH_ROWS)), columns), np.float32)
 
     def logits(self, states: Floats) -> Floats:
         out = np.empty((len(states), self.vocabulary), np.float32)
@@ -56,7 +60,7 @@ class Sampler:
         assert states.shape[1:] == self.gains.shape, states.shape
         normed = np.array(states, np.float32, order="C")
         rms_norm(normed, self.gains, self._epsilon, normed)
-        matmul(normed, self.matrix, out, threads())
+        self.matrix.multiply(normed, out)
 
 
 def padded(vocabulary: int) -> int:

@@ -44,7 +44,7 @@ app.add_typer(fault, name="fault")
 
 
 def main() -> None:
-    from relay.model.config import CheckpointError
+    from relay.model.errors import CheckpointError
     from relay.transport.tls import CredentialsError
 
     try:

@@ -19,7 +19,9 @@ _GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it ha
 
 
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
-    weights, _, arithmetic = checkpoint.fingerprint().partition("-")
+    from relay.backend.probe import probe_arithmetic  # It needs Numba, which is slow to import.
+
+    weights, arithmetic = checkpoint.digest(), probe_arithmetic(checkpoint)
     tokenizer = _digest(checkpoint.tokenizer().to_str())
     model = f"weights={weights} arithmetic={arithmetic} tokenizer={tokenizer}"
     return f"protocol={PROTOCOL_VERSION} {model} llguidance={version('llguidance')}"

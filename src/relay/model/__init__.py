@@ -1,1 +1,1 @@
-"""What a model is: checkpoints, architectures and tokenizers."""
+"""What a model is: checkpoints, architectures and tokenizers. There is no arithmetic here."""

@@ -1,7 +1,4 @@
-"""A model on disk: its shape, its tokenizer and its tensors, each read only when asked for.
-
-Gateways import this module, so it must not import Numba.
-"""
+"""A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
 import hashlib
 from pathlib import Path
@@ -9,79 +6,83 @@ from pathlib import Path
 import msgspec
 from tokenizers import Tokenizer
 
-from relay.backend.interface import Floats
-from relay.model.config import CheckpointError, Config, slot_bytes, unsupported
+from relay.model.config import Config
+from relay.model.digests import Digests, tensor_digests
+from relay.model.errors import CheckpointError, unsupported
+from relay.model.gguf_file import read_gguf
 from relay.model.hugging_face import read_folder
 from relay.model.random_model import write_random_checkpoint
 from relay.model.source import Source
+from relay.model.stored import Extent
 
-__all__ = [
-    "TOY",
-    "Checkpoint",
-    "CheckpointError",
-    "Config",
-    "open_checkpoint",
-    "slot_bytes",
-    "write_random_checkpoint",
-]
+__all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint", "write_random_checkpoint"]
 
 TOY = Path(__file__).parent / "toy"
 
 
 class Checkpoint:
-    def __init__(self, path: Path, source: Source) -> None:
+    def __init__(self, path: Path, source: Source, digests: Digests | None = None) -> None:
         self.path = path
         self.name = path.name.removesuffix(".gguf")
         self.config = source.config
+        self.tensors = source.tensors
+        self.header_extents = source.header_extents
         self.chat_template = source.chat_template
         self.special_tokens = source.special_tokens
-        self._source = source
-        self._shapes = source.config.shapes
+        self._source, self._digests = source, digests
+        for name, shape in self.config.shapes.items():
+            if self.tensors[name].shape != shape:
+                raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
+        if digests is not None and digests.keys() != self.tensors.keys():
+            raise CheckpointError(f"{path} has other tensors than the model that was expected")
 
     def tokenizer(self) -> Tokenizer:
         return self._source.tokenizer()
 
-    def tensor(self, name: str) -> Floats:
-        """Read one of `config.shapes`."""
-        tensor = self._source.tensor(name)
-        if tensor.shape != self._shapes[name]:
-            raise CheckpointError(f"{name} in {self.path} is {tensor.shape}, not {self._shapes[name]}")
-        return tensor
+    def extents(self, layers: range, *, ends: bool = False) -> list[Extent]:
+        """With `header_extents`, all that a worker with these layers reads. See `Config.shapes_of`."""
+        names = self.config.shapes_of(layers, ends=ends)
+        return sorted(extent for name in names for extent in self.tensors[name].extents)
 
-    def embedding(self) -> Floats:
-        return self.tensor("model.embed_tokens.weight")
+    def read(self, name: str) -> bytearray:
+        """A tensor's bytes, checked against its digest. Raises CheckpointError."""
+        tensor = self.tensors[name]
+        contents, filled = bytearray(tensor.size_bytes), 0
+        try:
+            for extent in tensor.extents:
+                extent.read_into(memoryview(contents)[filled : filled + extent.stop - extent.start])
+                filled += extent.stop - extent.start
+        except OSError as error:
+            raise CheckpointError(f"cannot read {name} from {self.path}: {error!r}") from error
+        if hashlib.sha256(contents).hexdigest() != self.digests()[name]:
+            raise CheckpointError(f"{name} in {self.path} is damaged, or has changed since it was opened")
+        return contents
 
-    def output_matrix(self) -> Floats:
-        return self.embedding() if self.config.tied else self.tensor("lm_head.weight")
-
-    def output_gains(self) -> Floats:
-        return self.tensor("model.norm.weight")
+    def digests(self) -> Digests:
+        """Of each tensor. Unless `open_checkpoint` was given them, the first call ever reads them all."""
+        if self._digests is None:
+            self._digests = tensor_digests(self.tensors)
+        return self._digests
 
     def digest(self) -> str:
-        """Names the weights and the shape. It streams through the files, holding none in memory."""
-        digest = hashlib.sha256(msgspec.json.encode(self.config))
-        for file in self._source.weight_files:
-            with file.open("rb") as stream:
-                digest.update(hashlib.file_digest(stream, "sha256").digest())
-        return digest.hexdigest()[:16]
-
-    def fingerprint(self) -> str:
-        """`weights-arithmetic`: two workers that show the same one compute the same bits."""
-        from relay.backend.probe import probe_arithmetic  # It needs Numba.
-
-        return f"{self.digest()}-{probe_arithmetic()}"
+        """Names the weights and the shape."""
+        tensors = [(name, self.tensors[name].kind, self.digests()[name]) for name in sorted(self.tensors)]
+        return hashlib.sha256(msgspec.json.encode((self.config, tensors))).hexdigest()[:16]
 
 
-def open_checkpoint(path: Path | None = None) -> Checkpoint:
-    """Open a Hugging Face folder or a GGUF file; by default the toy. Raises CheckpointError."""
+def open_checkpoint(path: Path | None = None, digests: Digests | None = None) -> Checkpoint:
+    """Open a Hugging Face folder or a GGUF file; by default the toy. Raises CheckpointError.
+
+    Given another copy's `digests`, the files may have holes in place of the tensors that are never read.
+    """
     path = TOY if path is None else path.expanduser().absolute()
     if not path.exists():
         raise CheckpointError(f"there is no model at {path}")
     try:
-        return Checkpoint(path, _read(path))
+        return Checkpoint(path, _read(path), digests)
     except CheckpointError:
         raise
-    except (OSError, ValueError, LookupError) as error:
+    except (OSError, ValueError, LookupError, TypeError, ZeroDivisionError) as error:
         raise CheckpointError(f"cannot read the model at {path}: {error!r}") from error
 
 
@@ -91,6 +92,4 @@ def _read(path: Path) -> Source:
     with path.open("rb") as file:
         if file.read(4) != b"GGUF":
             raise unsupported(f"the file {path.name}")
-    from relay.model.gguf_file import read_gguf  # Slow to import, and most nodes never need it.
-
     return read_gguf(path)

@@ -1,23 +1,19 @@
-"""The shape of a model, and which shapes Relay can run."""
+"""The shape of a model: one decoder layer, with the options that its architecture chose.
+
+Tensors go by their GGUF names, which say what a tensor does whatever the architecture.
+"""
 
 import math
-from collections.abc import Mapping
-from typing import Any
+from typing import Literal
 
-import msgspec
 from msgspec import Struct
 
-ARCHITECTURES = ("llama", "qwen2")
-SUPPORTED = "Relay runs Llama and Qwen2 models, from a Hugging Face folder of safetensors or a GGUF file"
+from relay.model.errors import unsupported
+
 WIDTH_MULTIPLE = 16
+EMBEDDING, OUTPUT_NORM, OUTPUT = "token_embd.weight", "output_norm.weight", "output.weight"
 
-
-class CheckpointError(ValueError):
-    """A checkpoint is missing, broken or of a kind that Relay does not run. The message is one line."""
-
-
-def unsupported(what: str) -> CheckpointError:
-    return CheckpointError(f"{what} is not supported: {SUPPORTED}")
+Shapes = dict[str, tuple[int, ...]]
 
 
 class Llama3Scaling(Struct, frozen=True):
@@ -29,10 +25,32 @@ class Llama3Scaling(Struct, frozen=True):
     original_max_position_embeddings: int
 
 
-class Config(Struct, frozen=True):
+class Rope(Struct, frozen=True):
+    theta: float = 10_000.0
+    scaling: Llama3Scaling | tuple[float, ...] | None = None  # Or divisors: one, or one for each frequency.
+
+
+class SlidingWindow(Struct, frozen=True):
+    """In these layers a row attends only to the last `positions`, its own included."""
+
+    positions: int
+    layers: tuple[int, ...]
+    rope: Rope
+
+
+class Experts(Struct, frozen=True):
+    """Each row goes through the `used` MLPs, of `count`, that a router scores highest."""
+
+    count: int
+    used: int
+    normalised: bool  # Their shares sum to one.
+
+
+# Defaults are left out of a checkpoint's digest, so a new option does not rename existing models.
+class Config(Struct, frozen=True, omit_defaults=True):
     layers: int
     width: int
-    mlp_width: int
+    mlp_width: int  # Of one expert, if there are several.
     heads: int
     key_heads: int
     head_width: int
@@ -40,45 +58,71 @@ class Config(Struct, frozen=True):
     context: int
     end_of_text: tuple[int, ...]
     norm_epsilon: float = 1e-5
-    rope_theta: float = 10_000.0
-    rope_scaling: Llama3Scaling | tuple[float, ...] | None = None  # Or a divisor for each frequency.
-    qkv_bias: bool = False
+    rope: Rope = Rope()
     tied: bool = True  # The embedding is the output matrix too.
+    qkv_bias: bool = False
+    qk_norm: bool = False  # Each head's queries and keys are normed before they are rotated.
+    post_norms: bool = False  # What attention and the MLP add to a row is normed first.
+    activation: Literal["silu", "gelu_tanh"] = "silu"
+    scaled_embedding: bool = False  # By the square root of the width.
+    score_divisor_squared: float | None = None  # By default the head's width.
+    window: SlidingWindow | None = None
+    experts: Experts | None = None
 
     def __post_init__(self) -> None:
-        if self.width % WIDTH_MULTIPLE or self.mlp_width % WIDTH_MULTIPLE:
+        normed_width = self.head_width if self.qk_norm else 0
+        if any(width % WIDTH_MULTIPLE for width in (self.width, self.mlp_width, normed_width)):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
+        if min(self.layers, self.key_heads, self.head_width) < 1 or self.heads % self.key_heads:
+            raise unsupported(f"{self.layers} layers of {self.heads} heads and {self.key_heads} key heads")
+        if self.experts and not 0 < self.experts.used <= self.experts.count:
+            raise unsupported(f"using {self.experts.used} experts of {self.experts.count}")
+
+    @property
+    def query_width(self) -> int:
+        return self.heads * self.head_width
 
     @property
     def key_width(self) -> int:
-        """Floats in one row's keys, and in its values."""
+        """Numbers in one row's keys, and in its values."""
         return self.key_heads * self.head_width
 
     @property
-    def layer_shapes(self) -> dict[str, tuple[int, ...]]:
-        """One layer's tensors, by their Hugging Face names."""
-        outputs = {"q": self.heads * self.head_width, "k": self.key_width, "v": self.key_width}
+    def layer_shapes(self) -> Shapes:
+        """One layer's tensors. A matrix is `(outputs, inputs)`."""
+        width, outputs = self.width, {"q": self.query_width, "k": self.key_width, "v": self.key_width}
+        suffix, stack = ("_exps", (self.experts.count,)) if self.experts else ("", ())
         return {
-            "input_layernorm.weight": (self.width,),
-            **{f"self_attn.{name}_proj.weight": (size, self.width) for name, size in outputs.items()},
-            **{f"self_attn.{name}_proj.bias": (size,) for name, size in outputs.items() if self.qkv_bias},
-            "self_attn.o_proj.weight": (self.width, outputs["q"]),
-            "post_attention_layernorm.weight": (self.width,),
-            "mlp.gate_proj.weight": (self.mlp_width, self.width),
-            "mlp.up_proj.weight": (self.mlp_width, self.width),
-            "mlp.down_proj.weight": (self.width, self.mlp_width),
+            "attn_norm.weight": (width,),
+            **{f"attn_{name}.weight": (size, width) for name, size in outputs.items()},
+            **{f"attn_{name}.bias": (size,) for name, size in outputs.items() if self.qkv_bias},
+            **{f"attn_{name}_norm.weight": (self.head_width,) for name in "qk" if self.qk_norm},
+            "attn_output.weight": (width, self.query_width),
+            "ffn_norm.weight": (width,),
+            **({"ffn_gate_inp.weight": (*stack, width)} if stack else {}),
+            f"ffn_gate{suffix}.weight": (*stack, self.mlp_width, width),
+            f"ffn_up{suffix}.weight": (*stack, self.mlp_width, width),
+            f"ffn_down{suffix}.weight": (*stack, width, self.mlp_width),
+            **{f"post_{name}_norm.weight": (width,) for name in ("attention", "ffw") if self.post_norms},
+        }
+
+    def shapes_of(self, layers: range, *, ends: bool = False) -> Shapes:
+        """The tensors that a range needs. With `ends`, those of both the model's ends too, as drafters do."""
+        first, last = ends or 0 in layers, ends or self.layers - 1 in layers
+        layer, table = self.layer_shapes, (self.vocabulary, self.width)
+        return {
+            **({EMBEDDING: table} if first else {}),
+            **{f"blk.{index}.{name}": layer[name] for index in layers for name in layer},
+            **({OUTPUT_NORM: (self.width,), self.output_name: table} if last else {}),
         }
 
     @property
-    def shapes(self) -> dict[str, tuple[int, ...]]:
-        """All the model's tensors."""
-        layer = self.layer_shapes
-        return {
-            "model.embed_tokens.weight": (self.vocabulary, self.width),
-            **{f"model.layers.{index}.{name}": layer[name] for index in range(self.layers) for name in layer},
-            "model.norm.weight": (self.width,),
-            **({} if self.tied else {"lm_head.weight": (self.vocabulary, self.width)}),
-        }
+    def shapes(self) -> Shapes:
+        return self.shapes_of(range(self.layers))
+
+    @property
+    def output_name(self) -> str:
+        return EMBEDDING if self.tied else OUTPUT
 
     @property
     def layer_weights(self) -> int:
@@ -87,44 +131,3 @@ class Config(Struct, frozen=True):
     @property
     def weights(self) -> int:
         return sum(map(math.prod, self.shapes.values()))
-
-
-def slot_bytes(config: Config, layer_count: int, extra_planes: int = 0) -> int:
-    """What one cached row takes in a range of layers: keys, values, its output and its place in the tree."""
-    return 4 * ((layer_count + extra_planes) * 2 * config.key_width + config.width + 2)
-
-
-def from_hugging_face(fields: Mapping[str, Any], end_of_text: tuple[int, ...]) -> Config:
-    """Read the fields of a `config.json`."""
-    if fields.get("model_type") not in ARCHITECTURES:
-        raise unsupported(f"the architecture {fields.get('model_type')!r}")
-    if fields.get("hidden_act", "silu") != "silu":
-        raise unsupported(f"the activation {fields['hidden_act']!r}")
-    for feature in ("attention_bias", "mlp_bias", "use_sliding_window", "quantization_config"):
-        if fields.get(feature):
-            raise unsupported(feature)
-    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
-    heads = fields["num_attention_heads"]
-    return Config(
-        layers=fields["num_hidden_layers"],
-        width=fields["hidden_size"],
-        mlp_width=fields["intermediate_size"],
-        heads=heads,
-        key_heads=fields.get("num_key_value_heads") or heads,
-        head_width=fields.get("head_dim") or fields["hidden_size"] // heads,
-        vocabulary=fields["vocab_size"],
-        context=fields["max_position_embeddings"],
-        end_of_text=end_of_text,
-        norm_epsilon=float(fields.get("rms_norm_eps", 1e-6)),
-        rope_theta=float(rope.get("rope_theta") or fields.get("rope_theta", 10_000)),
-        rope_scaling=_rope_scaling(rope),
-        qkv_bias=fields["model_type"] == "qwen2",
-        tied=fields.get("tie_word_embeddings", False),
-    )
-
-
-def _rope_scaling(rope: Mapping[str, Any]) -> Llama3Scaling | None:
-    kind = rope.get("rope_type") or rope.get("type", "default")
-    if kind not in ("default", "llama3"):
-        raise unsupported(f"the rotary scaling {kind!r}")
-    return msgspec.convert(rope, Llama3Scaling) if kind == "llama3" else None

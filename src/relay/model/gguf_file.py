@@ -1,95 +1,111 @@
-"""Reads a GGUF file. Tensors are dequantised, and named and laid out as Hugging Face's."""
+"""Opens a GGUF file, or one in several parts."""
 
+import re
+import struct
 from pathlib import Path
 from typing import Any
 
-import gguf
-import numpy as np
+from msgspec.structs import replace
+from tokenizers import Tokenizer
 
-from relay.backend.interface import Floats
-from relay.model.config import ARCHITECTURES, CheckpointError, Config, unsupported
+from relay.model.architectures import for_gguf
+from relay.model.architectures.architecture import Fields
+from relay.model.config import OUTPUT, Config, Rope
+from relay.model.errors import CheckpointError, unsupported
+from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
 from relay.model.source import Source
-
-Tensors = dict[str, gguf.ReaderTensor]
+from relay.model.stored import StoredTensor
 
 # Chat models end a turn with these, which their files do not always list as end-of-text.
-END_OF_TURN = ("<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>")
+END_OF_TURN = {"<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<end_of_turn>"}
+ROPE_DIVISORS = "rope_freqs.weight"
+PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 
 
 def read_gguf(path: Path) -> Source:
-    reader = gguf.GGUFReader(path)
-    fields = {name: field.contents() for name, field in reader.fields.items()}
-    tensors = {tensor.name: tensor for tensor in reader.tensors}
-    architecture, tokenizer_fields = fields["general.architecture"], _under("tokenizer.ggml.", fields)
-    if architecture not in ARCHITECTURES:
-        raise unsupported(f"the architecture {architecture!r}")
-    if fields.get("split.count", 1) > 1:
-        raise unsupported("a GGUF file in several parts (llama-gguf-split --merge joins them)")
-    config = _config(_under(f"{architecture}.", fields), tokenizer_fields, tensors)
-    names = gguf.get_tensor_name_map(gguf.MODEL_ARCH[architecture.upper()], config.layers)
-    stored = {name: names.get_name(name, (".weight", ".bias")) or name for name in config.shapes}
+    """`path` may be any of the parts."""
+    headers = _headers(path)
+    fields, first = headers[0].fields, headers[0].extent.file
+    tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
+    architecture = for_gguf(fields["general.architecture"])
+    shape, tokenizer_fields = _under(f"{architecture.gguf_name}.", fields), _under("tokenizer.ggml.", fields)
+    config = architecture.from_gguf(_config(shape, tokenizer_fields, tensors), shape)
+    header_extents = tuple(header.extent for header in headers)
+    if divisors := tensors.pop(ROPE_DIVISORS, None):
+        config = replace(config, rope=Rope(config.rope.theta, _read_divisors(divisors)))
+        header_extents += divisors.extents
     # A tensor that we would not use means arithmetic that we do not have.
-    if extra := tensors.keys() - {*stored.values(), "rope_freqs.weight"}:
+    if extra := tensors.keys() - config.shapes.keys():
         raise unsupported(f"a model with the tensor {min(extra)}")
-    if missing := set(stored.values()) - tensors.keys():
+    if missing := config.shapes.keys() - tensors.keys():
         raise CheckpointError(f"{path} lacks the tensor {min(missing)}")
+    if architecture.gguf_adjacent_pairs:
+        rotated = (name for name in tensors if ".attn_q." in name or ".attn_k." in name)
+        tensors |= {name: tensors[name]._replace(adjacent_pairs=True) for name in rotated}
 
-    def tensor(name: str) -> Floats:
-        values = _dequantise(tensors[stored[name]])
-        interleaved = architecture == "llama" and (".q_proj." in name or ".k_proj." in name)
-        return _split_pairs(values, config.head_width) if interleaved else values
+    def tokenizer() -> Tokenizer:
+        # Read again: a vocabulary is tens of megabytes of strings, and workers never need it.
+        return build_tokenizer(_under("tokenizer.ggml.", read_header(first).fields))
 
     template = fields.get("tokenizer.chat_template")
-    return Source(
-        config,
-        (path,),
-        tensor,
-        lambda: build_tokenizer(tokenizer_fields),
-        template,
-        special_tokens(tokenizer_fields),
-    )
+    return Source(config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields))
 
 
-def _under(prefix: str, fields: dict[str, Any]) -> dict[str, Any]:
+def _headers(path: Path) -> list[Header]:
+    header = read_header(path)
+    count = header.fields.get("split.count", 1)
+    if count <= 1:
+        return [header]
+    if not (match := PART_NAME.fullmatch(path.name)) or int(match[2]) != count:
+        raise CheckpointError(
+            f"{path} is one of {count} parts, but is not named NAME-00001-of-{count:05}.gguf"
+        )
+    parts = [path.with_name(f"{match[1]}-{part:05}-of-{count:05}.gguf") for part in range(1, count + 1)]
+    if missing := [part for part in parts if not part.is_file()]:
+        raise CheckpointError(f"the model is in {count} parts, and {missing[0]} is missing")
+    return [header if part == path else read_header(part) for part in parts]
+
+
+def _under(prefix: str, fields: Fields) -> dict[str, Any]:
     return {name.removeprefix(prefix): value for name, value in fields.items() if name.startswith(prefix)}
 
 
-def _config(shape: dict[str, Any], tokenizer_fields: dict[str, Any], tensors: Tensors) -> Config:
-    if shape.get("rope.scaling.type", "none") != "none":
-        raise unsupported(f"the rotary scaling {shape['rope.scaling.type']!r}")
-    heads, divisors = shape["attention.head_count"], tensors.get("rope_freqs.weight")
-    ends = {
-        tokenizer_fields[name]
-        for name in ("eos_token_id", "eot_token_id", "eom_token_id")
-        if name in tokenizer_fields
-    }
-    ends |= {token for token, text in enumerate(tokenizer_fields["tokens"]) if text in END_OF_TURN}
+def _config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, StoredTensor]) -> Config:
+    """What all architectures have in common."""
+    heads, tokens = shape["attention.head_count"], tokenizer_fields["tokens"]
+    head_width = shape.get("attention.key_length", shape["embedding_length"] // heads)
+    if shape.get("rope.dimension_count", head_width) != head_width:
+        raise unsupported("rotating only part of a head")
+    ends = {tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom")}
+    ends |= {token for token, text in enumerate(tokens) if text in END_OF_TURN}
     return Config(
         layers=shape["block_count"],
         width=shape["embedding_length"],
-        mlp_width=shape["feed_forward_length"],
+        mlp_width=shape.get("expert_feed_forward_length") or shape["feed_forward_length"],
         heads=heads,
         key_heads=shape.get("attention.head_count_kv", heads),
-        head_width=shape.get("attention.key_length", shape["embedding_length"] // heads),
-        vocabulary=len(tokenizer_fields["tokens"]),
+        head_width=head_width,
+        vocabulary=len(tokens),
         context=shape["context_length"],
-        end_of_text=tuple(sorted(ends)),
+        end_of_text=tuple(sorted(token for token in ends if token is not None)),
         norm_epsilon=shape["attention.layer_norm_rms_epsilon"],
-        rope_theta=shape.get("rope.freq_base", 10_000.0),
-        rope_scaling=None if divisors is None else tuple(_dequantise(divisors).tolist()),
-        qkv_bias="blk.0.attn_q.bias" in tensors,
-        tied="output.weight" not in tensors,
+        rope=_rope(shape),
+        tied=OUTPUT not in tensors,
     )
 
 
-def _dequantise(tensor: gguf.ReaderTensor) -> Floats:
-    try:
-        return np.array(gguf.dequantize(tensor.data, tensor.tensor_type), np.float32)
-    except NotImplementedError:
-        raise unsupported(f"the quantisation {tensor.tensor_type.name}") from None
+def _rope(shape: Fields) -> Rope:
+    factor = shape.get("rope.scaling.factor") or shape.get("rope.scale_linear")
+    kind = shape.get("rope.scaling.type", "linear")
+    if kind not in ("none", "linear"):
+        raise unsupported(f"the rotary scaling {kind!r}")
+    return Rope(shape.get("rope.freq_base", 10_000.0), (factor,) if factor and kind == "linear" else None)
 
 
-def _split_pairs(values: Floats, head_width: int) -> Floats:
-    """llama.cpp rotates neighbouring dimensions together; we pair each head's first half with its second."""
-    return values.reshape(-1, head_width // 2, 2, *values.shape[1:]).swapaxes(1, 2).reshape(values.shape)
+def _read_divisors(tensor: StoredTensor) -> tuple[float, ...]:
+    if tensor.kind != "F32":
+        raise unsupported(f"{ROPE_DIVISORS} in {tensor.kind}")
+    contents = bytearray(tensor.size_bytes)
+    tensor.extents[0].read_into(memoryview(contents))
+    return struct.unpack(f"<{tensor.shape[0]}f", contents)

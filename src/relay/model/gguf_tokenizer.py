@@ -2,14 +2,14 @@
 
 from typing import Any
 
-from gguf import TokenType
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
-from relay.model.config import CheckpointError
+from relay.model.errors import CheckpointError
 
 Fields = dict[str, Any]
 
 SPECIAL_TOKENS = {"bos_token": "bos", "eos_token": "eos", "pad_token": "padding", "unk_token": "unknown"}
+UNKNOWN, CONTROL, USER_DEFINED = 2, 3, 4  # Of `token_type`.
 SPACE = "\u2581"  # SentencePiece's.
 # The file only names the way its text is split before merging. Llama 3's and Qwen2's differ in their digits.
 SPLIT = (
@@ -30,9 +30,9 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
     is_sentencepiece = fields["model"] == "llama"
     tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
-        AddedToken(text, special=kind != TokenType.USER_DEFINED, normalized=False)
+        AddedToken(text, special=kind != USER_DEFINED, normalized=False)
         for text, kind in zip(fields["tokens"], fields["token_type"], strict=True)
-        if kind in (TokenType.CONTROL, TokenType.UNKNOWN, TokenType.USER_DEFINED)
+        if kind in (CONTROL, UNKNOWN, USER_DEFINED)
     ]
     tokenizer.add_tokens(added)
     if fields.get("add_bos_token", is_sentencepiece or fields.get("pre") == "llama-bpe"):

@@ -1,41 +1,115 @@
-"""Reads a checkpoint folder in Hugging Face's layout, sharded or not."""
+"""Opens a checkpoint folder in Hugging Face's layout, sharded or not."""
 
 import json
-import math
-import os
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 from tokenizers import Tokenizer
 
-from relay.backend.interface import Floats
-from relay.model.config import CheckpointError, from_hugging_face, unsupported
+from relay.model.architectures import for_hugging_face
+from relay.model.architectures.architecture import Architecture, Fields, read_rope
+from relay.model.config import Config
+from relay.model.errors import CheckpointError, unsupported
 from relay.model.source import Source
+from relay.model.stored import Extent, StoredTensor, cut_short, stored_at
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
-STORED_AS = {"F32": "<f4", "F16": "<f2", "BF16": "<u2"}
+INDEX = "model.safetensors.index.json"
+SMALL_FILES = (
+    "config.json",
+    "generation_config.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+    "chat_template.jinja",
+    INDEX,
+)
 MAX_HEADER_BYTES = 100 * 2**20
+
+Listing = dict[str, tuple[Extent, Fields]]  # By a tensor's name, its file's header and its entry there.
 
 
 def read_folder(folder: Path) -> Source:
     fields, tokenizer_fields = _json(folder / "config.json"), _json(folder / "tokenizer_config.json")
     if not fields:
         raise unsupported(f"{folder}, which has no config.json,")
-    config = from_hugging_face(fields, _end_of_text(fields, _json(folder / "generation_config.json")))
-    shards = _json(folder / "model.safetensors.index.json").get("weight_map", {})
+    architecture = for_hugging_face(fields.get("model_type"))
+    config = read_config(fields, _end_of_text(fields, _json(folder / "generation_config.json")))
+    shards = _json(folder / INDEX).get("weight_map", {})
     files = tuple(folder / name for name in sorted(set(shards.values())) or ["model.safetensors"])
     for needed in (*files, folder / "tokenizer.json"):
         if not needed.is_file():
             raise unsupported(f"{folder}, which has no {needed.name},")
+    listing = {name: entry for file in files for name, entry in _list_tensors(file).items()}
+    small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
-        files,
-        lambda name: _tensor(folder / shards.get(name, files[0].name), name),
+        {name: _find(listing, architecture, name, shape) for name, shape in config.shapes.items()},
+        (*small, *sorted({header for header, _ in listing.values()})),
         lambda: _tokenizer(folder / "tokenizer.json"),
         _chat_template(folder, tokenizer_fields),
         {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
     )
+
+
+def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
+    """Read the fields of a `config.json`. Of a model that also sees, only the part that reads text."""
+    architecture = for_hugging_face(fields.get("model_type"))
+    fields = {**architecture.defaults, **fields, **fields.get("text_config", {})}
+    for feature in ("attention_bias", "mlp_bias", "use_sliding_window", "quantization_config"):
+        if fields.get(feature):
+            raise unsupported(feature)
+    heads = fields["num_attention_heads"]
+    activation = fields.get("hidden_activation") or fields.get("hidden_act", "silu")
+    if activation not in ("silu", "gelu_pytorch_tanh"):
+        raise unsupported(f"the activation {activation!r}")
+    common = Config(
+        layers=fields["num_hidden_layers"],
+        width=fields["hidden_size"],
+        mlp_width=fields.get("moe_intermediate_size") or fields["intermediate_size"],
+        heads=heads,
+        key_heads=fields.get("num_key_value_heads") or heads,
+        head_width=fields.get("head_dim") or fields["hidden_size"] // heads,
+        vocabulary=fields["vocab_size"],
+        context=fields["max_position_embeddings"],
+        end_of_text=end_of_text,
+        norm_epsilon=float(fields.get("rms_norm_eps", 1e-6)),
+        rope=read_rope(fields),
+        tied=fields.get("tie_word_embeddings", False),
+        activation="silu" if activation == "silu" else "gelu_tanh",
+    )
+    return architecture.from_hugging_face(common, fields)
+
+
+def _list_tensors(file: Path) -> Listing:
+    with file.open("rb") as stream:
+        header_bytes = int.from_bytes(stream.read(8), "little")
+        if header_bytes > MAX_HEADER_BYTES:
+            raise CheckpointError(f"{file} is not a safetensors file")
+        if 8 + header_bytes > file.stat().st_size:
+            raise cut_short(file)
+        entries = json.loads(stream.read(header_bytes))
+    header = Extent(file, 0, 8 + header_bytes)
+    return {name.replace("language_model.", "", 1): (header, entry) for name, entry in entries.items()}
+
+
+def _find(listing: Listing, architecture: Architecture, name: str, shape: tuple[int, ...]) -> StoredTensor:
+    theirs = architecture.hugging_face_name(name)
+    if "{expert}" not in theirs:
+        less_one = architecture.gains_less_one and name.endswith("norm.weight")
+        return _locate(listing, theirs)._replace(less_one=less_one)
+    experts = [_locate(listing, theirs.format(expert=expert)) for expert in range(shape[0])]
+    if len({(expert.kind, expert.shape) for expert in experts}) > 1:
+        raise unsupported(f"experts of several types or shapes in {name}")
+    extents = tuple(extent for expert in experts for extent in expert.extents)
+    return StoredTensor(experts[0].kind, (len(experts), *experts[0].shape), extents)
+
+
+def _locate(listing: Listing, name: str) -> StoredTensor:
+    if name not in listing:
+        raise CheckpointError(f"the model lacks the tensor {name}")
+    header, entry = listing[name]
+    start = header.stop + entry["data_offsets"][0]
+    return stored_at(name, entry["dtype"], tuple(entry["shape"]), header.file, start)
 
 
 def _json(file: Path) -> dict[str, Any]:
@@ -48,21 +122,6 @@ def _tokenizer(file: Path) -> Tokenizer:
     tokenizer.no_truncation()
     tokenizer.no_padding()
     return tokenizer
-
-
-def _tensor(file: Path, name: str) -> Floats:
-    """The safetensors library reads bfloat16 only through `ml_dtypes`, which takes a second to import."""
-    try:
-        with file.open("rb") as stream:
-            header_bytes = int.from_bytes(stream.read(8), "little")
-            entry = json.loads(stream.read(min(header_bytes, MAX_HEADER_BYTES)))[name]
-            stream.seek(entry["data_offsets"][0], os.SEEK_CUR)
-            stored = np.fromfile(stream, STORED_AS[entry["dtype"]], math.prod(entry["shape"]))
-        if entry["dtype"] == "BF16":
-            stored = (stored.astype(np.uint32) << 16).view(np.float32)
-        return np.asarray(stored, np.float32).reshape(entry["shape"])
-    except (OSError, ValueError, KeyError) as error:
-        raise CheckpointError(f"cannot read {name} from {file}: {error!r}") from error
 
 
 def _end_of_text(*configs: dict[str, Any]) -> tuple[int, ...]:

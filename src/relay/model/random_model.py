@@ -9,11 +9,12 @@ import math
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models
 
-from relay.backend.interface import Floats
-from relay.model.config import from_hugging_face
+from relay.model.architectures.llama import LLAMA
+from relay.model.hugging_face import read_config
 
 END_OF_TEXT = "<|endoftext|>"
 CHARACTERS = " \nabcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
@@ -34,7 +35,9 @@ def write_random_checkpoint(
         "max_position_embeddings": context,
         "eos_token_id": 0,
     }
-    shapes = from_hugging_face(fields, (0,)).shapes
+    shapes = {
+        LLAMA.hugging_face_name(name): shape for name, shape in read_config(fields, (0,)).shapes.items()
+    }
     tokenizer_fields = {
         "eos_token": END_OF_TEXT,
         "chat_template": "{% for m in messages %}{{ m.content }}\n{% endfor %}",
@@ -47,7 +50,7 @@ def write_random_checkpoint(
     return folder
 
 
-def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> Floats:
+def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
     noise = hashlib.shake_128(f"{seed} {name}".encode()).digest(2 * math.prod(shape))
     uniform = np.frombuffer(noise, "<i2").reshape(shape) / 2**15
     # Large enough that the next token depends on the whole path, so that a wrong slot shows.

@@ -19,7 +19,7 @@ def check_submit(submit: Submit, layers: Layers) -> None:
 
 def check_batch(batch: Batch, layers: Layers) -> None:
     rows = sum(len(window.tokens) for window in batch.windows)
-    _require(len(batch.states) == rows * layers.width * 4, "states do not match the windows")
+    _require(len(batch.states) == rows * layers.row_bytes, "states do not match the windows")
     sequences = set()
     for window in batch.windows:
         _check_window(window, layers)

@@ -90,7 +90,7 @@ class FirstStage:
         assert self._running
         (began_s, ran, windows), self._running = self._running, None
         self._gauge.observe_step(ran, began_s, began_s, now_s)
-        return [self._send(windows, ran.outputs.tobytes(), began_s, now_s)]
+        return [self._send(windows, self._cache.layers.encode_rows(ran.outputs), began_s, now_s)]
 
     def _send(self, windows: tuple[Window, ...], states: bytes, began_s: float, now_s: float) -> Forward:
         scheduler, roster = self._scheduler, None

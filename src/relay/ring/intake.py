@@ -3,9 +3,7 @@
 from collections import deque
 from dataclasses import dataclass, field
 
-import numpy as np
-
-from relay.backend.interface import Floats
+from relay.backend.interface import Floats, Layers
 from relay.ring.cache import Cache
 from relay.ring.checks import check_batch
 from relay.ring.gauge import Gauge
@@ -26,8 +24,8 @@ class Taken:
     gaps: list[Gap] = field(default_factory=list)
     rows: int = 0
 
-    def states(self, width: int) -> Floats:
-        return np.frombuffer(b"".join(batch.states for batch in self.batches), np.float32).reshape(-1, width)
+    def states(self, layers: Layers) -> Floats:
+        return layers.decode_rows(b"".join(batch.states for batch in self.batches))
 
     @property
     def serial(self) -> int:
@@ -46,7 +44,7 @@ class Intake:
         if not isinstance(batch, Batch):
             raise ProtocolError("verdicts are for the head")
         check_batch(batch, self._cache.layers)
-        rows = len(batch.states) // (4 * self._cache.layers.width)
+        rows = len(batch.states) // self._cache.layers.row_bytes
         self._gauge.link.observe(rows, batch.sent_s, now_s)
         for window in batch.windows:
             if window.rollback is not None and (track := self._cache.tracks.get(window.sequence)):

@@ -31,7 +31,7 @@ class LastStage(LaterStage):
             if offsets:
                 rows.add(track, window, offsets)
                 sources += [first + offset for offset in offsets]
-        ran = self._cache.run(rows, taken.states(layers.width)[sources])
+        ran = self._cache.run(rows, taken.states(layers)[sources])
         judgement = self._judge.judge(ran.outputs)
         self._running = taken, judgement, ran, now_s
         return Step(judgement.work.plus(layers.count, len(ran.computed)))

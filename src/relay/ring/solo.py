@@ -1,7 +1,5 @@
 """A ring of one stage: a head whose own output is judged on the spot."""
 
-import numpy as np
-
 from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
@@ -46,5 +44,5 @@ class Solo:
         for window in batch.windows:
             sources += [first + offset for offset in self._judge.sift(window)]
             first += len(window.tokens)
-        outputs = np.frombuffer(batch.states, np.float32).reshape(-1, self._cache.layers.width)
+        outputs = self._cache.layers.decode_rows(batch.states)
         return self._judge.judge(outputs[sources]).message(batch, (), batch.loads)

@@ -20,7 +20,7 @@ class Stage(LaterStage):
         for track, window, first in taken.admitted:
             rows.add(track, window)
             sources += range(first, first + len(window.tokens))
-        ran = self._cache.run(rows, taken.states(layers.width)[sources])
+        ran = self._cache.run(rows, taken.states(layers)[sources])
         self._running = taken, ran, now_s
         return Step(Work().plus(layers.count, len(ran.computed)))
 
@@ -35,7 +35,7 @@ class Stage(LaterStage):
             sent_s=now_s,
             step_rows=last.step_rows,
             windows=tuple(window for _, window, _ in taken.admitted),
-            states=ran.outputs.tobytes(),
+            states=self._cache.layers.encode_rows(ran.outputs),
             ended=tuple(sequence for batch in taken.batches for sequence in batch.ended),
             roster=next((batch.roster for batch in reversed(taken.batches) if batch.roster), None),
             gaps=tuple(taken.gaps),

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import Draw, Floats, Ints
-from relay.backend.kernels.dense import matmul
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.sampler import BATCH_LOGITS, Sampler, padded
@@ -52,7 +51,7 @@ def consider(
     for start in range(0, max(len(draws), 1), most_rows):
         batch = slice(start, start + most_rows)
         logits = np.empty((len(draws[batch]), padded(sampler.vocabulary)), np.float32)
-        matmul(x[batch] * sampler.gains, sampler.matrix, logits, threads())
+        sampler.matrix.multiply(x[batch] * sampler.gains, logits)
         parts.append(shortlist(logits, sampler.vocabulary, hinted[batch], boosts[batch], draws[batch]))
     tokens, evidence = zip(*parts, strict=True)
     return np.concatenate(tokens), np.concatenate(evidence)

@@ -83,10 +83,10 @@ class Early:
 
     def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
         self._layers, self._weights = layers, Weights.load(tensors, shape)
-        self._memory = Memory.load(under(tensors, "memory"), shape, layers, plane=layers.count)
+        self._memory = Memory.load(under(tensors, "memory"), shape, layers, plane=0)
         self._hindsight: Hindsight | None = None
         if shape.hindsight:
-            self._hindsight = Hindsight.load(under(tensors, "hindsight"), layers, plane=layers.count + 1)
+            self._hindsight = Hindsight.load(under(tensors, "hindsight"), layers, plane=1)
         self._chooser = Chooser(under(tensors, "chooser"), layers.sampler)
         layer_weights = layers.checkpoint.config.layer_weights
         noting, looked_up = count_weights(under(tensors, "memory")), count_weights(under(tensors, "tables"))

@@ -47,7 +47,7 @@ class Heads:
     def early(self, layers: LayerRange) -> Drafter:
         """Its kernels are loaded by the time it returns. That borrows a page of the cache."""
         assert layers.layers == range(self.early_layers), (layers.layers, self.early_layers)
-        assert layers.cache.slots.planes.shape[1] == layers.count + self.planes
+        assert layers.cache.slots.planes.shape[1] == self.planes
         head = Early(under(self.tensors, "early"), self.shape, layers)
         sequence, _ = layers.open(PAGE_SLOTS, [])
         zero = np.zeros(1, np.int32)

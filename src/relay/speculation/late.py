@@ -28,7 +28,7 @@ class Late:
 
     def __init__(self, tensors: Tensors, shape: Shape, layers: LayerRange) -> None:
         layer_weights = layers.checkpoint.config.layer_weights
-        self._tensors, self._embedding = tensors, layers.embedding
+        self._tensors, self._embed = tensors, layers.embed
         self._feedback = Linear.load(tensors, "feedback")
         self._truth_bytes = truth_bytes(layers.checkpoint.config) if shape.hindsight else 0
         self._mlp = Mlp.load(under(tensors, "mlp"))
@@ -46,7 +46,7 @@ class Late:
     def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
         tensors = self._tensors
         x = normed(kernel_floats(states)) * tensors["state_gain"]
-        x += normed(self._embedding[drawn]) * tensors["token_gain"]
+        x += normed(self._embed(drawn)) * tensors["token_gain"]
         add_mlp(self._mlp, x, threads())
         no_boosts = np.zeros(len(x), np.float32)
         return self._chooser.choose(normed(x), drawn, no_boosts, draws)

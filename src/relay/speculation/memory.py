@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.jit import kernel
-from relay.backend.kernels.slots import Slots, locate, rotate
+from relay.backend.kernels.slots import Slots, locate, read_output, rotate
 from relay.backend.layers import LayerRange
 from relay.speculation.parts import Linear, Tensors, normed, project
 from relay.speculation.plane import Plane, blank_entries, read_entry, write_entry
@@ -76,11 +76,10 @@ def absorb(memory: Memory, cache: Slots, rows: Rows, feedback: NDArray[np.int8])
 @kernel
 def _parent_outputs(cache: Slots, rows: Rows) -> Floats:
     """What the stage returned for each row's parent; zeros for a sequence's first row."""
-    out = np.zeros((len(rows.slots), cache.outputs.shape[2]), np.float32)
+    out = np.zeros((len(rows.slots), cache.outputs.shape[2] // cache.number_bytes), np.float32)
     for row in range(len(out)):
         parent = rows.slots[row] - rows.backs[row]
         if parent >= 0:
             page, offset = locate(cache.tables, rows.sequences[row], parent)
-            for at in range(out.shape[1]):
-                out[row, at] = cache.outputs[page, offset, at]
+            read_output(cache, page, offset, out[row])
     return out

@@ -7,11 +7,12 @@ No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of wh
 from collections.abc import Container, Sequence
 from typing import Protocol
 
+from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
-from relay.model.config import Config, slot_bytes
+from relay.model.config import Config
 from relay.ring.machine import Announce, Effect, Forward, Reply, ToTwin
 from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments

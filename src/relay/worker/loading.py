@@ -7,6 +7,7 @@ import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
+from relay.backend.synthetic import like_middle_layer
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Cost
 from relay.speculation.heads import Heads
@@ -36,15 +37,14 @@ def load(
 
 def time_one_layer(checkpoint: Checkpoint) -> Cost:
     """What a layer costs this machine, at best: the planner sizes layer ranges by it."""
-    middle = checkpoint.config.layers // 2
-    layers = LayerRange(checkpoint, range(middle, middle + 1), _TIMED_ROWS)
+    layers = LayerRange(like_middle_layer(checkpoint), range(1, 2), _TIMED_ROWS)
     most = min(_TIMED_ROWS, layers.context)
     sequence, _ = layers.open(most, [])
 
     def seconds(count: int) -> float:
         slots = np.arange(count, dtype=np.int32)
         rows = Rows(np.full_like(slots, sequence), slots, np.ones_like(slots))
-        states = np.ones((count, layers.width), np.float32)
+        states = np.random.default_rng(0).standard_normal((count, layers.width), np.float32)
         began_s = time.perf_counter()
         layers.run(rows, states)
         return time.perf_counter() - began_s

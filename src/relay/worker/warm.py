@@ -1,13 +1,13 @@
 """Loads every compiled kernel, compiling it the first time, so that no step has to wait for one."""
 
-from relay.backend import layers
+from relay.backend import layers, probe
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.heads import load_heads
 from relay.speculation.tree import warm as draft_trees
 
 
 def warm() -> None:
-    layers.warm()
+    probe.warm()
     draft_trees.warm()
     # Kernels do not depend on a model's shape, so the toy's heads serve for any.
     toy = open_checkpoint()

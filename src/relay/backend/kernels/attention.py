@@ -1,10 +1,11 @@
 """Attention over a tree of slots.
 
-A query scores every slot up to its own. Its ancestors' scores are then gathered into position order,
-and the softmax and the sum of values run in that order. So its bits do not depend on where the
-slots lie, and unrelated slots may hold anything.
+A query scores slots a page at a time. Its ancestors' scores are then gathered into position order, and the
+softmax and the sum of values run in that order. So its bits do not depend on where the slots lie, and
+unrelated slots may hold anything.
 
-Queries of one sequence that share a key head go four at a time, sharing each read of the cache.
+Positions are cut into *segments* of a fixed length. Each gets a softmax of its own, and these are merged in
+order. So all threads can work for one long sequence, and the bits do not depend on how many did.
 """
 
 from typing import NamedTuple
@@ -14,214 +15,252 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
-from relay.backend.kernels.maths import exp, largest
-from relay.backend.kernels.simd import (
-    LANES,
-    PAIR,
-    fma,
-    load,
-    peek,
-    prefetch,
-    splat,
-    store,
-    sum_lanes,
-)
-from relay.backend.kernels.slots import KEYS, VALUES, Slots, locate
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
+from relay.backend.kernels.maths import exp, exp_of, largest
+from relay.backend.kernels.rowwise import row_threads
+from relay.backend.kernels.simd import LANES, address, call_tile, fma, lane, load, splat, store, sum_lanes
+from relay.backend.kernels.slots import Slots, locate, position_of
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, together
+from relay.backend.tiles.attention import MAX_SCORED_PAGES, QUERIES, AttentionTiles
 
-assert PAGE_SLOTS == LANES
-
-TILE = 4  # Queries.
 TASK_ROWS = 16
-PREFETCH_PAGES = 2
+MAX_PARTIAL_FLOATS = 2**21
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
+TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
+# A query's positions within a segment. Below `STRAIGHT`, a position is its own slot.
+START, STRAIGHT, STOP = range(3)
+
+
+class Attention(NamedTuple):
+    """One layer's."""
+
+    tiles: AttentionTiles
+    heads: int
+    key_heads: int
+    head_width: int
+    scale: float
+    segment: int  # Positions in one.
+    window: int  # How many positions a query sees at most.
+    first_head: int  # Where this layer's key heads start in a page.
 
 
 class Scratch(NamedTuple):
-    """One thread's memory for a tile, a row for each query."""
+    """One thread's memory, with a row for each query of a tile."""
 
     queries: Floats
     weights: Floats  # By slot at first, then by position.
     paths: Ints  # The slot at each position, past the straight ones.
-    spans: NDArray[np.int64]  # How many of the path's slots are straight, and how many there are in all.
-    totals: Floats
+    bounds: NDArray[np.int64]
     sums: Floats
 
 
-class Lookup(NamedTuple):
-    """Finds one sequence's keys and values for one head of one plane."""
+class Task(NamedTuple):
+    """The queries of some rows of one sequence that share a key head, over one segment."""
 
-    planes: Floats
-    table: Ints
-    offset: int  # Of the head within a page.
-    page_floats: int
-    head_width: int
+    first_row: int
+    stop_row: int
+    key_head: int
+    segment: int
 
 
 @inline
-def _start(lookup: Lookup, page: int, part: int) -> int:
-    base: int = peek(lookup.table, page) * lookup.page_floats + lookup.offset
-    return base + part * PAGE_SLOTS * lookup.head_width
+def _first_position(how: Attention, position: int) -> int:
+    return max(0, position + 1 - how.window)
 
 
 @inner
-def _score(lookup: Lookup, queries: Floats, last_page: int, scores: Floats) -> None:
-    planes, width, stride = lookup.planes, lookup.head_width, scores.shape[1]
-    for page in range(0, last_page + 1, 2):
-        left, right = _start(lookup, page, KEYS), _start(lookup, min(page + 1, last_page), KEYS)
-        next_left = _start(lookup, min(page + PREFETCH_PAGES, last_page), KEYS)
-        next_right = _start(lookup, min(page + PREFETCH_PAGES + 1, last_page), KEYS)
-        a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = splat(0.0, LANES)
-        for at in range(width):
-            prefetch(planes, next_left + at * LANES)
-            prefetch(planes, next_right + at * LANES)
-            a, b = load(planes, left + at * LANES, LANES), load(planes, right + at * LANES, LANES)
-            q0, q1 = peek(queries, at), peek(queries, width + at)
-            q2, q3 = peek(queries, 2 * width + at), peek(queries, 3 * width + at)
-            a0, a1, a2, a3 = fma(a, q0, a0), fma(a, q1, a1), fma(a, q2, a2), fma(a, q3, a3)
-            b0, b1, b2, b3 = fma(b, q0, b0), fma(b, q1, b1), fma(b, q2, b2), fma(b, q3, b3)
-        for query, (a, b) in enumerate(((a0, b0), (a1, b1), (a2, b2), (a3, b3))):
-            store(scores, query * stride + page * LANES, a)
-            store(scores, query * stride + page * LANES + LANES, b)
-
-
-@inner
-def _gather(cache: Slots, sequence: int, slot: int, scratch: Scratch, query: int) -> None:
-    """Find the path to `slot`, and bring its scores into position order."""
-    length = slot - cache.lags[locate(cache.tables, sequence, slot)] + 1
-    straight = length
-    while straight > 0 and slot >= straight:
+def _find_path(
+    how: Attention, cache: Slots, rows: Rows, row: int, segment: int, scratch: Scratch, query: int
+) -> int:
+    """Fill in the query's bounds and path. Returns the last slot that it needs, if it needs any."""
+    sequence, slot, position = rows.sequences[row], rows.slots[row], position_of(cache, rows, row)
+    start = max(segment * how.segment, _first_position(how, position))
+    stop, straight = min((segment + 1) * how.segment, position + 1), position + 1
+    while straight > start and slot >= straight:
         straight -= 1
         scratch.paths[query, straight] = slot
         slot -= cache.backs[locate(cache.tables, sequence, slot)]
-    for position in range(straight, length):
-        scratch.weights[query, position] = scratch.weights[query, scratch.paths[query, position]]
-    scratch.spans[query, 0], scratch.spans[query, 1] = straight, length
+    bounds = scratch.bounds[query]
+    bounds[START], bounds[STRAIGHT], bounds[STOP] = start, min(straight, stop), stop
+    return int(scratch.paths[query, stop - 1] if straight < stop else stop - 1)
 
 
 @inner
-def _exponentiate(scores: Floats, start: int, stop: int) -> float:
-    store(scores, stop, splat(-np.inf, LANES))
-    top = largest(scores, start, stop)
-    total = splat(0.0, LANES)
-    for at in range(start, stop, LANES):
-        weights = exp(load(scores, at, LANES) - top)
-        store(scores, at, weights)
-        total = total + weights
-    result: float = sum_lanes(total)
-    return result
+def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> None:
+    """Bring a query's scores into position order, and exponentiate them."""
+    weights, bounds = scratch.weights[query], scratch.bounds[query]
+    for position in range(bounds[STRAIGHT], bounds[STOP]):
+        weights[position] = weights[scratch.paths[query, position]]
+    for position in range(tile_start, bounds[START]):
+        weights[position] = 0  # Another query's window starts earlier. Adding nothing changes no bit.
+    store(weights, bounds[STOP], splat(-np.inf, LANES))
+    top, total = largest(weights, bounds[START], bounds[STOP]), splat(0.0, LANES)
+    for at in range(bounds[START], bounds[STOP], LANES):
+        exponentials = exp(load(weights, at, LANES) - top)
+        store(weights, at, exponentials)
+        total = total + exponentials
+    partial[TOP], partial[TOTAL] = top, sum_lanes(total)
 
 
 @inner
-def _mix_shared(lookup: Lookup, weights: Floats, length: int, column: int, sums: Floats) -> None:
-    """Sum `PAIR` columns of the straight values that all the tile's queries see."""
-    planes, width, stride = lookup.planes, lookup.head_width, weights.shape[1]
-    last_page = (length - 1) // PAGE_SLOTS
-    s0 = s1 = s2 = s3 = splat(0.0, PAIR)
-    for page in range(last_page + 1):
-        values = _start(lookup, page, VALUES) + column
-        ahead = _start(lookup, min(page + 2 * PREFETCH_PAGES, last_page), VALUES) + column
-        for offset in range(min(PAGE_SLOTS, length - page * PAGE_SLOTS)):
-            prefetch(planes, ahead + offset * width)
-            prefetch(planes, ahead + offset * width + LANES)
-            # A narrower head reads on into its neighbour, in lanes that nobody uses.
-            v, at = load(planes, values + offset * width, PAIR), page * PAGE_SLOTS + offset
-            s0, s1 = fma(v, peek(weights, at), s0), fma(v, peek(weights, stride + at), s1)
-            s2, s3 = fma(v, peek(weights, 2 * stride + at), s2), fma(v, peek(weights, 3 * stride + at), s3)
-    for query, total in enumerate((s0, s1, s2, s3)):
-        store(sums, query * sums.shape[1] + column, total)
-
-
-@inner
-def _mix_rest(lookup: Lookup, scratch: Scratch, query: int, start: int, column: int) -> None:
-    """Carry one query's sum on from `start` to the end of its path, and normalise it."""
-    at = query * scratch.sums.shape[1] + column
-    total = load(scratch.sums, at, PAIR)
-    for position in range(start, scratch.spans[query, 1]):
-        slot = position if position < scratch.spans[query, 0] else scratch.paths[query, position]
-        values = _start(lookup, slot // PAGE_SLOTS, VALUES) + slot % PAGE_SLOTS * lookup.head_width
-        total = fma(load(lookup.planes, values + column, PAIR), scratch.weights[query, position], total)
-    store(scratch.sums, at, total / scratch.totals[query])
-
-
-@inner
-def _attend_rows(
+def _attend_tile(
+    how: Attention,
     cache: Slots,
     rows: Rows,
-    plane: int,
     x: Floats,
-    out: Floats,
-    span: tuple[int, int],
-    head: int,
+    task: Task,
+    first: int,
     scratch: Scratch,
+    partials: Floats,
 ) -> None:
-    """For a span of rows of one sequence, all the queries that share one key head."""
-    _, planes, heads, _, part_floats = cache.planes.shape
-    width, sequence, stride = part_floats // PAGE_SLOTS, rows.sequences[span[0]], scratch.weights.shape[1]
-    offset, page_floats = (plane * heads + head) * 2 * part_floats, planes * heads * 2 * part_floats
-    lookup = Lookup(cache.planes, cache.tables[sequence], offset, page_floats, width)
-    group, scale = out.shape[1] // (heads * width), np.float32(1 / np.sqrt(width))
-    for first in range(span[0] * group, span[1] * group, TILE):
-        count, last_slot, shared = min(TILE, span[1] * group - first), 0, stride
-        for query in range(count):
-            row, column = (first + query) // group, (head * group + (first + query) % group) * width
-            last_slot = max(last_slot, rows.slots[row])
-            for at in range(width):
-                scratch.queries[query, at] = peek(x, row * x.shape[1] + column + at) * scale
-        _score(lookup, scratch.queries, last_slot // PAGE_SLOTS, scratch.weights)
-        for query in range(count):
-            _gather(cache, sequence, rows.slots[(first + query) // group], scratch, query)
-            shared = min(shared, scratch.spans[query, 0])
-            stop = query * stride + scratch.spans[query, 1]
-            scratch.totals[query] = _exponentiate(scratch.weights, query * stride, stop)
-        for column in range(0, width, PAIR):
-            _mix_shared(lookup, scratch.weights, shared, column, scratch.sums)
-            for query in range(count):
-                _mix_rest(lookup, scratch, query, shared, column)
-        for query in range(count):
-            row, column = (first + query) // group, (head * group + (first + query) % group) * width
-            for at in range(width):
-                out[row, column + at] = scratch.sums[query, at]
-
-
-@kernel
-def _new_scratch(rows: Rows, head_width: int) -> Scratch:
+    """For up to `QUERIES` of the task's queries, which are numbered row by row."""
+    group, width, bounds = how.heads // how.key_heads, how.head_width, scratch.bounds
+    count = min(QUERIES, task.stop_row * group - first)
+    start = shared = scratch.weights.shape[1]  # All these queries see the same slots from one to the other.
     last_slot = 0
-    for slot in rows.slots:
-        last_slot = max(last_slot, slot)
-    stride = (last_slot // PAIR + 2) * PAIR
-    return Scratch(
-        np.zeros((TILE, head_width), np.float32),
-        np.empty((TILE, stride), np.float32),
-        np.empty((TILE, stride), np.int32),
-        np.empty((TILE, 2), np.int64),
-        np.empty(TILE, np.float32),
-        np.empty((TILE, head_width + PAIR), np.float32),
+    for query in range(count):
+        row, head = (first + query) // group, task.key_head * group + (first + query) % group
+        needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
+        if bounds[query, START] < bounds[query, STOP]:
+            start, shared = min(start, bounds[query, START]), min(shared, bounds[query, STRAIGHT])
+            last_slot = max(last_slot, needed)
+        given, scaled, sums = x[row, head * width :], scratch.queries[query], scratch.sums[query]
+        for at in range(width):
+            scaled[at], sums[at] = given[at] * np.float32(how.scale), 0
+    if start > last_slot:
+        return
+    kv, page_bytes = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0]
+    table = address(cache.tables[rows.sequences[task.first_row]], 0)
+    weights, stride = address(scratch.weights, 0), scratch.weights.strides[0]
+    pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
+    call_tile(
+        how.tiles.score,
+        kv,
+        page_bytes,
+        table,
+        pages[0],
+        pages[1],
+        address(scratch.queries, 0),
+        weights,
+        stride,
     )
+    for query in range(count):
+        if bounds[query, START] < bounds[query, STOP]:
+            _weigh(scratch, query, start, partials[_place(how, task, first + query)])
+    if start < shared:
+        call_tile(
+            how.tiles.mix, kv, page_bytes, table, start, shared, address(scratch.sums, 0), weights, stride
+        )
+    for query in range(count):
+        _finish(
+            how, (kv, page_bytes, table), scratch, query, shared, partials[_place(how, task, first + query)]
+        )
+
+
+@inner
+def _finish(
+    how: Attention, head: tuple[int, int, int], scratch: Scratch, query: int, shared: int, partial: Floats
+) -> None:
+    """Carry one query's sums on, from the slots that it shares to the end of its own path."""
+    bounds, path, sums = scratch.bounds[query], scratch.paths[query], scratch.sums[query]
+    rest = max(shared, bounds[START])
+    for position in range(rest, bounds[STRAIGHT]):
+        path[position] = position
+    if rest < bounds[STOP]:
+        slots, weights = address(path, rest), address(scratch.weights[query], rest)
+        call_tile(
+            how.tiles.mix_path,
+            head[0],
+            head[1],
+            head[2],
+            slots,
+            bounds[STOP] - rest,
+            address(sums, 0),
+            weights,
+        )
+    for at in range(len(sums)):
+        partial[at] = sums[at]
+
+
+@inline
+def _place(how: Attention, task: Task, query: int) -> tuple[int, int, int]:
+    """Of a query's partial result."""
+    group = how.heads // how.key_heads
+    return query // group, task.key_head * group + query % group, task.segment
 
 
 @together
-def _attend_tasks(cache: Slots, rows: Rows, plane: int, x: Floats, out: Floats, tickets: Tickets) -> None:
+def _attend_tasks(
+    how: Attention, cache: Slots, rows: Rows, x: Floats, partials: Floats, last_slot: int, tickets: Tickets
+) -> None:
     """Every thread walks the same list of tasks, and does those whose ticket it draws."""
-    scratch = _new_scratch(rows, cache.planes.shape[4] // PAGE_SLOTS)
-    task, ticket, start = 0, take_ticket(tickets), 0
-    for stop in range(1, len(out) + 1):
-        if stop < min(len(out), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
+    stride = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
+    scratch = Scratch(
+        np.zeros((QUERIES, how.head_width), np.float32),
+        np.empty((QUERIES, stride), np.float32),
+        np.empty((QUERIES, stride), np.int32),
+        np.empty((QUERIES, 3), np.int64),
+        np.zeros((QUERIES, how.head_width), np.float32),
+    )
+    group, ticket, passed, start, lowest, highest = (
+        how.heads // how.key_heads,
+        take_ticket(tickets),
+        0,
+        0,
+        last_slot,
+        0,
+    )
+    for stop in range(1, len(x) + 1):
+        position = position_of(cache, rows, stop - 1)
+        lowest, highest = min(lowest, _first_position(how, position)), max(highest, position)
+        if stop < min(len(x), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
             continue
-        for head in range(cache.planes.shape[2]):
-            if task == ticket:
-                _attend_rows(cache, rows, plane, x, out, (start, stop), head, scratch)
-                ticket = take_ticket(tickets)
-            task += 1
-        start = stop
+        segments = highest // how.segment - lowest // how.segment + 1
+        while ticket < passed + segments * how.key_heads:
+            segment, key_head = divmod(ticket - passed, how.key_heads)
+            task = Task(start, stop, key_head, lowest // how.segment + segment)
+            for first in range(start * group, stop * group, QUERIES):
+                _attend_tile(how, cache, rows, x, task, first, scratch, partials)
+            ticket = take_ticket(tickets)
+        passed, start, lowest, highest = passed + segments * how.key_heads, stop, last_slot, 0
+
+
+@for_each
+def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Floats, out: Floats) -> None:
+    """The segments of one row's queries of one key head. The first segment's sums gather the others'."""
+    (row, key_head), group, width = divmod(index, how.key_heads), how.heads // how.key_heads, how.head_width
+    position = position_of(cache, rows, row)
+    first, stop = _first_position(how, position) // how.segment, position // how.segment + 1
+    for head in range(key_head * group, (key_head + 1) * group):
+        sums = partials[row, head, first]
+        top, total = sums[TOP], sums[TOTAL]
+        for segment in range(first + 1, stop):
+            partial = partials[row, head, segment]
+            new_top = partial[TOP] if partial[TOP] > top else top
+            kept, added = exp_of(top - new_top), exp_of(partial[TOP] - new_top)
+            for at in range(0, width, LANES):
+                store(sums, at, fma(load(partial, at, LANES), added, load(sums, at, LANES) * kept))
+            top, total = new_top, lane(fma(splat(partial[TOTAL], LANES), added, total * kept), 0)
+        result = out[row, head * width :]
+        for at in range(width):
+            result[at] = sums[at] / total
 
 
 @kernel
-def attend(cache: Slots, rows: Rows, plane: int, x: Floats, out: Floats, threads: int) -> None:
+def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, threads: int) -> None:
     """Each row of `x` starts with its queries, as wide as `out`. The rows' own slots are already written."""
-    tickets, seen = np.zeros(1, np.int64), 0
+    last_slot = seen = 0
     for slot in rows.slots:
-        seen += slot
-    worthwhile = seen * out.shape[1] >= THREADED_PRODUCTS
-    _attend_tasks(threads if worthwhile else 1, (cache, rows, plane, x, out, tickets))
+        last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)
+    threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
+    shape = how.heads, last_slot // how.segment + 1, -(-how.head_width // LANES) * LANES + LANES
+    batch = min(
+        len(x), TASK_ROWS * max(1, MAX_PARTIAL_FLOATS // (TASK_ROWS * shape[0] * shape[1] * shape[2]))
+    )
+    partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
+    for start in range(0, len(x), max(1, batch)):
+        stop = min(start + batch, len(x))
+        some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.backs[start:stop])
+        _attend_tasks(threads, (how, cache, some, x[start:stop], partials, last_slot, np.zeros(1, np.int64)))
+        count = (stop - start) * how.key_heads
+        _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))

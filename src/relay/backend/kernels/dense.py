@@ -1,4 +1,4 @@
-"""The kernels that treat each row alone: matrix products, norms and the gate.
+"""Small networks in float32, such as a drafter's: matrix products, norms and the gate.
 
 Each output of a product is one chain of fused multiply-adds in the order of the inputs, so
 tiles and threads may be cut anywhere. Rows given to `rms_norm` and `swiglu` are whole vectors wide.
@@ -9,7 +9,7 @@ from numba.core.registry import cpu_target
 
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import aligned, inline, kernel
-from relay.backend.kernels.maths import silu
+from relay.backend.kernels.rowwise import gate, norm
 from relay.backend.kernels.simd import (
     LANES,
     PAIR,
@@ -21,7 +21,6 @@ from relay.backend.kernels.simd import (
     prefetch,
     splat,
     store,
-    sum_lanes,
 )
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 
@@ -99,27 +98,15 @@ def matmul(x: Floats, packed: Floats, out: Floats, threads: int) -> None:
 
 @kernel
 def rms_norm(x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
-    rows, width = x.shape
-    for row in range(rows):
-        squares = splat(0.0, LANES)
-        for at in range(row * width, (row + 1) * width, LANES):
-            squares = fma(load(x, at, LANES), load(x, at, LANES), squares)
-        scale = 1.0 / np.sqrt(np.float64(sum_lanes(squares)) / width + epsilon)
-        for column in range(0, width, LANES):
-            at = row * width + column
-            store(out, at, load(x, at, LANES) * scale * load(gains, column, LANES))
+    for row in range(len(x)):
+        norm(x, row * x.shape[1], gains, epsilon, out)
 
 
 @kernel
 def swiglu(gate_up: Floats, out: Floats) -> None:
     """Each row of `gate_up` is its gates, then its values."""
-    rows, width = out.shape
-    for row in range(rows):
-        for column in range(0, width, LANES):
-            at = 2 * row * width + column
-            store(
-                out, row * width + column, silu(load(gate_up, at, LANES)) * load(gate_up, at + width, LANES)
-            )
+    for row in range(len(out)):
+        gate(row, gate_up, False, out)
 
 
 @kernel

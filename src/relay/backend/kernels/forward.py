@@ -1,55 +1,129 @@
-"""A step through a range of decoder layers, as one call that never takes the interpreter's lock."""
+"""A step through a range of decoder layers, as one call that never takes the interpreter's lock.
+
+Every architecture is this one layer, with the parts that it does not have left empty.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from relay.backend.interface import PAGE_SLOTS, Floats, Rows
-from relay.backend.kernels.attention import attend
-from relay.backend.kernels.dense import add, matmul, rms_norm, swiglu
+from relay.backend.interface import Floats, Rows
+from relay.backend.kernels.attention import Attention, attend
+from relay.backend.kernels.experts import blend, route
 from relay.backend.kernels.jit import kernel
-from relay.backend.kernels.slots import Slots, link_rows, rotate, write_outputs, write_plane
+from relay.backend.kernels.maths import to_bfloat16
+from relay.backend.kernels.products import Matrices, multiply, plain_routes
+from relay.backend.kernels.rowwise import gate, norm, rotate_heads, row_threads
+from relay.backend.kernels.simd import LANES, load, store
+from relay.backend.kernels.slots import Slots, link_rows, locate, position_of, write_head, write_output
+from relay.backend.kernels.thread_pool import for_each
+
+# A layer's matrices, in order. Those that multiply the same input are neighbours.
+QUERY, KEY, VALUE, ATTENTION_OUT, GATE, UP, DOWN, ROUTER = range(8)
 
 
 class Weights(NamedTuple):
-    """Matrices are packed. All from `attention_gains` on are stacked by layer."""
+    """All from `matrices` on have a row for each layer."""
 
+    attention: Attention  # As in a first layer without a window.
+    window: int
     epsilon: float
+    use_gelu: bool
+    experts_used: int  # Zero for a plain MLP.
+    normalised_experts: bool
     rotary: Floats
+    window_rotary: Floats
+    matrices: Matrices
+    windowed: NDArray[np.bool_]
     attention_gains: Floats
-    qkv: Floats
-    qkv_bias: Floats  # [layer, 1, column]
-    attention_out: Floats
+    qkv_bias: Floats
+    query_gains: Floats
+    key_gains: Floats
+    post_attention_gains: Floats
     mlp_gains: Floats
-    gate_up: Floats
-    down: Floats
+    post_mlp_gains: Floats
+
+
+@for_each
+def _norm(row: int, x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
+    norm(x, row * x.shape[1], gains, epsilon, out)
+
+
+@for_each
+def _gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
+    gate(row, gate_up, use_gelu, out)
+
+
+@for_each
+def _add(row: int, x: Floats, change: Floats, gains: Floats, epsilon: float, rounded: bool) -> None:
+    """`x += change`, which is normed first if there are gains."""
+    start = row * x.shape[1]
+    if len(gains):
+        norm(change, start, gains, epsilon, change)
+    for at in range(start, start + x.shape[1], LANES):
+        total = load(x, at, LANES) + load(change, at, LANES)
+        store(x, at, to_bfloat16(total) if rounded else total)
+
+
+@for_each
+def _store_keys(row: int, weights: Weights, layer: int, cache: Slots, rows: Rows, qkv: Floats) -> None:
+    """Bias, norm and rotate a row's queries and keys, and write its keys and values to its slot."""
+    how, own, bias = weights.attention, qkv[row], weights.qkv_bias[layer]
+    width, turned = how.head_width, how.heads + how.key_heads
+    for at in range(len(bias)):
+        own[at] += bias[at]
+    for head in range(turned if weights.query_gains.shape[1] else 0):
+        gains = weights.query_gains[layer] if head < how.heads else weights.key_gains[layer]
+        norm(qkv, row * len(own) + head * width, gains, weights.epsilon, qkv)
+    rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
+    rotate_heads(qkv, row, turned, rotary, position_of(cache, rows, row))
+    page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+    for head in range(how.key_heads):
+        keys, values = (how.heads + head) * width, (turned + head) * width
+        place = layer * how.key_heads + head
+        write_head(cache, page, offset, place, own[keys : keys + width], own[values : values + width])
 
 
 @kernel
 def forward(weights: Weights, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
     """Turn the rows' inputs `x` into their outputs."""
-    count, width = x.shape
-    query_width, mlp_width = weights.attention_out.shape[2], weights.down.shape[2]
-    turned_heads = query_width // (cache.planes.shape[4] // PAGE_SLOTS) + cache.planes.shape[2]
-    normed = np.empty((count, width), np.float32)
-    change = np.empty((count, width), np.float32)
-    qkv = np.empty((count, weights.qkv_bias.shape[2]), np.float32)
-    mixed = np.empty((count, query_width), np.float32)
-    gate_up = np.empty((count, 2 * mlp_width), np.float32)
-    gated = np.empty((count, mlp_width), np.float32)
+    (count, width), shape, epsilon, first = x.shape, weights.attention, weights.epsilon, weights.matrices[0]
+    routed, mlp_width = count * max(1, weights.experts_used), first[GATE]["outputs"]
+    normed, change = np.empty((count, width), np.float32), np.empty((count, width), np.float32)
+    qkv = np.empty((count, (shape.heads + 2 * shape.key_heads) * shape.head_width), np.float32)
+    mixed = np.empty((count, shape.heads * shape.head_width), np.float32)
+    scores = np.empty((count, first[ROUTER]["outputs"]), np.float32)
+    gate_up, gated = np.empty((routed, 2 * mlp_width), np.float32), np.empty((routed, mlp_width), np.float32)
+    from_experts = np.empty((count * weights.experts_used, width), np.float32)
+    plain, few = plain_routes(count), row_threads(x, threads)
     link_rows(cache, rows, len(weights.rotary))
-    for layer in range(len(weights.qkv)):
-        rms_norm(x, weights.attention_gains[layer], weights.epsilon, normed)
-        matmul(normed, weights.qkv[layer], qkv, threads)
-        add(qkv, weights.qkv_bias[layer])
-        rotate(cache, rows, weights.rotary, qkv, turned_heads)
-        write_plane(cache, rows, layer, qkv)
-        attend(cache, rows, layer, qkv, mixed, threads)
-        matmul(mixed, weights.attention_out[layer], change, threads)
-        add(x, change)
-        rms_norm(x, weights.mlp_gains[layer], weights.epsilon, normed)
-        matmul(normed, weights.gate_up[layer], gate_up, threads)
-        swiglu(gate_up, gated)
-        matmul(gated, weights.down[layer], change, threads)
-        add(x, change)
-    write_outputs(cache, rows, x)
+    for layer in range(len(weights.matrices)):
+        matrices, window = (
+            weights.matrices[layer],
+            weights.window if weights.windowed[layer] else shape.window,
+        )
+        how = Attention(*shape[:-2], window, layer * shape.key_heads)
+        _norm(few, count, (x, weights.attention_gains[layer], epsilon, normed))
+        multiply(matrices[QUERY:ATTENTION_OUT], normed, plain, qkv, threads)
+        _store_keys(row_threads(qkv, threads), count, (weights, layer, cache, rows, qkv))
+        attend(how, cache, rows, qkv, mixed, threads)
+        multiply(matrices[ATTENTION_OUT:GATE], mixed, plain, change, threads)
+        _add(few, count, (x, change, weights.post_attention_gains[layer], epsilon, False))
+        _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
+        if weights.experts_used:
+            multiply(matrices[ROUTER:], normed, plain, scores, threads)
+            choices, into, within = route(scores, weights.experts_used, weights.normalised_experts, threads)
+            multiply(matrices[GATE:DOWN], normed, into, gate_up, threads)
+            _gate(row_threads(gate_up, threads), routed, (gate_up, weights.use_gelu, gated))
+            multiply(matrices[DOWN:ROUTER], gated, within, from_experts, threads)
+            blend(choices, from_experts, change, threads)
+        else:
+            multiply(matrices[GATE:DOWN], normed, plain, gate_up, threads)
+            _gate(row_threads(gate_up, threads), count, (gate_up, weights.use_gelu, gated))
+            multiply(matrices[DOWN:ROUTER], gated, plain, change, threads)
+        # A range may end after any layer, so every layer rounds its output as the wire would.
+        _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
+    for row in range(count):
+        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+        write_output(cache, page, offset, x[row])

@@ -1,5 +1,7 @@
 """Our own `exp` and `log` on vectors, since libm's differ between machines. Coefficients are Cephes'."""
 
+from typing import Any
+
 import numpy as np
 
 from relay.backend.interface import Floats
@@ -10,6 +12,7 @@ from relay.backend.kernels.simd import (
     fma,
     from_bits,
     if_above,
+    lane,
     load,
     max_lanes,
     maximum,
@@ -24,6 +27,8 @@ LOG2_E = 1.44269504088896341
 ROUNDER = 1.5 * 2**23  # Adding it rounds to a whole number, which the low bits then hold.
 EXP_RANGE = 87.0
 ONE_BITS, SQRT_HALF_BITS = 0x3F800000, 0x3F3504F3
+INFINITY_BITS, NAN_BITS, LARGEST_FLOAT16_BITS = 0x7F800000, 0x7FC00000, 0x477FE000
+GELU_SLOPE = 1.5957691216057308  # The square root of 8 / pi.
 
 
 @inline
@@ -52,6 +57,38 @@ def log(x: Vector) -> Vector:
 @inline
 def silu(x: Vector) -> Vector:
     return x / (exp(minimum(EXP_RANGE, 0.0 - x)) + 1.0)
+
+
+@inline
+def gelu(x: Vector) -> Vector:
+    """The approximation by `tanh`, which is a sigmoid of a cubic."""
+    return x / (exp(minimum(EXP_RANGE, fma(x * x, 0.044715, 1.0) * x * -GELU_SLOPE)) + 1.0)
+
+
+@inline
+def exp_of(x: float) -> float:
+    result: float = lane(exp(splat(x, LANES)), 0)
+    return result
+
+
+@inline
+def to_bfloat16(x: Vector) -> Vector:
+    """The nearest, with ties to even, still as float32. What is not finite becomes a NaN."""
+    bits = to_bits(x)
+    rounded = (bits + 0x7FFF + ((bits >> 16) & 1)) & 0xFFFF0000
+    return from_bits(if_above(INFINITY_BITS, bits & 0x7FFFFFFF, rounded, NAN_BITS))
+
+
+@inline
+def float16_bits(x: float) -> np.uint16:
+    """Of the nearest finite float16, with ties to even. What is not finite becomes a NaN."""
+    bits = np.int64(np.float32(x).view(np.uint32))
+    size: Any = min(bits & 0x7FFFFFFF, LARGEST_FLOAT16_BITS)
+    normal = (size + 0xFFF + (size >> 13 & 1) - (112 << 23)) >> 13
+    # Adding a half leaves just the bits that a subnormal float16 has.
+    tiny = np.int64(np.float32(abs(np.float32(x)) + np.float32(0.5)).view(np.uint32)) - (126 << 23)
+    finite = (normal if size >= 113 << 23 else tiny) | bits >> 16 & 0x8000
+    return np.uint16(finite if bits & 0x7FFFFFFF < INFINITY_BITS else 0x7E00)
 
 
 @inline

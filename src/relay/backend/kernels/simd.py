@@ -104,7 +104,8 @@ def _retyped(instruction: str, element: Any) -> Callable[..., Any]:
 
 
 def _if_above(builder: Any, a: Any, b: Any, then: Any, otherwise: Any) -> Any:
-    return builder.select(builder.fcmp_ordered(">", a, b), then, otherwise)
+    compare = builder.fcmp_ordered if a.type.element == _FLOAT else builder.icmp_signed
+    return builder.select(compare(">", a, b), then, otherwise)
 
 
 def _fma(builder: Any, a: Any, b: Any, c: Any) -> Any:
@@ -127,6 +128,8 @@ minimum = _operation(2, lambda builder, a, b: _if_above(builder, b, a, a, b))  #
 to_bits = _operation(1, _retyped("bitcast", _INT), types.int32)
 from_bits = _operation(1, _retyped("bitcast", _FLOAT), types.float32)
 to_float = _operation(1, _retyped("sitofp", _FLOAT), types.float32)
+low_bytes = _operation(1, _retyped("trunc", ir.IntType(8)), types.uint8)
+low_halves = _operation(1, _retyped("trunc", ir.IntType(16)), types.uint16)
 
 
 @intrinsic
@@ -156,6 +159,39 @@ def peek(typing: Any, array: Any, index: Any) -> Any:
 
 
 @intrinsic
+def peek_as(typing: Any, array: Any, index: Any, number: Any) -> Any:
+    """A number of any type, such as `np.uint16`, that starts at this element."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = context.get_value_type(signature.return_type).as_pointer()
+        return builder.load(builder.bitcast(_address(context, builder, signature, arguments), pointer))
+
+    return number.instance_type(array, types.intp, number), emit
+
+
+@intrinsic
+def address(typing: Any, array: Any, index: Any) -> Any:
+    """For a tile. It does not keep the array alive, so only an `inner` function may take one."""
+
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(_address(context, builder, signature, arguments), ir.IntType(64))
+
+    return types.int64(array, types.intp), emit
+
+
+@intrinsic
+def call_tile(typing: Any, *arguments: Any) -> Any:
+    """Takes its address, and then its arguments."""
+
+    def emit(context: Any, builder: Any, signature: Any, packed: Any) -> None:
+        tile, *values = cgutils.unpack_tuple(builder, packed[0])
+        function = ir.FunctionType(ir.VoidType(), [value.type for value in values])
+        builder.call(builder.inttoptr(tile, function.as_pointer()), values)
+
+    return types.none(types.StarArgTuple([types.int64] * len(arguments))), emit
+
+
+@intrinsic
 def load(typing: Any, array: Any, index: Any, lanes: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = context.get_value_type(signature.return_type).as_pointer()
@@ -168,9 +204,11 @@ def load(typing: Any, array: Any, index: Any, lanes: Any) -> Any:
 
 @intrinsic
 def store(typing: Any, array: Any, index: Any, vector: Any) -> Any:
+    """A vector or a number, of any type."""
+
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        address = _address(context, builder, signature, arguments)
-        builder.store(arguments[2], builder.bitcast(address, arguments[2].type.as_pointer()), align=4)
+        at = _address(context, builder, signature, arguments)
+        builder.store(arguments[2], builder.bitcast(at, arguments[2].type.as_pointer()), align=1)
 
     return types.none(array, types.intp, vector), emit
 
@@ -183,8 +221,8 @@ def lane(typing: Any, vector: Any, index: Any) -> Any:
 @intrinsic
 def prefetch(typing: Any, array: Any, index: Any) -> Any:
     def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        address = builder.bitcast(_address(context, builder, signature, arguments), cgutils.voidptr_t)
-        _call(builder, "llvm.prefetch.p0", ir.VoidType(), address, _INT(0), _INT(2), _INT(1))
+        at = builder.bitcast(_address(context, builder, signature, arguments), cgutils.voidptr_t)
+        _call(builder, "llvm.prefetch.p0", ir.VoidType(), at, _INT(0), _INT(2), _INT(1))
 
     return types.none(array, types.intp), emit
 
@@ -202,5 +240,5 @@ def _reduction(combine: Callable[..., Any]) -> Callable[..., Any]:
     return intrinsic(lambda typing, vector: (vector.element(vector), emit))
 
 
-sum_lanes = _reduction(ir.IRBuilder.fadd)
+sum_lanes = _reduction(_arithmetic("fadd", "add"))
 max_lanes = _reduction(lambda builder, a, b: _if_above(builder, a, b, a, b))

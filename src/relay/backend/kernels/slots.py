@@ -1,20 +1,28 @@
-"""The cache's layout in memory, and the kernels that write and move its slots."""
+"""The KV cache's layout in memory, and the kernels that write and move its slots."""
 
 from typing import NamedTuple
 
-from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
-from relay.backend.kernels.jit import inline, kernel
+import numpy as np
 
-VALUES, KEYS = 0, 1
+from relay.backend.formats import Bytes
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
+from relay.backend.kernels.jit import inline, inner, kernel
+from relay.backend.kernels.maths import float16_bits
+from relay.backend.kernels.rowwise import rotate_heads
+from relay.backend.kernels.simd import LANES, load, low_halves, peek_as, store, to_bits
+from relay.backend.tiles.attention import KEYS as KEYS
+from relay.backend.tiles.attention import VALUES as VALUES
 
 
 class Slots(NamedTuple):
-    """A range's cache, as kernels see it. A *plane* is one layer's keys and values, or a drafter's."""
+    """A range's KV cache, as kernels see it."""
 
-    # [page, plane, head, VALUES or KEYS, PAGE_SLOTS * head width]. Values lie slot by slot. Keys lie
-    # dimension by dimension, so that one vector scores a page.
-    planes: Floats
-    outputs: Floats  # [page, slot, width]
+    # [page, layer * key heads + head, VALUES or KEYS, the bytes of PAGE_SLOTS * head width numbers].
+    # Values lie slot by slot. Keys lie dimension by dimension, so that one vector scores a page.
+    kv: Bytes
+    outputs: Bytes  # [page, slot, the row as it goes on the wire]
+    number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
+    planes: Floats  # A drafter's: [page, plane, head, VALUES or KEYS, PAGE_SLOTS * head width]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when it is straight.
     backs: Ints  # [page, slot]
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
@@ -39,51 +47,78 @@ def link_rows(cache: Slots, rows: Rows, context: int) -> None:
         cache.backs[locate(cache.tables, sequence, slot)] = back
 
 
+@inline
+def position_of(cache: Slots, rows: Rows, row: int) -> int:
+    position: int = rows.slots[row] - cache.lags[locate(cache.tables, rows.sequences[row], rows.slots[row])]
+    return position
+
+
 @kernel
 def rotate(cache: Slots, rows: Rows, rotary: Floats, x: Floats, heads: int) -> None:
     """Turn the first `heads` heads of each row of `x` by the row's position."""
-    half = rotary.shape[2]
     for row in range(len(x)):
-        position = rows.slots[row] - cache.lags[locate(cache.tables, rows.sequences[row], rows.slots[row])]
-        for head in range(heads):
-            for pair in range(half):
-                at = 2 * half * head + pair
-                cos, sin = rotary[position, 0, pair], rotary[position, 1, pair]
-                a, b = x[row, at], x[row, at + half]
-                x[row, at], x[row, at + half] = a * cos - b * sin, b * cos + a * sin
+        rotate_heads(x, row, heads, rotary, position_of(cache, rows, row))
+
+
+@inner
+def write_head(cache: Slots, page: int, offset: int, head: int, keys: Floats, values: Floats) -> None:
+    to_keys, to_values, width = cache.kv[page, head, KEYS], cache.kv[page, head, VALUES], len(keys)
+    if cache.number_bytes == 2:
+        for at in range(width):
+            store(to_keys, 2 * (at * PAGE_SLOTS + offset), float16_bits(keys[at]))
+        for at in range(width):
+            store(to_values, 2 * (offset * width + at), float16_bits(values[at]))
+    else:
+        for at in range(width):
+            store(to_keys, 4 * (at * PAGE_SLOTS + offset), keys[at])
+            store(to_values, 4 * (offset * width + at), values[at])
+
+
+@inner
+def write_output(cache: Slots, page: int, offset: int, row: Floats) -> None:
+    out = cache.outputs[page, offset]
+    for at in range(0, len(row), LANES):
+        if cache.number_bytes == 2:
+            store(out, 2 * at, low_halves(to_bits(load(row, at, LANES)) >> 16))
+        else:
+            store(out, 4 * at, load(row, at, LANES))
+
+
+@inner
+def read_output(cache: Slots, page: int, offset: int, out: Floats) -> None:
+    """What the range returned for this slot."""
+    stored = cache.outputs[page, offset]
+    for at in range(len(out)):
+        if cache.number_bytes == 2:
+            store(out, at, np.uint32(peek_as(stored, 2 * at, np.uint16) << 16))
+        else:
+            out[at] = peek_as(stored, 4 * at, np.float32)
+
+
+@inner
+def _move_head(old: Bytes, old_offset: int, new: Bytes, offset: int, size: int) -> None:
+    """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
+    width = new.shape[1] // (PAGE_SLOTS * size)
+    for at in range(width):
+        old_key, key = size * (at * PAGE_SLOTS + old_offset), size * (at * PAGE_SLOTS + offset)
+        old_value, value = size * (old_offset * width + at), size * (offset * width + at)
+        if size == 2:
+            store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint16))
+            store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint16))
+        else:
+            store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint32))
+            store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint32))
 
 
 @kernel
-def write_plane(cache: Slots, rows: Rows, plane: int, x: Floats) -> None:
-    """Each row of `x` ends with its keys, then its values."""
-    heads, head_width = cache.planes.shape[2], cache.planes.shape[4] // PAGE_SLOTS
-    for row in range(len(x)):
-        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-        for head in range(heads):
-            keys, values = (
-                x.shape[1] - (2 * heads - head) * head_width,
-                x.shape[1] - (heads - head) * head_width,
-            )
-            for at in range(head_width):
-                cache.planes[page, plane, head, KEYS, at * PAGE_SLOTS + offset] = x[row, keys + at]
-                cache.planes[page, plane, head, VALUES, offset * head_width + at] = x[row, values + at]
-
-
-@kernel
-def write_outputs(cache: Slots, rows: Rows, x: Floats) -> None:
-    for row in range(len(x)):
-        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-        for at in range(x.shape[1]):
-            cache.outputs[page, offset, at] = x[row, at]
-
-
-@kernel
-def straighten(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
+def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
     """Move the slots `moved` to their positions, which run from `start`."""
     planes, head_width = cache.planes, cache.planes.shape[4] // PAGE_SLOTS
     for index in range(len(moved)):
         page, offset = locate(cache.tables, sequence, start + index)
         old_page, old_offset = locate(cache.tables, sequence, moved[index])
+        for head in range(cache.kv.shape[1]):
+            _move_head(cache.kv[old_page, head], old_offset, cache.kv[page, head], offset, cache.number_bytes)
         for plane in range(planes.shape[1]):
             for head in range(planes.shape[2]):
                 for at in range(head_width):
@@ -91,6 +126,6 @@ def straighten(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
                     value = planes[old_page, plane, head, VALUES, old_offset * head_width + at]
                     planes[page, plane, head, KEYS, at * PAGE_SLOTS + offset] = key
                     planes[page, plane, head, VALUES, offset * head_width + at] = value
-        for at in range(cache.outputs.shape[2]):
-            cache.outputs[page, offset, at] = cache.outputs[old_page, old_offset, at]
+        for at in range(0, cache.outputs.shape[2], LANES):
+            store(cache.outputs[page, offset], at, load(cache.outputs[old_page, old_offset], at, LANES))
         cache.lags[page, offset], cache.backs[page, offset] = 0, 1

@@ -9,7 +9,8 @@ Helpers live in compiled code and never take the interpreter's lock. Between ste
 
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import llvmlite.binding
@@ -19,7 +20,7 @@ from numba import types
 from numba.core import cgutils
 from numpy.typing import NDArray
 
-from relay.backend.kernels.jit import intrinsic, kernel
+from relay.backend.kernels.jit import inline, inner, intrinsic, kernel
 
 Tickets = NDArray[np.int64]  # One counter, from which threads take the numbers of their tasks.
 
@@ -31,7 +32,7 @@ JOIN_SPINS = 200_000  # After these, the helper being waited for has probably lo
 TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS = range(6)
 ASLEEP, DOORBELL = 8, 8 + MAX_THREADS
 
-_BOARD_SYMBOL = "relay_crew_board"
+_BOARD_SYMBOL = "relay_thread_pool_board"
 _WORD = ir.IntType(64)
 _JOB = ir.FunctionType(ir.IntType(1), [cgutils.voidptr_t])  # Returns whether it succeeded.
 
@@ -73,29 +74,63 @@ def together(tasks: Callable[..., None]) -> Callable[[int, tuple[Any, ...]], Non
         dispatcher.compile(arguments.types)
 
         def emit(context: Any, builder: Any, signature: Any, values: Any) -> None:
-            job = _define_job(context, builder.module, dispatcher.overloads[arguments.types], values[1].type)
-            addresses = [
-                builder.ptrtoint(at, _WORD) for at in (job, cgutils.alloca_once_value(builder, values[1]))
-            ]
-            context.compile_internal(builder, _lead, types.none(*[types.int64] * 3), [values[0], *addresses])
+            with _job(context, builder, values[0], values[1]) as (job, shared):
+                unpacked = cgutils.unpack_tuple(job, job.load(shared))
+                job.ret(_call(context, job, dispatcher.overloads[arguments.types], unpacked))
 
         return types.none(types.int64, arguments), emit
 
     return intrinsic(define)
 
 
-def _define_job(context: Any, module: Any, compiled: Any, arguments_type: Any) -> Any:
-    """A plain function that calls `compiled` on the tuple at an address."""
+def for_each(task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]], None]:
+    """Makes `task(threads, count, arguments)`, for kernels to call.
+
+    It runs `task(index, *arguments)`, compiled as `inner`, for each index below `count`.
+    """
+    dispatcher: Any = inner(task)
+
+    def define(typing: Any, threads: Any, count: Any, arguments: Any) -> Any:
+        signature = (types.int64, *arguments.types)
+        dispatcher.compile(signature)
+
+        def emit(context: Any, builder: Any, _: Any, values: Any) -> None:
+            work = cgutils.make_anonymous_struct(
+                builder, [cgutils.alloca_once_value(builder, _WORD(0)), *values[1:]]
+            )
+            with _job(context, builder, values[0], work) as (job, shared):
+                tickets, stop, packed = cgutils.unpack_tuple(job, job.load(shared))
+                job.branch(again := job.append_basic_block())
+                job.position_at_end(again)
+                index = job.atomic_rmw("add", tickets, _WORD(1), "monotonic")
+                with job.if_then(job.icmp_signed(">=", index, stop)):
+                    job.ret(cgutils.true_bit)
+                _call(
+                    context, job, dispatcher.overloads[signature], [index, *cgutils.unpack_tuple(job, packed)]
+                )
+                job.branch(again)
+
+        return types.none(types.int64, types.int64, arguments), emit
+
+    return intrinsic(define)
+
+
+@contextmanager
+def _job(context: Any, builder: Any, threads: Any, shared: Any) -> Iterator[tuple[Any, Any]]:
+    """Yields a builder for a function that the threads then run, and its pointer to the value `shared`."""
+    function = ir.Function(builder.module, _JOB, builder.module.get_unique_name("job"))
+    function.linkage = "internal"
+    job = ir.IRBuilder(function.append_basic_block())
+    yield job, job.bitcast(function.args[0], shared.type.as_pointer())
+    addresses = [builder.ptrtoint(at, _WORD) for at in (function, cgutils.alloca_once_value(builder, shared))]
+    context.compile_internal(builder, _lead, types.none(*[types.int64] * 3), [threads, *addresses])
+
+
+def _call(context: Any, builder: Any, compiled: Any, arguments: list[Any]) -> Any:
+    """Yields whether it succeeded."""
     context.add_linking_libs([compiled.library])
-    job = ir.Function(module, _JOB, module.get_unique_name("job"))
-    job.linkage = "internal"
-    builder = ir.IRBuilder(job.append_basic_block())
-    arguments = cgutils.unpack_tuple(
-        builder, builder.load(builder.bitcast(job.args[0], arguments_type.as_pointer()))
-    )
     status, _ = context.call_internal_no_propagate(builder, compiled.fndesc, compiled.signature, arguments)
-    builder.ret(status.is_ok)
-    return job
+    return status.is_ok
 
 
 @intrinsic
@@ -108,12 +143,20 @@ def _run_job(typing: Any, job: Any, arguments: Any) -> Any:
 
 
 @intrinsic
-def take_ticket(typing: Any, tickets: Any) -> Any:
+def take_tickets(typing: Any, tickets: Any, count: Any) -> Any:
+    """Returns the first of them."""
+
     def emit(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         counter = context.make_array(tickets)(context, builder, values[0]).data
-        return builder.atomic_rmw("add", counter, _WORD(1), "monotonic")
+        return builder.atomic_rmw("add", counter, values[1], "monotonic")
 
-    return types.int64(tickets), emit
+    return types.int64(tickets, types.int64), emit
+
+
+@inline
+def take_ticket(tickets: Tickets) -> int:
+    first: int = take_tickets(tickets, 1)
+    return first
 
 
 def _slot(builder: Any, index: Any) -> Any:

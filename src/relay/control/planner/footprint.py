@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from relay.model.checkpoint import Checkpoint, slot_bytes
+from relay.backend.footprint import end_bytes, layer_bytes, slot_bytes
+from relay.model.checkpoint import Checkpoint
 from relay.speculation.interface import MAX_PLANES
 
 PROCESS_BYTES = 400 * 10**6
@@ -43,13 +44,14 @@ class Footprint(NamedTuple):
 
 def footprint_of(checkpoint: Checkpoint) -> Footprint:
     config = checkpoint.config
-    table_bytes = 4 * config.vocabulary * config.width
-    layer_slot_bytes = slot_bytes(config, 2) - slot_bytes(config, 1)
+    embedding_bytes, output_bytes = end_bytes(checkpoint)
+    # From one layer to three, since a page's count of heads is rounded up to an odd number.
+    layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
     return Footprint(
-        layer_bytes=(4 * config.layer_weights,) * config.layers,
+        layer_bytes=tuple(layer_bytes(checkpoint, layer) for layer in range(config.layers)),
         layer_slot_bytes=layer_slot_bytes,
-        stage_slot_bytes=slot_bytes(config, 1) - layer_slot_bytes,
+        stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes,
         process_bytes=PROCESS_BYTES,
-        first=End(2 * table_bytes, slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1)),
-        last=End(table_bytes),
+        first=End(embedding_bytes + output_bytes, slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1)),
+        last=End(output_bytes),
     )

@@ -8,6 +8,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from relay.backend import tensors
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.sampler import Sampler
 from relay.model.checkpoint import Checkpoint
@@ -37,7 +38,7 @@ class Trials(NamedTuple):
 class Examiner:
     def __init__(self, checkpoint: Checkpoint, network: Network) -> None:
         self._network, self._sampler = network, Sampler(checkpoint)
-        self._embedding = normed(torch.tensor(checkpoint.embedding()))
+        self._embedding = normed(torch.tensor(tensors.embedding(checkpoint)))
 
     @torch.no_grad()
     def examine(self, sample: Sample, rng: np.random.Generator) -> tuple[Trials, Trials]:

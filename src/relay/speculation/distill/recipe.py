@@ -15,7 +15,7 @@ import torch
 from msgspec.structs import replace
 
 from relay.backend.kernels.simd import LANES
-from relay.backend.layers import warm
+from relay.backend.probe import warm
 from relay.errors import UserError
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.speculation.distill.calibration import Examiner, Trials, calibrate

@@ -11,9 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 from safetensors.numpy import load_file, save_file
 
+from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange
-from relay.model.checkpoint import Checkpoint, slot_bytes
+from relay.model.checkpoint import Checkpoint
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.parts import normed
 

@@ -3,6 +3,7 @@
 import torch
 from torch import Tensor
 
+from relay.backend import tensors
 from relay.model.checkpoint import Checkpoint
 from relay.speculation.distill.agreement import replace_by_gradient
 from relay.speculation.distill.lessons import ROWS, Lesson
@@ -23,8 +24,10 @@ def training_dtype() -> torch.dtype:
 class Teacher:
     def __init__(self, checkpoint: Checkpoint, token_counts: Tensor) -> None:
         self._dtype, self._popularity = training_dtype(), token_counts + 0.5
-        self._embedding = normed(torch.tensor(checkpoint.embedding()))
-        self._matrix = torch.tensor(checkpoint.output_matrix() * checkpoint.output_gains()).to(self._dtype)
+        self._embedding = normed(torch.tensor(tensors.embedding(checkpoint)))
+        self._matrix = torch.tensor(tensors.output_matrix(checkpoint) * tensors.output_gains(checkpoint)).to(
+            self._dtype
+        )
 
     def teach(self, network: Network, lesson: Lesson, temperature: float) -> float:
         """Add to the network's gradients, and return the early head's mean agreement with the model."""

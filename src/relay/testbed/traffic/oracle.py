@@ -16,6 +16,7 @@ from rich.console import Console
 from rich.progress import track
 
 from relay.backend.interface import Sampling
+from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
@@ -53,7 +54,7 @@ class Oracle:
         missing = {_key(request): request for request in requests if not self._knows(request)}
         if not missing:
             return
-        with closing(_open_cache(self._checkpoint.fingerprint())) as cache:
+        with closing(_open_cache(fingerprint(self._checkpoint))) as cache:
             for key in missing:
                 for (tokens,) in cache.execute("SELECT tokens FROM answers WHERE key = ?", (key,)):
                     self._answers[key] = msgspec.json.decode(tokens)

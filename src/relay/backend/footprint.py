@@ -1,0 +1,67 @@
+"""How much memory a range of layers takes, and its rows on the wire. Planners use this: it needs no Numba."""
+
+import math
+
+from relay.backend.formats import PANEL, panel_bytes
+from relay.model.checkpoint import Checkpoint
+from relay.model.config import EMBEDDING, Config
+
+# Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
+MAX_FLOAT32_WIDTH = 128
+
+
+def is_16_bit(config: Config) -> bool:
+    """Whether rows between layers are bfloat16, and the KV cache float16."""
+    return config.width > MAX_FLOAT32_WIDTH
+
+
+def number_bytes(config: Config) -> int:
+    return 2 if is_16_bit(config) else 4
+
+
+def row_bytes(config: Config) -> int:
+    return config.width * number_bytes(config)
+
+
+def page_heads(config: Config, layer_count: int) -> int:
+    """The key heads that a page has room for, over all its layers.
+
+    In a wide model it is odd. Otherwise one head's pages lie a power of two apart, and evict each other
+    from the processor's cache.
+    """
+    return layer_count * config.key_heads | is_16_bit(config)
+
+
+def slot_bytes(config: Config, layer_count: int, extra_planes: int = 0) -> int:
+    """What one cached row takes in a range of layers: keys, values, its output and its place in the tree."""
+    kv_bytes = page_heads(config, layer_count) * 2 * config.head_width * number_bytes(config)
+    return kv_bytes + row_bytes(config) + 4 * (2 + extra_planes * 2 * config.key_width)
+
+
+def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:
+    """Its weights. In a quantized file, layers differ."""
+    return sum(packed_bytes(checkpoint, f"blk.{layer}.{name}") for name in checkpoint.config.layer_shapes)
+
+
+def end_bytes(checkpoint: Checkpoint) -> tuple[int, int]:
+    """The embedding, if all its rows come to be used; and the output matrix."""
+    return checkpoint.tensors[EMBEDDING].size_bytes, packed_bytes(checkpoint, checkpoint.config.output_name)
+
+
+def model_bytes(checkpoint: Checkpoint) -> int:
+    layers = range(checkpoint.config.layers)
+    return sum(end_bytes(checkpoint)) + sum(layer_bytes(checkpoint, layer) for layer in layers)
+
+
+def multiplied_weights(config: Config) -> int:
+    """Those of one layer that one row is multiplied by. The output matrix has `vocabulary * width`."""
+    idle_experts = config.experts.count - config.experts.used if config.experts else 0
+    return config.layer_weights - idle_experts * 3 * config.width * config.mlp_width
+
+
+def packed_bytes(checkpoint: Checkpoint, name: str) -> int:
+    tensor = checkpoint.tensors[name]
+    if len(tensor.shape) == 1:
+        return 4 * tensor.shape[0]
+    *experts, outputs, inputs = tensor.shape
+    return math.prod(experts) * -(-outputs // PANEL) * panel_bytes(tensor.kind, inputs)

@@ -1,0 +1,163 @@
+"""Matrix products, with weights of any stored type: rounds the inputs, and shares the tiles out to threads.
+
+For quantized weights, each block of 32 inputs is rounded to int8 on a scale of its own. That looks at no
+other row, and a tile computes each output alone, so rows, tiles and threads may be cut anywhere.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.formats import BLOCK, PANEL, Bytes
+from relay.backend.interface import Floats, Ints
+from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.maths import ROUNDER
+from relay.backend.kernels.rowwise import row_threads
+from relay.backend.kernels.simd import (
+    LANES,
+    address,
+    call_tile,
+    load,
+    low_bytes,
+    max_lanes,
+    maximum,
+    store,
+    sum_lanes,
+    to_bits,
+)
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
+from relay.backend.tiles.products import HALF_STARTS, INPUT_BLOCK_BYTES, SCALE, START_OFFSET, SUM
+
+MATRIX = np.dtype(
+    [(name, "i8") for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized")]
+)
+Matrices = NDArray[np.void]
+
+ROUNDER_BITS = int(np.float32(ROUNDER).view(np.int32))
+SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
+RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
+MAX_TILE_ROWS = 8
+MAX_CLAIM_BYTES = 2**19
+# Below this many multiply-adds, waking threads costs more than it saves.
+THREADED_PRODUCTS = 4_000_000
+FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
+
+
+class Routes(NamedTuple):
+    """Which rows meet which expert's matrix. A plain matrix is expert 0."""
+
+    sources: Ints  # For each row of the output, its row of the input.
+    runs: Ints  # [run, (expert, start, stop)], over the output's rows. None is longer than `RUN_ROWS`.
+
+
+@kernel
+def routes_by_expert(starts: Ints) -> Routes:
+    """Rows that are already in the order of their experts, and go from each start to the next."""
+    runs, count = np.empty((len(starts) + starts[-1] // RUN_ROWS, 3), np.int32), 0
+    for expert in range(len(starts) - 1):
+        for start in range(starts[expert], starts[expert + 1], RUN_ROWS):
+            runs[count, 0], runs[count, 1] = expert, start
+            runs[count, 2] = min(start + RUN_ROWS, starts[expert + 1])
+            count += 1
+    sources = np.empty(starts[-1], np.int32)
+    for row in range(len(sources)):
+        sources[row] = row
+    return Routes(sources, runs[:count])
+
+
+@for_each
+def _quantize(row: int, x: Floats, out: Bytes) -> None:
+    for block in range(x.shape[1] // BLOCK):
+        at, to = row * x.shape[1] + block * BLOCK, row * out.shape[1] + block * INPUT_BLOCK_BYTES
+        # Compared as integers, a NaN is the largest. So it gets into the scale, and is not lost.
+        top = max_lanes(maximum(to_bits(load(x, at, BLOCK)) & 0x7FFFFFFF, SMALLEST_TOP_BITS))
+        scale = np.int32(top).view(np.float32) / np.float32(127)
+        inverse, total = np.float32(1) / scale, 0
+        for half in range(2):
+            whole = to_bits(load(x, at + half * LANES, LANES) * inverse + ROUNDER) - ROUNDER_BITS
+            store(out, to + half * LANES, low_bytes(whole))
+            store(out, to + HALF_STARTS + 4 * half, np.int32(-START_OFFSET * sum_lanes(whole)))
+            total += sum_lanes(whole)
+        store(out, to + SCALE, scale)
+        store(out, to + SUM, np.float32(total))
+
+
+@inner
+def _count_panels(matrices: Matrices) -> int:
+    count = 0
+    for index in range(len(matrices)):
+        count += -(-matrices[index]["outputs"] // PANEL)
+    return count
+
+
+@inner
+def _multiply_panel(
+    matrices: Matrices,
+    x: Floats,
+    rounded: Bytes,
+    routes: Routes,
+    run: int,
+    panel: int,
+    out: Floats,
+    spill: Floats,
+) -> None:
+    """`panel` counts through all the matrices."""
+    index = column = 0
+    while panel * PANEL >= matrices[index]["outputs"]:
+        panel -= -(-matrices[index]["outputs"] // PANEL)
+        column += matrices[index]["outputs"]
+        index += 1
+    matrix, expert, stop = matrices[index], routes.runs[run, 0], routes.runs[run, 2]
+    weights = matrix["panels"] + (expert * -(-matrix["outputs"] // PANEL) + panel) * matrix["panel_bytes"]
+    rows, row_bytes = (
+        (address(rounded, 0), rounded.shape[1]) if matrix["quantized"] else (address(x, 0), 4 * x.shape[1])
+    )
+    room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
+    column += panel * PANEL
+    for row in range(routes.runs[run, 1], stop, matrix["tile_rows"]):
+        count, sources = min(matrix["tile_rows"], stop - row), address(routes.sources, row)
+        target, at = (out, row * out.shape[1] + column) if room >= PANEL else (spill, 0)
+        where = address(target, at), 4 * target.shape[1]
+        call_tile(matrix["tile"], weights, rows, sources, row_bytes, x.shape[1], where[0], where[1], count)
+        for spilled in range(count * room if room < PANEL else 0):
+            out[row + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
+
+
+@together
+def _multiply_tasks(
+    matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, threads: int, tickets: Tickets
+) -> None:
+    """A ticket is one panel for one run. Threads claim long stretches first, and short ones near the end."""
+    spill, panels = np.empty((MAX_TILE_ROWS, PANEL), np.float32), _count_panels(matrices)
+    total, longest, first = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"], 0
+    while first < total:
+        count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
+        first = take_tickets(tickets, count)
+        for ticket in range(first, min(first + count, total)):
+            _multiply_panel(matrices, x, rounded, routes, ticket // panels, ticket % panels, out, spill)
+
+
+@kernel
+def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads: int) -> None:
+    """Each row of `out` gets its source's products with all the matrices, side by side."""
+    quantized = False
+    for index in range(len(matrices)):
+        quantized |= matrices[index]["quantized"] != 0
+    rounded = np.empty((len(x) * quantized, x.shape[1] // BLOCK * INPUT_BLOCK_BYTES), np.uint8)
+    _quantize(row_threads(x, threads), len(rounded), (x, rounded))
+    products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
+    threads = threads if products >= THREADED_PRODUCTS else 1
+    _multiply_tasks(threads, (matrices, x, rounded, routes, out, threads, np.zeros(1, np.int64)))
+
+
+@kernel
+def plain_routes(rows: int) -> Routes:
+    starts = np.zeros(2, np.int32)
+    starts[1] = rows
+    return routes_by_expert(starts)
+
+
+@kernel
+def multiply_plain(matrices: Matrices, x: Floats, out: Floats, threads: int) -> None:
+    multiply(matrices, x, plain_routes(len(x)), out, threads)

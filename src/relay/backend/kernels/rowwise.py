@@ -1,0 +1,49 @@
+"""What is done to one row between matrix products. Widths are whole vectors."""
+
+import numpy as np
+
+from relay.backend.interface import Floats
+from relay.backend.kernels.jit import inner
+from relay.backend.kernels.maths import gelu, silu
+from relay.backend.kernels.simd import LANES, fma, load, splat, store, sum_lanes
+
+THREADED_FLOATS = 65_536  # In all the rows. Below it, sharing them out costs more than it saves.
+
+
+@inner
+def row_threads(x: Floats, threads: int) -> int:
+    return threads if x.size >= THREADED_FLOATS else 1
+
+
+@inner
+def norm(x: Floats, start: int, gains: Floats, epsilon: float, out: Floats) -> None:
+    """The RMS norm of as many of `x`'s floats as there are gains, into the same place in `out`."""
+    squares = splat(0.0, LANES)
+    for at in range(start, start + len(gains), LANES):
+        squares = fma(load(x, at, LANES), load(x, at, LANES), squares)
+    scale = 1.0 / np.sqrt(np.float64(sum_lanes(squares)) / len(gains) + epsilon)
+    for at in range(0, len(gains), LANES):
+        store(out, start + at, load(x, start + at, LANES) * scale * load(gains, at, LANES))
+
+
+@inner
+def gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
+    """A row of `gate_up` is its gates, then its values."""
+    width = out.shape[1]
+    for column in range(0, width, LANES):
+        at = 2 * row * width + column
+        gates = load(gate_up, at, LANES)
+        opened = gelu(gates) if use_gelu else silu(gates)
+        store(out, row * width + column, opened * load(gate_up, at + width, LANES))
+
+
+@inner
+def rotate_heads(x: Floats, row: int, heads: int, rotary: Floats, position: int) -> None:
+    """Turn the row's first `heads` heads. Each pairs its first half with its second."""
+    half = rotary.shape[2]
+    cosines, sines = rotary[position, 0], rotary[position, 1]
+    for head in range(heads):
+        first, second = x[row, 2 * half * head :], x[row, 2 * half * head + half :]
+        for pair in range(half):
+            a, b, cos, sin = first[pair], second[pair], cosines[pair], sines[pair]
+            first[pair], second[pair] = a * cos - b * sin, b * cos + a * sin

@@ -1,0 +1,71 @@
+"""A weight matrix, packed for the kernels and still in the type that it was stored in."""
+
+import functools
+import hashlib
+from collections.abc import Iterator
+
+import numpy as np
+
+from relay.backend import weight_cache
+from relay.backend.footprint import packed_bytes
+from relay.backend.formats import FORMATS, PANEL, Bytes, pack, panel_bytes
+from relay.backend.interface import Floats
+from relay.backend.kernels.products import MATRIX, multiply_plain
+from relay.backend.kernels.thread_pool import threads
+from relay.backend.tensors import read_rows
+from relay.backend.tiles.compiler import NATIVE, Processor
+from relay.backend.tiles.products import product_tile
+from relay.model.checkpoint import Checkpoint
+from relay.model.stored import KINDS
+
+PACKED_AT_ONCE_BYTES = 2**18  # Packing makes several copies, which should stay in the processor's cache.
+
+
+class Matrix:
+    def __init__(
+        self, kind: str, outputs: int, inputs: int, packed: Bytes, processor: Processor = NATIVE
+    ) -> None:
+        """`packed` may hold several experts' panels, one after another."""
+        self._packed = packed  # Kernels know it only by its address.
+        tile = product_tile(kind, processor)
+        fields = (
+            tile.address,
+            tile.rows,
+            packed.ctypes.data,
+            outputs,
+            panel_bytes(kind, inputs),
+            kind in FORMATS,
+        )
+        self.record, self._inputs = np.array([fields], MATRIX), inputs
+
+    @staticmethod
+    def load(checkpoint: Checkpoint, name: str, processor: Processor = NATIVE) -> "Matrix":
+        tensor = checkpoint.tensors[name]
+        outputs, inputs = tensor.shape[-2:]
+        size_bytes = packed_bytes(checkpoint, name)
+        paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
+        key = _layout(tensor.kind), tensor.kind, tensor.shape, paired_within, checkpoint.digests()[name]
+        packed = weight_cache.cached(key, size_bytes, lambda: _panels(checkpoint, name), resident=True)
+        return Matrix(tensor.kind, outputs, inputs, packed, processor)
+
+    def multiply(self, x: Floats, out: Floats) -> None:
+        """`out = x @ weights.T`. Its rows may be padded with zeros to whole panels."""
+        outputs = int(self.record["outputs"][0])
+        assert x.shape == (len(out), self._inputs), (x.shape, out.shape)
+        assert out.shape[1] in (outputs, outputs + -outputs % PANEL), out.shape
+        multiply_plain(self.record, np.require(x, np.float32, ["C", "W"]), out, threads())
+
+
+def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
+    tensor, rows = checkpoint.tensors[name], read_rows(checkpoint, name)
+    step = PANEL * max(1, PACKED_AT_ONCE_BYTES // (PANEL * rows.shape[1]))
+    for expert in rows.reshape(-1, tensor.shape[-2], rows.shape[1]):
+        for start in range(0, len(expert), step):
+            yield pack(tensor.kind, expert[start : start + step])
+
+
+@functools.cache
+def _layout(kind: str) -> str:
+    """Changes whenever `pack` does, so that no version of Relay maps what another laid out differently."""
+    noise = hashlib.shake_128().digest(2 * PANEL * 2 * KINDS[kind].size_bytes)
+    return hashlib.sha256(pack(kind, np.frombuffer(noise, np.uint8).reshape(2 * PANEL, -1)).data).hexdigest()

@@ -1,0 +1,32 @@
+"""Large arrays that take no memory until they are written."""
+
+import math
+import mmap
+import sys
+from contextlib import suppress
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+Number = TypeVar("Number", bound=np.generic)
+
+HUGE_FROM_BYTES = 4 * 2**20
+# Linux otherwise refuses an array that is larger than the machine, however little of it is used.
+_NO_RESERVE = 0x4000 if sys.platform == "linux" else 0
+
+
+def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
+    """Zeros, starting on a page."""
+    count = math.prod(shape)
+    size_bytes = max(1, count * np.dtype(number).itemsize)
+    mapped = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _NO_RESERVE)
+    use_huge_pages(mapped)
+    return np.frombuffer(mapped, number, count).reshape(shape)
+
+
+def use_huge_pages(mapped: mmap.mmap) -> None:
+    """Where the system has them. Streaming through small pages is slower, above all in a virtual machine."""
+    if len(mapped) >= HUGE_FROM_BYTES and sys.platform == "linux":
+        with suppress(OSError):
+            mapped.madvise(mmap.MADV_HUGEPAGE)

@@ -1,0 +1,207 @@
+"""What the kernels compute, to the bit, in plain and slow NumPy. Tests hold the kernels to it.
+
+It knows nothing of batches, pages, trees, tiles, threads or processors, so none of them can matter.
+"""
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from relay.backend.footprint import is_16_bit
+from relay.backend.formats import BLOCK, FORMATS, Bytes, scales, split, to_floats
+from relay.backend.interface import Floats
+from relay.backend.kernels import maths
+from relay.backend.kernels.simd import LANES
+from relay.backend.rotary import rotary
+from relay.backend.tensors import read_floats, read_rows
+from relay.backend.weights import SEGMENT_POSITIONS
+from relay.model.checkpoint import Checkpoint
+from relay.model.config import Config, Experts, Rope
+
+F32 = np.float32
+
+
+def fma(a: ArrayLike, b: ArrayLike, c: ArrayLike) -> Floats:
+    """`a * b + c`, rounded once. The exact product of two float32s fits a double, but the sum may not."""
+    product, addend = np.asarray(a, F32).astype(np.float64) * np.asarray(b, F32), np.asarray(c, F32)
+    total = product + addend
+    error = (product - (total - (total - product))) + (addend - (total - product))
+    # Rounding an inexact sum to an odd last bit keeps it from looking like a tie.
+    nudged = np.nextafter(total, np.copysign(np.inf, error))
+    return np.where((abs(error) > 0) & (total.view(np.int64) % 2 == 0), nudged, total).astype(F32)
+
+
+def chain(a: Floats, b: Floats) -> Floats:
+    """The sum of `a * b` over their first axis, as one chain of fused multiply-adds."""
+    total = np.zeros(1, F32)
+    for left, right in zip(a, b, strict=True):
+        total = fma(left, right, total)
+    return total
+
+
+def lane_sum(a: Floats, b: Floats) -> Floats:
+    """The sum of `a * b` over their last axis: a chain in each lane, then the upper lanes onto the lower."""
+    padding = [(0, 0)] * (a.ndim - 1) + [(0, -a.shape[-1] % LANES)]
+    lanes = chain(*(np.moveaxis(np.pad(x, padding).reshape(*x.shape[:-1], -1, LANES), -2, 0) for x in (a, b)))
+    while lanes.shape[-1] > 1:
+        lanes = np.add(*np.split(lanes, 2, -1))
+    return lanes
+
+
+@np.errstate(all="ignore")
+def exp(x: Floats) -> Floats:
+    whole = fma(x, maths.LOG2_E, maths.ROUNDER) - F32(maths.ROUNDER)
+    r = fma(whole, -maths.LN2_LOW, fma(whole, -maths.LN2_HIGH, x))
+    p = np.zeros_like(x)
+    for term in (
+        1.98756915e-4,
+        1.3981999507e-3,
+        8.3334519073e-3,
+        4.1665795894e-2,
+        0.16666665459,
+        0.50000001201,
+        1,
+        1,
+    ):
+        p = fma(p, r, term)
+    return np.where(x < -maths.EXP_RANGE, F32(0), np.ldexp(p, whole.astype(np.int32)))
+
+
+def product(x: Floats, kind: str, stored: Bytes) -> Floats:
+    """`x @ weights.T`"""
+    if kind not in FORMATS:
+        return chain(x.T[:, :, None], to_floats(kind, stored).T)
+    how, blocks = FORMATS[kind], split(kind, stored)
+    levels = blocks.levels.reshape(len(stored), -1, BLOCK).astype(np.int32) - how.offset
+    both = scales(blocks).reshape(*levels.shape[:2], -1)
+    total = np.zeros((len(x), len(stored)), F32)
+    for block, inputs in enumerate(np.split(x, x.shape[1] // BLOCK, 1)):
+        scale = np.maximum(abs(inputs).max(1, keepdims=True), F32(1e-30)) / F32(127)
+        whole = np.rint(inputs * (1 / scale)).astype(np.int32)
+        first = BLOCK // 2 if how.has_halves else BLOCK
+        value = (whole[:, :first] @ levels[:, block, :first].T).astype(F32) * both[:, block, 0]
+        if how.has_halves:
+            value = fma(whole[:, first:] @ levels[:, block, first:].T, both[:, block, 1], value)
+        if how.has_minimum:
+            value = fma(whole.sum(1, keepdims=True), both[:, block, 1], value)
+        total = fma(value, scale, total)
+    return total
+
+
+def norm(x: Floats, gains: Floats, epsilon: float) -> Floats:
+    scale = 1 / np.sqrt(lane_sum(x, x).astype(np.float64) / len(gains) + epsilon)
+    return np.asarray(x * scale.astype(F32) * gains, F32)
+
+
+def activate(x: Floats, name: str) -> Floats:
+    exponent = 0 - x if name == "silu" else fma(x * x, 0.044715, 1) * x * F32(-maths.GELU_SLOPE)
+    return x / (exp(np.minimum(exponent, F32(maths.EXP_RANGE))) + 1)
+
+
+def rotate(x: Floats, config: Config, rope: Rope) -> Floats:
+    """`[position, head, dimension]`"""
+    rotary(config, rope).reach(len(x))
+    cos, sin = rotary(config, rope).table[: len(x), :, None].swapaxes(0, 1)
+    a, b = np.split(x, 2, -1)
+    return np.concatenate([a * cos - b * sin, b * cos + a * sin], -1)
+
+
+def attend(queries: Floats, keys: Floats, values: Floats, first: int, segment: int) -> Floats:
+    """The last position's queries `[head, dimension]`, over `[position, head, dimension]` from `first`."""
+    scores = chain(queries.T[:, :, None], keys.T)
+    top = total = sums = np.zeros(0, F32)
+    for start in range(first - first % segment, len(keys), segment):
+        seen = slice(max(start, first), start + segment)
+        own_top = scores[:, seen].max(1, keepdims=True)
+        weights = exp(scores[:, seen] - own_top)
+        own_total, own_sums = (
+            lane_sum(weights, np.ones_like(weights)),
+            chain(weights.T[:, :, None], values[seen]),
+        )
+        if start <= first:
+            top, total, sums = own_top, own_total, own_sums
+            continue
+        kept, added = exp(top - np.maximum(top, own_top)), exp(own_top - np.maximum(top, own_top))
+        top, total, sums = (
+            np.maximum(top, own_top),
+            fma(own_total, added, total * kept),
+            fma(own_sums, added, sums * kept),
+        )
+    return sums / total
+
+
+def choose_experts(scores: Floats, experts: Experts) -> list[tuple[int, np.float32]]:
+    """One row's, with their shares."""
+    chosen = np.argsort(-scores, kind="stable")[: experts.used]
+    weights = exp(scores - scores.max())
+    counted = weights[chosen] if experts.normalised else np.r_[weights[chosen], np.delete(weights, chosen)]
+    return list(zip(chosen.tolist(), weights[chosen] / counted.cumsum()[-1], strict=True))
+
+
+def to_float16(x: Floats) -> Floats:
+    return np.clip(x, -65_504, 65_504).astype(np.float16).astype(F32)
+
+
+def to_bfloat16(x: Floats) -> Floats:
+    fraction, exponent = np.frexp(x)
+    return np.asarray(np.ldexp(np.rint(fraction * 256) / 256, exponent), F32)
+
+
+class Layer:
+    """Takes the rows of one sequence, from position 0."""
+
+    def __init__(self, checkpoint: Checkpoint, index: int) -> None:
+        self._checkpoint, self._config, self._index = checkpoint, checkpoint.config, index
+
+    def __call__(self, x: Floats) -> Floats:
+        x = x + self._norm("post_attention_norm", self._attention(self._norm("attn_norm", x)))
+        x = x + self._norm("post_ffw_norm", self._mixture(self._norm("ffn_norm", x)))
+        return to_bfloat16(x) if is_16_bit(self._config) else x
+
+    def _attention(self, x: Floats) -> Floats:
+        config, window = self._config, self._config.window
+        rope, reach = (
+            (window.rope, window.positions)
+            if window and self._index in window.layers
+            else (config.rope, len(x))
+        )
+        q, k, v = (self._linear(f"attn_{name}", x).reshape(len(x), -1, config.head_width) for name in "qkv")
+        q, k = (
+            rotate(self._norm("attn_q_norm", q), config, rope),
+            rotate(self._norm("attn_k_norm", k), config, rope),
+        )
+        q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width))
+        k, v = (each.repeat(config.heads // config.key_heads, 1) for each in (k, v))
+        k, v, segment = (
+            (to_float16(k), to_float16(v), SEGMENT_POSITIONS) if is_16_bit(config) else (k, v, len(x))
+        )
+        mixed = [
+            attend(q[at], k[: at + 1], v[: at + 1], max(0, at + 1 - reach), segment) for at in range(len(x))
+        ]
+        return self._linear("attn_output", np.array(mixed).reshape(len(x), -1))
+
+    def _mixture(self, x: Floats) -> Floats:
+        if not (experts := self._config.experts):
+            return self._mlp(x, "", 0)
+        outputs = [self._mlp(x, "_exps", expert) for expert in range(experts.count)]
+        blended = np.zeros_like(x)
+        for row, scores in enumerate(self._linear("ffn_gate_inp", x)):
+            for expert, share in choose_experts(scores, experts):
+                blended[row] = fma(outputs[expert][row], share, blended[row])
+        return blended
+
+    def _mlp(self, x: Floats, suffix: str, expert: int) -> Floats:
+        gates, values = (self._linear(f"ffn_{name}{suffix}", x, expert) for name in ("gate", "up"))
+        return self._linear(f"ffn_down{suffix}", activate(gates, self._config.activation) * values, expert)
+
+    def _linear(self, role: str, x: Floats, expert: int = 0) -> Floats:
+        name, bias = f"blk.{self._index}.{role}.weight", f"blk.{self._index}.{role}.bias"
+        tensor = self._checkpoint.tensors[name]
+        stored = read_rows(self._checkpoint, name)[expert * tensor.shape[-2] :][: tensor.shape[-2]]
+        out = product(x, tensor.kind, stored)
+        return out + read_floats(self._checkpoint, bias) if bias in self._checkpoint.tensors else out
+
+    def _norm(self, role: str, x: Floats) -> Floats:
+        """If the architecture has this one."""
+        if (name := f"blk.{self._index}.{role}.weight") not in self._checkpoint.tensors:
+            return x
+        return norm(x, read_floats(self._checkpoint, name), self._config.norm_epsilon)

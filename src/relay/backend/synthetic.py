@@ -1,0 +1,82 @@
+"""Checkpoints that exist only in memory, with random weights of any type, the same on every machine."""
+
+import hashlib
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+import numpy as np
+from msgspec.structs import replace
+
+from relay.backend.formats import Bytes
+from relay.model.checkpoint import Checkpoint
+from relay.model.config import Config
+from relay.model.source import Source
+from relay.model.stored import KINDS, Extent, StoredTensor
+
+MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
+# Where a block's scale lies; how much the rest varies; and the minimum's unit, in scales, that centres it.
+QUANTIZED = {
+    "Q8_0": (0, 74, None),
+    "Q4_0": (0, 4.6, None),
+    "Q4_1": (0, 4.6, -7.5),
+    "Q5_0": (0, 9.2, None),
+    "Q4_K": (0, 260, 7.5),
+    "Q5_K": (0, 520, 15.5),
+    "Q6_K": (208, 1370, None),
+}
+
+
+def random_rows(kind: str, shape: tuple[int, ...], seed: str) -> Bytes:
+    """A matrix as it is stored, whose products are about as large as its inputs. A vector is near one."""
+    block = KINDS[kind]
+    count = math.prod(shape) // block.weights
+    fresh, deviation = min(count, MAX_FRESH_BYTES // block.size_bytes), 1 / math.sqrt(shape[-1])
+    noise = hashlib.shake_128(seed.encode()).digest(fresh * block.size_bytes)
+    blocks = np.frombuffer(noise, np.uint8).reshape(fresh, -1).copy()
+    if kind in QUANTIZED:
+        at, spread, minimum = QUANTIZED[kind]
+        units = blocks[:, at : at + (4 if minimum else 2)]
+        scales = deviation / spread * (0.5 + units[:, :1] / 256)
+        units[:] = (scales * ([1, minimum] if minimum else 1)).astype(np.float16).view(np.uint8)
+    else:
+        uniform = blocks.view(np.int16)[:, :1] / 2**15
+        floats = (1 + uniform / 4 if len(shape) == 1 else uniform * 1.7 * deviation).astype(np.float32)
+        blocks = (
+            floats.astype(np.float16).view(np.uint8)
+            if kind == "F16"
+            else floats.view(np.uint8)[:, -block.size_bytes :]
+        )
+    return np.resize(blocks, (count, block.size_bytes)).reshape(math.prod(shape[:-1]), -1)
+
+
+class RandomCheckpoint(Checkpoint):
+    def __init__(self, config: Config, kind_of: Callable[[str], str]) -> None:
+        """`kind_of` gives each matrix's type, from its name."""
+        tensors = {}
+        for name, shape in config.shapes.items():
+            kind = kind_of(name) if len(shape) > 1 else "F32"
+            size_bytes = math.prod(shape) // KINDS[kind].weights * KINDS[kind].size_bytes
+            tensors[name] = StoredTensor(kind, shape, (Extent(Path(), 0, size_bytes),))
+        recipe = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()
+        digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
+        super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, None, {}), digests)
+
+    def read(self, name: str) -> bytearray:
+        return bytearray(random_rows(self.tensors[name].kind, self.tensors[name].shape, name).data)
+
+
+def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
+    """A model whose layer 1 costs what one of this model's does. It reads none of this one's weights."""
+    config = checkpoint.config
+
+    def kind_of(name: str) -> str:
+        own = name.replace("blk.1.", f"blk.{config.layers // 2}.")
+        return checkpoint.tensors[own].kind if name.startswith("blk.1.") else "F32"
+
+    return RandomCheckpoint(replace(config, layers=3), kind_of)
+
+
+def _no_tokenizer() -> NoReturn:
+    raise LookupError("a random checkpoint has no tokenizer")

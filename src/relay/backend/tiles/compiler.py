@@ -1,0 +1,157 @@
+"""Turns a tile's LLVM IR into machine code, and has the few shorthands that tiles are written in."""
+
+import platform
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any, NamedTuple
+
+import llvmlite.binding as llvm
+from llvmlite import ir
+from numba.core import cgutils
+from numba.core.compiler_lock import global_compiler_lock
+from numba.core.registry import cpu_target
+
+Value = Any  # Of the program being generated.
+
+I8, I16, I32, I64 = map(ir.IntType, (8, 16, 32, 64))
+F32, Vector = ir.FloatType(), ir.VectorType
+CACHE_LINE_BYTES = 64
+
+_engines: list[Any] = []  # They own the code.
+
+
+class Processor(NamedTuple):
+    """As LLVM names it."""
+
+    name: str
+    features: str
+
+    def has(self, feature: str) -> bool:
+        return f"+{feature}" in self.features.split(",")
+
+
+NATIVE = Processor(*cpu_target.target_context.codegen().magic_tuple()[1:])  # It heeds NUMBA_CPU_NAME.
+
+
+class Code(ir.IRBuilder):  # type: ignore[misc]
+    """Python's loops are unrolled into the program. Those of `loop` run with it."""
+
+    processor: Processor
+
+    def pointer(self, address: Value) -> Value:
+        return self.inttoptr(address, I8.as_pointer())
+
+    def step(self, pointer: Value, count: Value | int, size_bytes: Value | int = 1) -> Value:
+        return self.gep(pointer, [self.mul(_integer(count), _integer(size_bytes))])
+
+    def read(self, pointer: Value, offset_bytes: int, kind: Any) -> Value:
+        return self.load(self.bitcast(self.step(pointer, offset_bytes), kind.as_pointer()), align=1)
+
+    def write(self, pointer: Value, offset_bytes: int, value: Value) -> None:
+        self.store(value, self.bitcast(self.step(pointer, offset_bytes), value.type.as_pointer()), align=1)
+
+    def read_index(self, pointer: Value, index: Value | int) -> Value:
+        """From an array of 32-bit integers."""
+        return self.sext(self.read(self.step(pointer, index, 4), 0, I32), I64)
+
+    def read_floats(self, pointer: Value, offset_bytes: int, kind: str, lanes: int) -> Value:
+        """A vector of F32, F16 or BF16, as float32."""
+        floats = Vector(F32, lanes)
+        if kind == "F32":
+            return self.read(pointer, offset_bytes, floats)
+        if kind == "F16" and (self.processor.has("f16c") or platform.machine() != "x86_64"):
+            return self.fpext(self.read(pointer, offset_bytes, Vector(ir.HalfType(), lanes)), floats)
+        bits = self.zext(self.read(pointer, offset_bytes, Vector(I16, lanes)), Vector(I32, lanes))
+        bits = self.shl(bits, bits.type(16))
+        return self.bitcast(bits, floats) if kind == "BF16" else self._widen_half(bits)
+
+    def _widen_half(self, bits: Value) -> Value:
+        """Move the exponent into its place and mend its bias. What was not finite stays so."""
+        floats, exponent = Vector(F32, bits.type.count), bits.type(0x7C000000)
+        moved = self.and_(self.ashr(bits, bits.type(3)), bits.type(0x8FFFE000))
+        special = self.icmp_unsigned("==", self.and_(bits, exponent), exponent)
+        scale = self.select(special, floats(float("inf")), floats(2.0**112))
+        return self.fmul(self.bitcast(moved, floats), scale)
+
+    def prefetch(self, pointer: Value, offset_bytes: int, size_bytes: int) -> None:
+        for line in range(offset_bytes, offset_bytes + size_bytes, CACHE_LINE_BYTES):
+            self.intrinsic("prefetch.p0", ir.VoidType(), self.step(pointer, line), I32(0), I32(2), I32(1))
+
+    def splat(self, scalar: Value, lanes: int) -> Value:
+        first = self.insert_element(Vector(scalar.type, lanes)(ir.Undefined), scalar, I32(0))
+        return self.pick(first, first, [0] * lanes)
+
+    def pick(self, a: Value, b: Value, lanes: Sequence[int]) -> Value:
+        return self.shuffle_vector(a, b, Vector(I32, len(lanes))(list(lanes)))
+
+    def fused(self, a: Value, b: Value, c: Value) -> Value:
+        """`a * b + c`, rounded once."""
+        return self.intrinsic(f"fma.v{a.type.count}f32", a.type, a, b, c)
+
+    def accumulate(self, total: Value, a: Value, b: Value) -> None:
+        self.write(total, 0, self.fused(a, b, self.read(total, 0, a.type)))
+
+    def least(self, a: Value, b: Value) -> Value:
+        return self.select(self.icmp_signed("<", a, b), a, b)
+
+    def variable(self, initial: Value) -> Value:
+        """A pointer to it. Unless it is indexed at run time, it ends up in registers."""
+        return self.bitcast(cgutils.alloca_once_value(self, initial), I8.as_pointer())
+
+    def intrinsic(self, name: str, result: Any, *arguments: Value) -> Value:
+        kind = ir.FunctionType(result, [argument.type for argument in arguments])
+        return self.call(cgutils.get_or_insert_function(self.module, kind, f"llvm.{name}"), arguments)
+
+    def x86(self, name: str, register: Any, count: int, *operands: Value) -> Value:
+        """An instruction that yields a `register`, over operands that fill `count` of them."""
+        cuts = [(operand, operand.type.count // count) for operand in operands]
+        parts = [
+            self.intrinsic(
+                f"x86.{name}", register, *(self.pick(x, x, range(i * n, i * n + n)) for x, n in cuts)
+            )
+            for i in range(count)
+        ]
+        while len(parts) > 1:
+            lanes = range(2 * parts[0].type.count)
+            parts = [self.pick(a, b, lanes) for a, b in zip(parts[::2], parts[1::2], strict=True)]
+        return parts[0]
+
+    @contextmanager
+    def loop(self, start: Value | int, stop: Value | int, step: int = 1) -> Iterator[Value]:
+        if isinstance(start, int) and isinstance(stop, int) and start + step >= stop > start:
+            yield I64(start)
+            return
+        with cgutils.for_range_slice(self, _integer(start), _integer(stop), I64(step)) as (index, _):
+            yield index
+
+    def when_equal(self, value: Value, number: int) -> AbstractContextManager[Any]:
+        return self.if_then(self.icmp_signed("==", value, I64(number)))  # type: ignore[no-any-return]
+
+
+def _integer(number: Value | int) -> Value:
+    return I64(number) if isinstance(number, int) else number
+
+
+@global_compiler_lock  # type: ignore[untyped-decorator]
+def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor) -> int:
+    """The address of a function of 64-bit integers, whose body is `emit(code, *those)`."""
+    module = ir.Module()
+    module.triple = llvm.get_process_triple()
+    function = ir.Function(module, ir.FunctionType(ir.VoidType(), [I64] * arguments), "tile")
+    code = Code(function.append_basic_block())
+    code.processor = processor
+    emit(code, *function.args)
+    code.ret_void()
+    machine = llvm.Target.from_triple(module.triple).create_target_machine(*processor, opt=2, jit=True)
+    parsed = llvm.parse_assembly(str(module))
+    parsed.data_layout = str(machine.target_data)
+    # Tiles are written as they should run. LLVM's full pipeline would take longer, and unroll them.
+    passes = llvm.create_new_module_pass_manager()
+    passes.add_instruction_combine_pass()
+    passes.add_sroa_pass()
+    passes.add_instruction_combine_pass()
+    passes.add_loop_rotate_pass()
+    passes.run(parsed, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options()))
+    _engines.append(llvm.create_mcjit_compiler(parsed, machine))
+    _engines[-1].finalize_object()
+    return int(_engines[-1].get_function_address("tile"))

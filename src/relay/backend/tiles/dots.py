@@ -1,0 +1,65 @@
+"""The integer dot product of a block of weights with a block of inputs, for three kinds of processor.
+
+It is exact, so the three cannot differ. Each lane is one output, and holds a word of four unsigned levels.
+The matching word of four signed inputs is the same in every lane. Nothing is summed across lanes.
+"""
+
+from relay.backend.tiles.compiler import I8, I16, I32, Code, Value, Vector
+
+MAX_INPUT = 127
+
+
+class PortableDot:
+    def __init__(self, code: Code, start: Value, bits: int) -> None:
+        """A vector of sums that begin at `start`. Levels have this many bits."""
+        self._code, self._sums, self._bits = code, start, bits
+
+    def add(self, levels: Value, inputs: Value) -> None:
+        code, ints = self._code, self._sums.type
+        for byte in range(4):
+            level = code.and_(code.lshr(levels, ints(8 * byte)), ints(255))
+            factor = code.ashr(code.shl(inputs, I32(24 - 8 * byte)), I32(24))
+            self._sums = code.add(self._sums, code.mul(level, code.splat(factor, ints.count)))
+
+    def sums(self) -> Value:
+        return self._sums
+
+    def _as_bytes(self, levels: Value, inputs: Value) -> list[Value]:
+        code, lanes = self._code, levels.type.count
+        return [code.bitcast(words, Vector(I8, 4 * lanes)) for words in (levels, code.splat(inputs, lanes))]
+
+
+class VnniDot(PortableDot):
+    def add(self, levels: Value, inputs: Value) -> None:
+        operands, registers = self._as_bytes(levels, inputs), levels.type.count // 16
+        self._sums = self._code.x86("avx512.vpdpbusd.512", Vector(I32, 16), registers, self._sums, *operands)
+
+
+class Avx2Dot(PortableDot):
+    """Its instruction sums pairs of products in 16 bits. They are widened only when they might overflow."""
+
+    def __init__(self, code: Code, start: Value, bits: int) -> None:
+        super().__init__(code, start, bits)
+        self._pairs: dict[int, Value] = {}  # By what they are to be multiplied by.
+        self._words = 0
+
+    def add(self, levels: Value, inputs: Value) -> None:
+        code, parts, largest = self._code, {1: levels}, 2**self._bits - 1
+        if self._bits == 8:  # Even one pair would overflow, so take each half of a level apart.
+            nibbles, largest = levels.type(0x0F0F0F0F), 15
+            parts = {1: code.and_(levels, nibbles), 16: code.and_(code.lshr(levels, levels.type(4)), nibbles)}
+        for factor, part in parts.items():
+            operands = self._as_bytes(part, inputs)
+            pairs = code.x86("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
+            self._pairs[factor] = code.add(self._pairs[factor], pairs) if self._words else pairs
+        self._words += 1
+        if (self._words + 1) * 2 * largest * MAX_INPUT >= 2**15:
+            self.sums()
+
+    def sums(self) -> Value:
+        code, registers = self._code, self._sums.type.count // 8
+        for factor, pairs in self._pairs.items():
+            widened = code.x86("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(factor))
+            self._sums = code.add(self._sums, widened)
+        self._pairs, self._words = {}, 0
+        return self._sums

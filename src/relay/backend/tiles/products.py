@@ -1,0 +1,160 @@
+"""Tiles that multiply a few rows by one panel of weights. `formats.pack` says how a panel lies in memory."""
+
+import functools
+from collections.abc import Callable
+from typing import NamedTuple
+
+from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format
+from relay.backend.tiles.compiler import F32, I8, I32, I64, Code, Processor, Value, Vector, compile_tile
+from relay.backend.tiles.dots import Avx2Dot, PortableDot, VnniDot
+from relay.model.stored import KINDS
+
+# A block of a quantized row is its 32 inputs as int8, and then these, at these bytes.
+SCALE, SUM = BLOCK, BLOCK + 4  # Floats: what the inputs were divided by, and their sum.
+HALF_STARTS = BLOCK + 8  # Two integers: each half's sum times `-START_OFFSET`.
+INPUT_BLOCK_BYTES = BLOCK + 16
+START_OFFSET = 32
+
+PREFETCH_BYTES = 4096
+
+
+class Tile(NamedTuple):
+    # Takes the panel, the rows, an array that says which of those to use, the bytes in one of them and the
+    # inputs in it; then where the first row's outputs go, the bytes to the next one's, and the count of rows.
+    address: int
+    rows: int  # At most.
+
+
+class _Shape(NamedTuple):
+    """As much as fits in the registers."""
+
+    rows: int
+    lanes: int
+    dot: type[PortableDot] = PortableDot
+
+
+@functools.cache
+def product_tile(kind: str, processor: Processor) -> Tile:
+    shape = _shape(kind, processor)
+    body: Callable[..., None] = _quantized if kind in FORMATS else _floats
+
+    def emit(code: Code, *arguments: Value) -> None:
+        panel, x, sources, x_bytes, inputs, out, out_bytes, rows = arguments
+        panel, x, sources, out = map(code.pointer, (panel, x, sources, out))
+        for count in range(1, shape.rows + 1):
+            with code.when_equal(rows, count):
+                starts = [code.step(x, code.read_index(sources, row), x_bytes) for row in range(count)]
+                totals = [code.variable(Vector(F32, PANEL)(0.0)) for _ in starts]
+                body(code, kind, shape, panel, starts, inputs, totals)
+                for row, total in enumerate(totals):
+                    code.write(code.step(out, row, out_bytes), 0, code.read(total, 0, Vector(F32, PANEL)))
+
+    return Tile(compile_tile(emit, 8, processor), shape.rows)
+
+
+def _shape(kind: str, processor: Processor) -> _Shape:
+    if kind not in FORMATS:
+        return _Shape(6, PANEL if processor.has("avx512f") else 16)
+    if processor.has("avx512vnni"):
+        return _Shape(4, PANEL, VnniDot)
+    if processor.has("avx2"):
+        return _Shape(4, 8 if kind == "Q8_0" else 16, Avx2Dot)
+    return _Shape(2, 8)
+
+
+def _floats(
+    code: Code, kind: str, shape: _Shape, panel: Value, rows: list[Value], inputs: Value, totals: list[Value]
+) -> None:
+    """Each output is one chain of fused multiply-adds, in the order of the inputs."""
+    size = KINDS[kind].size_bytes
+    lanes = PANEL if len(rows) * PANEL <= shape.rows * shape.lanes else shape.lanes
+    for lane in range(0, PANEL, lanes):
+        with code.loop(0, inputs) as index:
+            at = code.step(panel, index, PANEL * size)
+            code.prefetch(at, PREFETCH_BYTES, 0 if lane else PANEL * size)
+            weights = code.read_floats(at, lane * size, kind, lanes)
+            for row, total in zip(rows, totals, strict=True):
+                factor = code.splat(code.read(code.step(row, index, 4), 0, F32), lanes)
+                code.accumulate(code.step(total, lane, 4), weights, factor)
+
+
+def _quantized(
+    code: Code, kind: str, shape: _Shape, panel: Value, rows: list[Value], inputs: Value, totals: list[Value]
+) -> None:
+    """Each output is one chain of fused multiply-adds over its blocks, whose dot products are exact."""
+    how = FORMATS[kind]
+    with code.loop(0, code.udiv(inputs, I64(how.group_blocks * BLOCK))) as group:
+        stored = code.step(panel, group, how.group_bytes)
+        code.prefetch(stored, PREFETCH_BYTES, how.units_bytes)
+        units = [
+            code.variable(code.read_floats(stored, at, "F16", PANEL))
+            for at in range(0, how.units_bytes, 2 * PANEL)
+        ]
+        with code.loop(0, how.group_blocks) as index:
+            block = code.step(code.step(stored, how.units_bytes), index, how.block_bytes)
+            code.prefetch(block, PREFETCH_BYTES, how.block_bytes)
+            number = code.add(code.mul(group, I64(how.group_blocks)), index)
+            xs = [code.step(row, number, INPUT_BLOCK_BYTES) for row in rows]
+            with code.loop(0, PANEL, shape.lanes) as lane:
+                values = _block_values(code, how, shape, block, lane, units, xs)
+                for value, x, total in zip(values, xs, totals, strict=True):
+                    scale = code.splat(code.read(x, SCALE, F32), shape.lanes)
+                    code.accumulate(code.step(total, lane, 4), value, scale)
+
+
+def _block_values(
+    code: Code, how: Format, shape: _Shape, block: Value, lane: Value, units: list[Value], xs: list[Value]
+) -> list[Value]:
+    """For each row, its int8 inputs times one block of weights."""
+    floats = Vector(F32, shape.lanes)
+    planes = code.step(code.step(block, how.factors_bytes), lane, WORD)
+
+    def scale(which: int) -> Value:
+        unit = code.read(code.step(units[min(which, len(units) - 1)], lane, 4), 0, floats)
+        if not how.factors_bytes:
+            return unit
+        factors = code.read(code.step(block, lane), which * PANEL, Vector(I8, shape.lanes))
+        return code.fmul(unit, code.sitofp(factors, floats))
+
+    def dots(words: range, starts: list[Value]) -> list[Value]:
+        sums = [shape.dot(code, code.splat(start, shape.lanes), sum(how.planes)) for start in starts]
+        for word in words:
+            levels = _levels(code, how, planes, word, shape.lanes)
+            for dot, x in zip(sums, xs, strict=True):
+                dot.add(levels, code.read(x, WORD * word, I32))
+        return [code.sitofp(dot.sums(), floats) for dot in sums]
+
+    if how.has_halves:
+        assert how.offset == START_OFFSET
+        first = dots(range(BLOCK_WORDS // 2), [code.read(x, HALF_STARTS, I32) for x in xs])
+        first_scale = scale(0)
+        values = [code.fmul(dot, first_scale) for dot in first]
+        second = dots(range(BLOCK_WORDS // 2, BLOCK_WORDS), [code.read(x, HALF_STARTS + 4, I32) for x in xs])
+    else:
+        first = dots(range(BLOCK_WORDS), [_start(code, how, x) for x in xs])
+        first_scale = scale(0)
+        values = [code.fmul(dot, first_scale) for dot in first]
+        if not how.has_minimum:
+            return values
+        second = [code.splat(code.read(x, SUM, F32), shape.lanes) for x in xs]
+    second_scale = scale(1)
+    return [code.fused(term, second_scale, value) for term, value in zip(second, values, strict=True)]
+
+
+def _start(code: Code, how: Format, x: Value) -> Value:
+    """Levels are `offset` too high, so their dot product starts as much too low."""
+    both = code.add(code.read(x, HALF_STARTS, I32), code.read(x, HALF_STARTS + 4, I32))
+    return code.ashr(code.mul(both, I32(how.offset)), I32(START_OFFSET.bit_length() - 1))
+
+
+def _levels(code: Code, how: Format, planes: Value, word: int, lanes: int) -> Value:
+    """One of a block's words, for each lane."""
+    ints, lowest = Vector(I32, lanes), 0
+    levels = ints(0)
+    for bits in how.planes:
+        stored = code.read(planes, (lowest + word % bits) * PANEL * WORD, ints)
+        down = word // bits * bits - lowest
+        moved = code.lshr(stored, ints(down)) if down >= 0 else code.shl(stored, ints(-down))
+        levels = code.or_(levels, code.and_(moved, ints(((2**bits - 1) << lowest) * 0x01010101)))
+        lowest += bits
+    return levels

@@ -1,0 +1,84 @@
+"""Keeps large tensors on disk as the kernels read them, so that the next start only has to map them.
+
+A file is named for what it was made from, so it is never stale, and ends with a checksum, so a damaged one
+is made again. Processes that map the same file share its memory. Without room on disk, a tensor stays
+in memory.
+"""
+
+import hashlib
+import mmap
+import os
+import shutil
+import time
+import zlib
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+from relay.backend.formats import Bytes
+from relay.backend.memory import reserve, use_huge_pages
+from relay.model.disk_cache import cache_folder, replacing
+
+KEPT_FROM_BYTES = 2**19  # Smaller tensors are packed in a millisecond or two.
+SPARE_DISK_BYTES = 2 * 2**30
+UNUSED_LIMIT_S = 14 * 24 * 3600
+PARTIAL_LIMIT_S = 3600  # By then its writer has died.
+CHECKSUM_BYTES = 4
+CHUNK_BYTES = 2**20
+
+
+def cached(key: object, size_bytes: int, make: Callable[[], Iterable[Bytes]], *, resident: bool) -> Bytes:
+    """The pieces that `make` yields, joined. `key` must determine them. Unless `resident`, loaded lazily."""
+    if size_bytes >= KEPT_FROM_BYTES:
+        file = cache_folder("weights") / hashlib.sha256(repr(key).encode()).hexdigest()
+        with suppress(OSError):
+            return _map(file, size_bytes, resident)
+        with suppress(OSError):
+            _write(file, size_bytes, make())
+            return _map(file, size_bytes, resident)
+    joined, filled = reserve((size_bytes,), np.uint8), 0
+    for piece in make():
+        joined[filled : filled + piece.size] = piece.reshape(-1)
+        filled += piece.size
+    assert filled == size_bytes, (filled, size_bytes)
+    return joined
+
+
+def sweep() -> None:
+    """Delete what nobody has mapped for a long time. A process that still maps it keeps its memory."""
+    with suppress(OSError):
+        for file in cache_folder("weights").iterdir():
+            if time.time() - file.stat().st_mtime > (PARTIAL_LIMIT_S if file.suffix else UNUSED_LIMIT_S):
+                file.unlink()
+
+
+def _write(file: Path, size_bytes: int, pieces: Iterable[Bytes]) -> None:
+    with replacing(file) as stream:
+        if shutil.disk_usage(file.parent).free < size_bytes + SPARE_DISK_BYTES:
+            raise OSError("the disk is nearly full")
+        checksum = 0
+        for piece in pieces:
+            stream.write(piece.data)
+            checksum = zlib.crc32(piece.data, checksum)
+        stream.write(checksum.to_bytes(CHECKSUM_BYTES))
+
+
+def _map(file: Path, size_bytes: int, resident: bool) -> Bytes:
+    """Raises OSError unless the file is there and intact."""
+    with file.open("rb") as stream:
+        if os.fstat(stream.fileno()).st_size != size_bytes + CHECKSUM_BYTES:
+            raise OSError("the file has the wrong size")
+        mapped = mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ)
+        contents, checksum = np.frombuffer(mapped, np.uint8, size_bytes), 0
+        if resident:
+            use_huge_pages(mapped)
+        for start in range(0, size_bytes, CHUNK_BYTES):
+            chunk = contents[start : start + CHUNK_BYTES]
+            checksum = zlib.crc32(chunk.data if resident else stream.read(len(chunk)), checksum)
+    if checksum.to_bytes(CHECKSUM_BYTES) != mapped[size_bytes:]:
+        raise OSError("the file is damaged")
+    with suppress(OSError):
+        os.utime(file)
+    return contents

@@ -1,0 +1,25 @@
+"""The architectures that Relay runs. To add one, write a file like `qwen3.py` and list it here."""
+
+from relay.model.architectures.architecture import Architecture
+from relay.model.architectures.gemma3 import GEMMA3
+from relay.model.architectures.llama import LLAMA
+from relay.model.architectures.qwen2 import QWEN2
+from relay.model.architectures.qwen3 import QWEN3
+from relay.model.architectures.qwen3_moe import QWEN3_MOE
+from relay.model.errors import unsupported
+
+ARCHITECTURES = (LLAMA, QWEN2, QWEN3, QWEN3_MOE, GEMMA3)
+
+
+def for_gguf(name: str) -> Architecture:
+    for architecture in ARCHITECTURES:
+        if architecture.gguf_name == name:
+            return architecture
+    raise unsupported(f"the architecture {name!r}")
+
+
+def for_hugging_face(model_type: str | None) -> Architecture:
+    for architecture in ARCHITECTURES:
+        if model_type in architecture.model_types:
+            return architecture
+    raise unsupported(f"the architecture {model_type!r}")

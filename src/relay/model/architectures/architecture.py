@@ -1,0 +1,65 @@
+"""What an architecture says of itself: how it differs from Llama, in each of the two formats."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from relay.model.config import Config, Llama3Scaling, Rope
+from relay.model.errors import unsupported
+
+Fields = Mapping[str, Any]
+
+HUGGING_FACE_NAMES = {
+    "token_embd": "model.embed_tokens",
+    "output_norm": "model.norm",
+    "output": "lm_head",
+    "attn_norm": "input_layernorm",
+    "attn_q": "self_attn.q_proj",
+    "attn_k": "self_attn.k_proj",
+    "attn_v": "self_attn.v_proj",
+    "attn_q_norm": "self_attn.q_norm",
+    "attn_k_norm": "self_attn.k_norm",
+    "attn_output": "self_attn.o_proj",
+    "ffn_norm": "post_attention_layernorm",
+    "ffn_gate": "mlp.gate_proj",
+    "ffn_up": "mlp.up_proj",
+    "ffn_down": "mlp.down_proj",
+}
+
+
+@dataclass(frozen=True)
+class Architecture:
+    gguf_name: str  # Its `general.architecture`.
+    model_types: tuple[str, ...]  # Its `model_type` in `config.json`.
+    # Each is given what all architectures have in common, and the file's own fields.
+    from_gguf: Callable[[Config, Fields], Config]
+    from_hugging_face: Callable[[Config, Fields], Config]
+    defaults: Fields = field(default_factory=dict)  # For what `config.json` may leave out.
+    names: Mapping[str, str] = field(default_factory=dict)  # Where `HUGGING_FACE_NAMES` does not hold.
+    gguf_adjacent_pairs: bool = False  # See `StoredTensor` for these two.
+    gains_less_one: bool = False
+
+    def hugging_face_name(self, name: str) -> str:
+        *block, role, suffix = name.split(".")
+        layer = f"model.layers.{block[1]}." if block else ""
+        return f"{layer}{self.names.get(role) or HUGGING_FACE_NAMES[role]}.{suffix}"
+
+
+def read_rope(fields: Fields, layer_type: str = "full_attention") -> Rope:
+    """From `config.json`, as `transformers` wrote it before version 5 or since."""
+    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
+    rope = rope.get(layer_type) or rope
+    theta = float(rope.get("rope_theta") or fields.get("rope_theta", 10_000))
+    if (rope.get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1) != 1:
+        raise unsupported("rotating only part of a head")
+    match rope.get("rope_type") or rope.get("type", "default"):
+        case "default":
+            return Rope(theta)
+        case "linear":
+            return Rope(theta, (float(rope["factor"]),))
+        case "llama3":
+            return Rope(theta, msgspec.convert(rope, Llama3Scaling))
+        case other:
+            raise unsupported(f"the rotary scaling {other!r}")

@@ -1,0 +1,13 @@
+"""Qwen2 and Qwen2.5: Llama, with biases on the queries, keys and values."""
+
+from msgspec.structs import replace
+
+from relay.model.architectures.architecture import Architecture, Fields
+from relay.model.config import Config
+
+
+def _adapt(config: Config, _: Fields) -> Config:
+    return replace(config, qkv_bias=True)
+
+
+QWEN2 = Architecture(gguf_name="qwen2", model_types=("qwen2",), from_gguf=_adapt, from_hugging_face=_adapt)

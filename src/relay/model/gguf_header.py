@@ -1,0 +1,82 @@
+"""Parses the header of one GGUF file.
+
+The `gguf` library's reader makes a NumPy array of every token and merge, which takes 8 s for Llama 3.
+"""
+
+import mmap
+import struct
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from relay.model.errors import CheckpointError, unsupported
+from relay.model.stored import Extent, StoredTensor, cut_short, stored_at
+
+VERSIONS = (2, 3)
+DEFAULT_ALIGNMENT = 32
+STRING, ARRAY = 8, 9
+NUMBERS = {0: "B", 1: "b", 2: "H", 3: "h", 4: "I", 5: "i", 6: "f", 7: "?", 10: "Q", 11: "q", 12: "d"}
+
+_LENGTH = struct.Struct("<Q")
+
+
+class Header(NamedTuple):
+    fields: dict[str, Any]
+    tensors: dict[str, StoredTensor]
+    extent: Extent
+
+
+class _Cursor:
+    def __init__(self, data: mmap.mmap) -> None:
+        self._data, self.at = data, 0
+
+    def numbers(self, code: str, count: int) -> tuple[Any, ...]:
+        layout = struct.Struct(f"<{count}{code}")
+        self.at += layout.size
+        return layout.unpack_from(self._data, self.at - layout.size)
+
+    def number(self, code: str) -> Any:
+        return self.numbers(code, 1)[0]
+
+    def string(self) -> str:
+        start = self.at + _LENGTH.size
+        self.at = start + _LENGTH.unpack_from(self._data, self.at)[0]
+        if self.at > len(self._data):
+            raise struct.error("a string runs past the end")
+        return self._data[start : self.at].decode()
+
+    def value(self, kind: int) -> Any:
+        if kind != ARRAY:
+            return self.string() if kind == STRING else self.number(NUMBERS[kind])
+        kind, count = self.number("I"), self.number("Q")
+        if kind == STRING:
+            return [self.string() for _ in range(count)]
+        return list(self.numbers(NUMBERS[kind], count))
+
+
+def read_header(file: Path) -> Header:
+    with file.open("rb") as stream, mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        try:
+            return _parse(file, _Cursor(data))
+        except struct.error:
+            raise cut_short(file) from None
+
+
+def _parse(file: Path, cursor: _Cursor) -> Header:
+    from gguf import GGMLQuantizationType  # Slow to import, and most nodes never need it.
+
+    if cursor.numbers("s", 4)[0] != b"GGUF":
+        raise CheckpointError(f"{file} is not a GGUF file")
+    if (version := cursor.number("I")) not in VERSIONS:
+        raise unsupported(f"{file}, in version {version} of GGUF,")
+    tensor_count, field_count = cursor.numbers("Q", 2)
+    fields = {cursor.string(): cursor.value(cursor.number("I")) for _ in range(field_count)}
+    listed = [
+        (cursor.string(), cursor.numbers("Q", cursor.number("I")), cursor.number("I"), cursor.number("Q"))
+        for _ in range(tensor_count)
+    ]
+    data_start = cursor.at + -cursor.at % fields.get("general.alignment", DEFAULT_ALIGNMENT)
+    tensors = {
+        name: stored_at(name, GGMLQuantizationType(kind).name, shape[::-1], file, data_start + offset)
+        for name, shape, kind, offset in listed
+    }
+    return Header(fields, tensors, Extent(file, 0, cursor.at))

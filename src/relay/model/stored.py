@@ -1,0 +1,75 @@
+"""Where a tensor's bytes lie, and in which of GGUF's types."""
+
+import math
+from pathlib import Path
+from typing import NamedTuple
+
+from relay.model.errors import CheckpointError
+
+
+class Block(NamedTuple):
+    weights: int
+    size_bytes: int
+
+
+KINDS = {
+    "F32": Block(1, 4),
+    "F16": Block(1, 2),
+    "BF16": Block(1, 2),
+    "Q8_0": Block(32, 34),
+    "Q4_0": Block(32, 18),
+    "Q4_1": Block(32, 20),
+    "Q5_0": Block(32, 22),
+    "Q4_K": Block(256, 144),
+    "Q5_K": Block(256, 176),
+    "Q6_K": Block(256, 210),
+}
+
+
+class Extent(NamedTuple):
+    """A range of a file's bytes."""
+
+    file: Path
+    start: int
+    stop: int
+
+    @staticmethod
+    def whole(file: Path) -> "Extent":
+        return Extent(file, 0, file.stat().st_size)
+
+    def read_into(self, buffer: memoryview, offset: int = 0) -> None:
+        """Fill `buffer` from `offset` bytes into this extent."""
+        with self.file.open("rb") as stream:
+            stream.seek(self.start + offset)
+            if stream.readinto(buffer) < len(buffer):
+                raise cut_short(self.file)
+
+
+class StoredTensor(NamedTuple):
+    kind: str  # One of `KINDS`.
+    shape: tuple[int, ...]
+    extents: tuple[Extent, ...]  # Joined in order. Hugging Face stores each expert apart.
+    # llama.cpp's converter reorders Llama's queries and keys, so that rotary pairs are neighbours.
+    adjacent_pairs: bool = False
+    less_one: bool = False  # Gemma's folders store a norm's gains less one.
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(extent.stop - extent.start for extent in self.extents)
+
+
+def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: int) -> StoredTensor:
+    """A tensor in one piece. Raises CheckpointError."""
+    if kind not in KINDS:
+        raise CheckpointError(f"{name} is of the type {kind}, which is not one of {', '.join(KINDS)}")
+    block = KINDS[kind]
+    if shape[-1] % block.weights:
+        raise CheckpointError(f"the rows of {name} in {file} are not whole blocks of {kind}")
+    stop = start + math.prod(shape) // block.weights * block.size_bytes
+    if stop > file.stat().st_size:
+        raise cut_short(file)
+    return StoredTensor(kind, shape, (Extent(file, start, stop),))
+
+
+def cut_short(file: Path) -> CheckpointError:
+    return CheckpointError(f"{file} is cut short, at {file.stat().st_size:,} bytes: fetch it again")

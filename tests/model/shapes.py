@@ -1,0 +1,42 @@
+"""Small models with random weights, wide enough for every stored type and for 16-bit rows."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from relay.backend.synthetic import RandomCheckpoint
+from relay.model.checkpoint import Checkpoint
+from relay.model.config import Config, Experts, Rope, SlidingWindow
+from relay.model.stored import KINDS
+
+PLAIN = Config(
+    layers=2,
+    width=256,
+    mlp_width=256,
+    heads=4,
+    key_heads=2,
+    head_width=64,
+    vocabulary=70,
+    context=1400,
+    end_of_text=(),
+)
+# Between them, these use every option.
+CONFIGS = {
+    "biased": replace(PLAIN, qkv_bias=True, tied=False),
+    "experts": replace(PLAIN, qk_norm=True, key_heads=1, heads=8, head_width=32, experts=Experts(5, 2, True)),
+    "windowed": replace(
+        PLAIN,
+        qk_norm=True,
+        post_norms=True,
+        activation="gelu_tanh",
+        scaled_embedding=True,
+        score_divisor_squared=50,
+        window=SlidingWindow(21, (0,), Rope(500)),
+    ),
+}
+
+
+def mixed(config: Config) -> Checkpoint:
+    """Its matrices take all the types in turn."""
+    kinds = itertools.cycle(KINDS)
+    return RandomCheckpoint(config, lambda _: next(kinds))

@@ -1,0 +1,158 @@
+"""The kernels give the bits that their NumPy specification states, on every kind of processor."""
+
+import platform
+
+import gguf
+import numba
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relay.backend import specification
+from relay.backend.formats import FORMATS, pack, to_floats
+from relay.backend.kernels.maths import float16_bits
+from relay.backend.layers import LayerRange, set_threads
+from relay.backend.matrix import Matrix
+from relay.backend.synthetic import RandomCheckpoint, random_rows
+from relay.backend.tiles.compiler import NATIVE, Processor
+from relay.model.config import Experts
+from relay.model.stored import KINDS
+from tests.model.shapes import CONFIGS, PLAIN, mixed
+from tests.model.steps import feed, rows_of, same_bits, some_tokens
+
+PROCESSORS = {
+    "vnni": Processor("icelake-server", "+avx512f,+avx512bw,+avx512vnni,+avx2,+fma,+f16c"),
+    "avx2": Processor("haswell", "+avx2,+fma,+f16c"),
+    "portable": Processor("x86-64", "") if platform.machine() == "x86_64" else NATIVE,
+}
+NEEDS = {"vnni": "avx512vnni", "avx2": "avx2"}
+
+
+@pytest.fixture(params=PROCESSORS)
+def processor(request):
+    if request.param in NEEDS and not NATIVE.has(NEEDS[request.param]):
+        pytest.skip(f"this processor lacks {NEEDS[request.param]}")
+    return PROCESSORS[request.param]
+
+
+def multiply(kind, stored, x, processor=NATIVE):
+    out = np.empty((len(x), len(stored)), np.float32)
+    Matrix(kind, len(stored), x.shape[1], pack(kind, stored), processor).multiply(x, out)
+    return out
+
+
+def awkward_inputs(rows, width):
+    """With outliers, a row of zeros, and rows whose every input is the largest."""
+    x = np.random.default_rng(0).standard_t(2, (rows, width)).astype(np.float32)
+    x[0], x[1], x[2] = 0, 3, -3
+    return x
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_each_type_is_decoded_as_the_gguf_library_decodes_it(kind):
+    stored = random_rows(kind, (5, 512), "seed")
+
+    assert np.array_equal(to_floats(kind, stored), gguf.dequantize(stored, gguf.GGMLQuantizationType[kind]))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_product_has_the_specified_bits_in_any_batch(kind, processor):
+    stored, x = random_rows(kind, (75, 512), "seed"), awkward_inputs(103, 512)
+    if kind in FORMATS:  # The largest levels, which would overflow a careless sum in 16 bits.
+        fields = stored.reshape(75, -1, KINDS[kind].size_bytes)
+        fields[0, :, :192] |= np.uint8(255) * (np.arange(fields.shape[2])[:192] >= 4 * (kind != "Q6_K"))
+        fields[1, :, 4:192] = 127
+    expected = specification.product(x, kind, stored)
+    set_threads(3)
+
+    for rows in (1, 2, 3, 4, 5, 6, 7, 103):
+        assert same_bits(multiply(kind, stored, x[:rows], processor), expected[:rows])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_specified_product_is_near_the_true_one(kind):
+    stored, x = (
+        random_rows(kind, (64, 512), "seed"),
+        np.random.default_rng(0).standard_normal((9, 512), np.float32),
+    )
+    true = x.astype(np.float64) @ to_floats(kind, stored).T
+
+    error = np.linalg.norm(specification.product(x, kind, stored) - true) / np.linalg.norm(true)
+
+    assert error < (0.007 if kind in FORMATS else 1e-6)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("broken", [np.nan, np.inf])
+def test_rounding_to_int8_does_not_hide_a_broken_input(kind, broken):
+    x = np.ones((2, 256), np.float32)
+    x[1, 77] = broken
+
+    finite = np.isfinite(multiply(kind, random_rows(kind, (32, 256), "seed"), x))
+
+    assert finite[0].all() and not finite[1].any()
+
+
+def specified(checkpoint, states):
+    for layer in range(checkpoint.config.layers):
+        states = specification.Layer(checkpoint, layer)(states)
+    return states
+
+
+def run(checkpoint, states, processor=NATIVE):
+    model = LayerRange(checkpoint, range(checkpoint.config.layers), len(states) + 16, processor=processor)
+    sequence, _ = model.open(len(states), [])
+    return model.run(rows_of(*((sequence, slot, 1) for slot in range(len(states)))), states)
+
+
+@pytest.fixture(scope="module", params=[*CONFIGS, "unnormalised"])
+def example(request):
+    checkpoint = mixed(CONFIGS.get(request.param) or replace(PLAIN, layers=1, experts=Experts(3, 2, False)))
+    states = np.random.default_rng(0).standard_normal((40, 256), np.float32)
+    return checkpoint, states, specified(checkpoint, states)
+
+
+def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
+    checkpoint, states, expected = example
+
+    assert same_bits(run(checkpoint, states, processor), expected)
+
+
+def test_the_toys_layers_have_the_specified_bits(toy):
+    model, tokens = LayerRange(toy, range(1), 64), some_tokens(40, vocabulary=4096)
+
+    states = feed(model, model.open(40, [])[0], 0, tokens)
+
+    assert same_bits(states, specification.Layer(toy, 0)(model.embed(np.array(tokens))))
+
+
+def test_attention_over_several_segments_has_the_specified_bits():
+    config = replace(PLAIN, layers=1, width=160, mlp_width=32, heads=1, key_heads=1, head_width=32)
+    checkpoint = RandomCheckpoint(config, lambda _: "Q8_0")
+    states = np.random.default_rng(0).standard_normal((530, 160), np.float32)
+    set_threads(3)
+
+    assert same_bits(run(checkpoint, states), specified(checkpoint, states))
+
+
+@pytest.mark.parametrize("name", CONFIGS)
+@pytest.mark.parametrize("bits", [0x7FC00000, 0xFFFFFFFF, 0x7F800000], ids=hex)
+def test_a_broken_row_stays_broken_and_harms_no_earlier_one(name, bits):
+    states = np.random.default_rng(0).standard_normal((4, 256), np.float32)
+    states.view(np.uint32)[2, 5] = bits
+
+    finite = np.isfinite(run(mixed(CONFIGS[name]), states)).all(axis=1)
+
+    assert finite.tolist() == [True, True, False, False]
+
+
+def test_keys_and_values_are_rounded_to_float16_as_specified_at_any_size():
+    halves = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float32)
+    ties = (halves[1:] + halves[:-1]) / 2
+    x = np.concatenate([halves, ties, np.nextafter(ties, 0), np.nextafter(ties, 1e9), [1e9]]).astype(
+        np.float32
+    )
+    x = np.concatenate([x, -x])
+    convert = numba.njit(lambda x: np.array([float16_bits(each) for each in x]))
+
+    assert same_bits(convert(x).view(np.float16).astype(np.float32), specification.to_float16(x))
