@@ -6,7 +6,7 @@ BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet
 KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
 
-.PHONY: help setup run test lint format plots clean
+.PHONY: help setup run test lint format wheel plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
@@ -25,6 +25,10 @@ lint: $(VENV)/.tools  ## Format, style, types and the direction of imports.
 format: $(VENV)/.tools  ## Mend what the linters can by themselves.
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
+
+wheel: $(VENV)/.installed  ## Build the wheel, in build/.
+	rm -f build/relay_wan-*.whl
+	$(BIN)/python -m pip --disable-pip-version-check wheel --quiet --no-deps --wheel-dir build .
 
 plots: setup  ## Measure and redraw docs/plots. ARGS go to `python -m experiments.failures`.
 	$(BIN)/python -m experiments.failures $(ARGS)

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from relay.backend.cores import cores
-from relay.testbed.layout import NODE_ENVIRONMENT
+from relay.processes import NODE_ENVIRONMENT
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
 from relay.transport.certificates import issue

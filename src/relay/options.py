@@ -4,18 +4,25 @@ A command takes a whole group (`relay.cli.groups`), and hands it on to the proce
 `arguments`. So a new option is one new field here, and the code that reads it.
 """
 
+import re
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Annotated, Any
 
-from typer import Option
+from typer import BadParameter, Option
 
 MAX_DEFAULT_THREADS = 8
 MEMORY_SHARE = 0.8
+TOKEN_HOURS = 24
+EVERY_ADDRESS = ("0.0.0.0", "::")
+SITE_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 
 Model = Annotated[Path | None, Option(help="A Hugging Face folder or GGUF file.", show_default="the toy")]
 Profile = Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")]
 Rings = Annotated[int, Option(min=1, help="Copies of the model, each across the cities.")]
+MostRings = Annotated[
+    int | None, Option(min=1, help="The most rings to form.", show_default="all that leave a spare a site")
+]
 Processes = Annotated[int | None, Option(min=1, show_default="one for each core")]
 Heads = Annotated[Path | None, Option(help="Drafters from `relay distill`.", show_default="the model's")]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
@@ -54,6 +61,40 @@ class ApiOptions:
     allow_unauthenticated: Annotated[
         bool, Option("--allow-unauthenticated", help="Listen beyond loopback without API keys.")
     ] = False
+    ssl_certfile: Annotated[Path | None, Option(help="Serve HTTPS, with this certificate.")] = None
+    ssl_keyfile: Annotated[Path | None, Option(help="Its key, unless that is in the same file.")] = None
+
+    def url(self, port: int, host_for_everywhere: str) -> str:
+        host = host_for_everywhere if self.host in EVERY_ADDRESS else self.host
+        return f"{'https' if self.ssl_certfile else 'http'}://{f'[{host}]' if ':' in host else host}:{port}"
+
+
+def check_site(site: str | None) -> str | None:
+    if site is not None and not re.match(SITE_PATTERN, site):
+        raise BadParameter(f"{site!r} cannot name a site; use up to 40 letters, digits, dots and dashes")
+    return site
+
+
+@dataclass(frozen=True, kw_only=True)
+class NodeOptions:
+    """Where one machine is."""
+
+    site: Annotated[
+        str | None,
+        Option(callback=check_site, help="Its city or data centre.", show_default="its host's name"),
+    ] = None
+    advertise: Annotated[
+        str | None, Option(help="The name or address that other machines reach it by.", show_default="found")
+    ] = None
+    node_port: Annotated[
+        int,
+        Option(
+            min=1, max=65535, help="Other machines use the first free port from here; a gateway's, three."
+        ),
+    ] = 7400
+    state_dir: Annotated[
+        Path | None, Option(help="For its keys, layers and logs.", show_default="under ~/.local/state/relay")
+    ] = None
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -15,6 +15,9 @@ RELAY = (sys.executable, "-m", "relay")
 MAX_LOG_TAIL_BYTES = 4096
 POLL_S = 0.1
 
+# The kernels have threads of their own. A library's idle pool would only spin against them.
+NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")
+
 # Leads the group, and kills it when its input closes, which the kernel sees to however we die.
 # An orphaned group with a paused member is sent SIGHUP, so that must not end the watchman first.
 _WATCHMAN = "trap '' HUP INT TERM; read _; kill -KILL 0"
@@ -107,3 +110,7 @@ def last_line(log: Path) -> str:
         file.seek(max(0, log.stat().st_size - MAX_LOG_TAIL_BYTES))
         lines = file.read().decode(errors="replace").strip().splitlines()
     return lines[-1] if lines else "it printed nothing"
+
+
+def describe_exit(code: int) -> str:
+    return f"was ended by signal {-code}" if code < 0 else f"exited with status {code}"

@@ -23,14 +23,14 @@ from tests.gateway.readings import (
 
 pytestmark = pytest.mark.xdist_group("gateway-failover")
 
-KEY = "open-sesame"
+KEY, OPERATORS_KEY = "open-sesame", "master-key"
 TOKENS = 120  # Without speculation that many trips, so a fault ordered at the first token lands mid-stream.
 
 
 @pytest.fixture(scope="module")
 def running(tmp_path_factory):
     keys = tmp_path_factory.mktemp("keys") / "keys"
-    keys.write_text(f"# Who may ask.\n{KEY} ali baba\nanother-key\n")
+    keys.write_text(f"# Who may ask.\n{KEY} ali baba\nanother-key\n{OPERATORS_KEY} operator\n")
     with local_cluster(Options(profile="lan", gateways=2, api_keys=keys)) as started:
         yield started
 
@@ -130,7 +130,7 @@ def test_the_live_page_asks_for_a_key_and_races_through_a_failover(guarded):
         page.on("request", lambda sent: urls.append(sent.url))
 
         page.goto(guarded.url)
-        page.get_by_label("API key").fill(KEY)
+        page.get_by_label("API key").fill(OPERATORS_KEY)
         page.get_by_role("button", name="Connect").click()
         cities = [node["site"] for node in guarded.status() if node["role"] == "stage"]
         assert sorted(cities) == ["brisbane", "melbourne", "perth", "sydney"]

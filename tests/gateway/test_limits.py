@@ -4,6 +4,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from starlette.datastructures import Headers
 
 from relay.errors import UserError
 from relay.gateway.api.exchange import KEEP_ALIVE_S
@@ -75,12 +76,15 @@ def test_a_file_without_keys_does_not_leave_the_gateway_open(tmp_path):
     (tmp_path / "keys").write_text("# None yet.\n\n")
 
     with pytest.raises(UserError, match="holds no API key"):
-        ApiKeys.load(tmp_path / "keys")
+        ApiKeys(tmp_path / "keys", 8000)
 
 
 def test_an_indented_comment_is_not_a_key(tmp_path):
     (tmp_path / "keys").write_text("secret alice\n  # bob has left\n")
 
-    keys = ApiKeys.load(tmp_path / "keys")
+    keys = ApiKeys(tmp_path / "keys", 8000)
 
-    assert (keys.tenant("Bearer secret"), keys.tenant("Bearer #")) == ("alice", None)
+    assert [keys.tenant(Headers({"authorization": f"Bearer {key}"})) for key in ("secret", "#")] == [
+        "alice",
+        None,
+    ]

@@ -188,7 +188,7 @@ def is_whole_but_for(cluster: LocalCluster, name: str) -> bool:
         ("--speculation=eager", "fixed:N"),
         ("--model=/no/such/model", "--model"),
         ("--api-keys=/no/such/keys", "--api-keys"),
-        ("--host=0.0.0.0", "--allow-unauthenticated"),
+        ("--ssl-certfile=/no/such/certificate", "--ssl-certfile"),
     ],
 )
 def test_a_bad_option_gets_one_line_of_advice(arguments: str, advice: str, tmp_path: Path) -> None:

@@ -158,5 +158,5 @@ async def test_we_do_not_talk_to_a_server_of_another_authority(server: Inbox, tm
 
 
 def test_a_folder_without_certificates_says_how_to_get_them(tmp_path: Path) -> None:
-    with pytest.raises(CredentialsError, match="relay init"):
+    with pytest.raises(CredentialsError, match="relay join"):
         Credentials.load(tmp_path)

@@ -1,6 +1,8 @@
 """The `relay` command. Each subcommand has a module, and imports what is heavy only when it runs."""
 
 import sys
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
@@ -10,8 +12,9 @@ from relay.cli.chaos import chaos
 from relay.cli.distill import distill
 from relay.cli.fault import fault
 from relay.cli.gateway import gateway
-from relay.cli.init import init
+from relay.cli.join import join, remove, token
 from relay.cli.reference import reference
+from relay.cli.serve import serve
 from relay.cli.simulate import simulate
 from relay.cli.status import status
 from relay.cli.talk import chat, complete
@@ -22,15 +25,26 @@ from relay.errors import UserError
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
 
+def _show_version(asked: bool) -> None:
+    if asked:
+        typer.echo(f"relay {version('relay-wan')}")
+        raise typer.Exit
+
+
 @app.callback()
-def relay() -> None:
+def relay(
+    _: Annotated[bool, typer.Option("--version", callback=_show_version, help="Show the version.")] = False,
+) -> None:
     """One language model, split across cities, made fast by drafting ahead."""
 
 
+app.command()(serve)
+app.command()(join)
+app.command()(token)
+app.command()(remove)
 app.command()(up)
-app.command()(init)
-app.command()(worker)
-app.command()(gateway)
+app.command(hidden=True)(worker)
+app.command(hidden=True)(gateway)
 app.command()(status)
 app.command()(complete)
 app.command()(chat)

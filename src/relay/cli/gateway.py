@@ -16,17 +16,15 @@ def gateway(
     api: options.ApiOptions,
     name: node.Name,
     site: node.Site,
-    etcd: node.Etcd,
     tls_dir: node.TlsDir,
+    etcd: node.Etcd = "",
     port: Annotated[int, Option(min=1, max=65535)] = 8000,
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
     model: options.Model = None,
+    replica: node.Replica = None,
     stages: Annotated[int, Option(min=1, help="Stages in a ring.")] = 4,
-    rings: Annotated[
-        int | None,
-        Option(min=1, help="The most rings to form.", show_default="all that leave a spare a city"),
-    ] = None,
+    rings: options.MostRings = None,
     sites: Annotated[str, Option(help="The preferred order of sites, separated by commas.")] = "",
     drain_s: Annotated[float, Option(min=0, help="How long SIGTERM waits for open streams.")] = 600,
 ) -> None:
@@ -34,6 +32,7 @@ def gateway(
     import uvloop
 
     from relay import logs
+    from relay.control.joining.replica import open_replica
     from relay.gateway.api.served import ServedModel
     from relay.gateway.keys import ApiKeys
     from relay.gateway.rings import GatewaySettings
@@ -41,12 +40,12 @@ def gateway(
     from relay.model.checkpoint import open_checkpoint
 
     logs.configure(name)
-    keys = ApiKeys.load(api.api_keys) if api.api_keys else None
+    keys = ApiKeys(api.api_keys, port) if api.api_keys else None
     settings = GatewaySettings(
         name=name,
         site=site,
-        address=advertise or _address(api.host, port),
-        etcd=etcd.split(","),
+        address=advertise or api.url(port, socket.gethostname()),
+        etcd=etcd.split(",") if etcd else [],
         tls_dir=tls_dir,
         proxy=proxy,
         stages=stages,
@@ -59,12 +58,6 @@ def gateway(
     with open_listener(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
     ) as listener:
-        checkpoint = open_checkpoint(model)
+        checkpoint = open_replica(replica) if replica else open_checkpoint(model)
         served = ServedModel(checkpoint, options.listed(serving.served_model_name), serving.chat_template)
-        origins = options.listed(api.allowed_origins)
-        uvloop.run(serve(listener, settings, checkpoint, served, keys, origins, drain_s))
-
-
-def _address(host: str, port: int) -> str:
-    name = socket.gethostname() if host in node.EVERY_ADDRESS else host
-    return f"[{name}]:{port}" if ":" in name else f"{name}:{port}"
+        uvloop.run(serve(listener, settings, checkpoint, served, keys, api, drain_s))

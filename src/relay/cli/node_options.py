@@ -1,15 +1,14 @@
-"""The options by which a worker or a gateway joins a cluster."""
+"""What `relay up`, `serve` and `join` tell the worker and gateway processes that they start."""
 
 from pathlib import Path
 from typing import Annotated
 
 from typer import Option
 
-EVERY_ADDRESS = ("0.0.0.0", "::")
-
 Name = Annotated[str, Option(help="This node's name, unique in the cluster.")]
 Site = Annotated[str, Option(help="The city or data centre that it is in.")]
-Etcd = Annotated[str, Option(help="etcd's client URLs, separated by commas.")]
-TlsDir = Annotated[Path, Option(help="This node's certificate, from `relay init`.")]
-Advertise = Annotated[str | None, Option(help="HOST:PORT, if it is not reached where it listens.")]
+Etcd = Annotated[str, Option(help="etcd's URLs, separated by commas.", show_default="the registrars")]
+TlsDir = Annotated[Path, Option(help="This node's certificate.")]
+Advertise = Annotated[str | None, Option(help="Where others reach it, if not where it listens.")]
+Replica = Annotated[Path | None, Option(help="The agent's record of the model's files, in place of --model.")]
 Proxy = Annotated[str | None, Option(help="An HTTP CONNECT proxy to dial through, as HOST:PORT.")]

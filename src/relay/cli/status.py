@@ -39,19 +39,27 @@ def status(
         console.width = PIPE_COLUMNS
     readiness = "[green]ready[/]" if cluster.ready else "[red]not ready[/]"
     console.print(f"[bold]{cluster.model}[/] is {readiness}. Streams recovered here: {cluster.recoveries}.")
+    if cluster.problem:
+        console.print(f"Why: {cluster.problem}", markup=False)
     console.print(_ring_table(cluster), _node_table(cluster))
 
 
 def _fetch(url: str, api_key: str | None) -> bytes:
     import httpx
 
+    from relay.gateway.keys import own_headers
+
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
     try:
         response = httpx.get(f"{url}/status", headers=headers, timeout=TIMEOUT_S)
+        if response.status_code in (401, 403) and (own := own_headers(url)):
+            response = httpx.get(f"{url}/status", headers=own, timeout=TIMEOUT_S)
     except (httpx.TransportError, httpx.InvalidURL) as error:
-        raise UserError(f"No gateway answers at {url} ({error}). Start `relay up`, or pass --url.") from None
-    if response.status_code == 401:
-        raise UserError("The gateway wants a valid API key. Pass --api-key, or set RELAY_API_KEY.")
+        raise UserError(
+            f"No gateway answers at {url} ({error}). Start `relay serve`, or pass --url."
+        ) from None
+    if response.status_code in (401, 403):
+        raise UserError("The gateway wants an operator's API key. Pass --api-key, or set RELAY_API_KEY.")
     if response.status_code != 200:
         raise UserError(f"{url}/status answered {response.status_code}. Is --url a gateway's, without /v1?")
     return response.content

@@ -16,12 +16,13 @@ def worker(
     compute: options.ComputeOptions,
     name: node.Name,
     site: node.Site,
-    etcd: node.Etcd,
     tls_dir: node.TlsDir,
+    etcd: node.Etcd = "",
     listen: Annotated[str, Option(help="HOST:PORT for other nodes' links.")] = "127.0.0.1:7000",
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
     model: options.Model = None,
+    replica: node.Replica = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
     import psutil
@@ -45,10 +46,11 @@ def worker(
         host=host,
         port=port,
         advertise=advertise or listen,
-        etcd=etcd.split(","),
+        etcd=etcd.split(",") if etcd else [],
         tls_dir=tls_dir,
         proxy=proxy,
         model=model,
+        replica=replica,
         heads=serving.heads,
         speculation=mode,
         layer_cost=Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6),
@@ -70,6 +72,6 @@ def _check_addresses(listen: str, advertise: str | None) -> tuple[str, int]:
         split_address(advertise or listen)
     except ValueError as error:
         raise UserError(f"{error}; check --listen and --advertise") from None
-    if host in node.EVERY_ADDRESS and not advertise:
+    if host in options.EVERY_ADDRESS and not advertise:
         raise UserError(f"with --listen {listen}, give --advertise HOST:PORT for other nodes to dial")
     return host, port

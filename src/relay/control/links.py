@@ -73,8 +73,8 @@ class Links:
         return self._dialers[peer].backlog_bytes if peer and peer in self._dialers else 0
 
     def beat(self, now_s: float) -> None:
-        for link in self._open.values():
-            if link.silence.tick(now_s) > DEAD_LINK_S:
+        for peer, link in self._open.items():
+            if link.silence.tick(now_s) > DEAD_LINK_S or peer.name in self._credentials.removed():
                 link.connection.abort()
             else:
                 link.connection.send(BEAT)
@@ -90,8 +90,10 @@ class Links:
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:
-        if connection.peer_name != peer.name:
-            log.warning("link dropped: another node answered", peer=peer.name, other=connection.peer_name)
+        if connection.holder.name != peer.name:
+            log.warning("link dropped: another node answered", peer=peer.name, other=connection.holder.name)
+            return connection.abort()
+        if peer.name in self._credentials.removed():
             return connection.abort()
         link = _Open(connection, Silence(time.monotonic()), WarmUp() if peer in self._warm else None)
         self._open[peer] = link

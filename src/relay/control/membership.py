@@ -13,7 +13,7 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control import keys
-from relay.control.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, last_changed_at, put
+from relay.control.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, Urls, last_changed_at, put
 from relay.control.fingerprint import differences
 from relay.control.keys import Registration
 from relay.control.plan import Member, View
@@ -35,7 +35,7 @@ class Membership:
 
     def __init__(
         self,
-        endpoints: list[str],
+        endpoints: Urls,
         ssl_context: ssl.SSLContext,
         proxy: str | None,
         member: Member,
@@ -50,7 +50,6 @@ class Membership:
         self.changed = asyncio.Event()  # Set by each new view, for the planner's loop to clear.
         self.retired = asyncio.Event()  # We have left, or a later life has taken our name.
         self.lease = 0
-        self._endpoints = endpoints
         self._on_view = on_view
         self._prefix = keys.ROOT if watch_members else keys.PLANS
         self._key = keys.member_key(member.peer.name)
@@ -70,7 +69,7 @@ class Membership:
                 if clock() - began_s >= (SLOW_JOIN_WAIT_S if self.etcd.is_there else wait_s):
                     await self.etcd.close()
                     raise UserError(
-                        f"cannot reach etcd at {','.join(self._endpoints)} ({error}): "
+                        f"cannot reach etcd at {','.join(self.etcd.urls())} ({error}): "
                         "check that it is running with a quorum, and check --etcd and --tls-dir"
                     ) from None
                 if self.etcd.is_there:

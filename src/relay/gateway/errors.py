@@ -5,11 +5,18 @@ from collections.abc import Mapping
 import msgspec
 from starlette.responses import Response
 
-from relay.gateway.interface import Reason
+from relay.gateway.interface import Problem, Reason
 
 RETRY_AFTER_S = 1
+NOT_SERVING = "Not serving: "
 
-_TYPES = {401: "authentication_error", 429: "rate_limit_error", 500: "server_error", 503: "server_error"}
+_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    429: "rate_limit_error",
+    500: "server_error",
+    503: "server_error",
+}
 _REASONS = {
     Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
@@ -53,3 +60,7 @@ def bad_field(field: str, problem: str, code: str = "invalid_value") -> ApiError
 def error_for(reason: Reason) -> ApiError:
     status, message = _REASONS[reason]
     return ApiError(status, reason.value, message)
+
+
+def not_serving(problem: Problem, *, to_operator: bool) -> ApiError:
+    return ApiError(503, Reason.UNAVAILABLE.value, f"{NOT_SERVING}{problem.told(to_operator=to_operator)}")

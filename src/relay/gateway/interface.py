@@ -19,10 +19,21 @@ class Reason(StrEnum):
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 
 
+class Problem(NamedTuple):
+    """Why no request would be served, and what to do about it."""
+
+    summary: str  # For anyone, so it names no machine.
+    detail: str | None = None  # For an operator, in its place.
+    is_final: bool = False  # Waiting will not help.
+
+    def told(self, *, to_operator: bool) -> str:
+        return (to_operator and self.detail) or self.summary
+
+
 class StreamError(Exception):
-    def __init__(self, reason: Reason) -> None:
+    def __init__(self, reason: Reason, problem: Problem | None = None) -> None:
         super().__init__(reason)
-        self.reason = reason
+        self.reason, self.problem = reason, problem
 
 
 class Progress(NamedTuple):
@@ -52,6 +63,10 @@ class Cluster(Protocol):
     @property
     def ready(self) -> bool:
         """Whether a request would be served."""
+
+    @property
+    def problem(self) -> Problem | None:
+        """None if it is ready."""
 
     @property
     def view(self) -> View: ...

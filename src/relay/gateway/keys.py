@@ -1,33 +1,51 @@
-"""API keys, and the gate that asks for one. A key names its tenant."""
+"""API keys, and the gate that asks for one. A key names its tenant, and the tenant `operator` may see more.
+
+The file is read again whenever it changes, and one that has gone or is empty lets nobody in.
+"""
 
 import hashlib
-from collections.abc import Mapping
-from dataclasses import dataclass
+import hmac
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
+from typing import TypeVar
+from urllib.parse import urlsplit
 
 from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from relay.disk import Watched, state_home, write_whole
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.monitoring.page import live_page
+from relay.options import ApiOptions
+from relay.transport.tcp import is_loopback, is_own
 
 UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
+OPERATOR = "operator"
+OPERATORS_PATHS = ("/status",)
+
+Options = TypeVar("Options", bound=ApiOptions)
 
 
-@dataclass(frozen=True, slots=True)
 class ApiKeys:
-    # By each key's digest, so that the time a look-up takes says nothing of the key.
-    tenants: Mapping[str, str]
+    def __init__(self, path: Path, port: int) -> None:
+        read_keys(path)
+        # By each key's digest, so that the time a look-up takes says nothing of the key.
+        self._tenants = Watched(path, lambda text: {_digest(key): name for key, name in _parse(text).items()})
+        self._own = {_digest(key): OPERATOR} if (key := own_key(port)) else {}
 
-    @classmethod
-    def load(cls, path: Path) -> "ApiKeys":
-        return cls({_digest(key): tenant for key, tenant in read_keys(path).items()})
-
-    def tenant(self, authorization: str) -> str | None:
-        scheme, _, key = authorization.partition(" ")
-        return self.tenants.get(_digest(key.strip())) if scheme.lower() == "bearer" else None
+    def tenant(self, headers: Headers) -> str | None:
+        """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
+        scheme, _, bearer = headers.get("authorization", "").partition(" ")
+        given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
+        digests = [_digest(key.strip()) for key in given]
+        return next(
+            filter(None, (self._tenants().get(each) or self._own.get(each) for each in digests)), None
+        )
 
 
 class KeyGate:
@@ -38,28 +56,75 @@ class KeyGate:
         self._keys = keys
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or scope["path"] == "/health":
+        if scope["type"] == "lifespan":
             await self._app(scope, receive, send)
             return
-        tenant = self._keys.tenant(Headers(scope=scope).get("authorization", ""))
-        if tenant is not None:
+        tenant = self._keys.tenant(Headers(scope=scope))
+        if tenant is None and scope["path"] != "/health":
+            error = ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
+        elif tenant != OPERATOR and scope["path"] in OPERATORS_PATHS:
+            error = ApiError(
+                403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may read the status."
+            )
+        else:
             await self._app({**scope, "tenant": tenant}, receive, send)
             return
-        error = ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
         # A browser cannot send a key until it has the page that asks for one. The page holds no data.
         refusal = HTMLResponse(live_page(), 401, error.headers) if scope["path"] == "/" else error.response()
         await refusal(scope, receive, send)
 
 
+def own_key(port: int) -> str | None:
+    """An operator's key for this user's gateway on this port, so that `relay status` needs none here."""
+    path = state_home() / "operator-secret"
+    with suppress(OSError):  # A service may have no home to keep it in.
+        if not path.exists():
+            write_whole(path, secrets.token_bytes(32), keep_existing=True)
+        return hmac.new(path.read_bytes(), str(port).encode(), "sha256").hexdigest()
+    return None
+
+
+def own_headers(url: str) -> dict[str, str]:
+    """That carry `own_key`, if `url` leads to this machine."""
+    parts = urlsplit(url)
+    key = own_key(parts.port) if parts.port and is_own(parts.hostname or "") else None
+    return {"Authorization": f"Bearer {key}"} if key else {}
+
+
+def ensure_keys(api: Options, path: Path, tell: Callable[[str], None]) -> Options:
+    """An API beyond loopback must have keys. Given none, it gets those at `path`, made if need be."""
+    if api.api_keys or api.allow_unauthenticated or is_loopback(api.host):
+        return api
+    if not path.exists() or not _parse(path.read_text()):
+        write_whole(
+            path, "".join(f"relay-{secrets.token_hex(16)} {who}\n" for who in ("default", OPERATOR)).encode()
+        )
+    first = {tenant == OPERATOR: key for key, tenant in reversed(read_keys(path).items())}
+    for is_operator, label in (
+        (False, "API key"),
+        (True, "Operator's key, for the live page and `relay status`"),
+    ):
+        if is_operator in first:
+            tell(f"{label}: {first[is_operator]}")
+    tell(f"Add or remove keys in {path}, with no restart")
+    return replace(api, api_keys=path)
+
+
 def read_keys(path: Path) -> dict[str, str]:
-    """Each key's tenant. A line is `KEY TENANT`, or a key alone, which is then a tenant of its own."""
+    """Each key's tenant. Raises UserError."""
     try:
-        lines = path.read_text().splitlines()
+        keys = _parse(path.read_text())
     except (OSError, UnicodeDecodeError) as error:
         raise UserError(f"Cannot read the API keys in {path} ({error}). Check --api-keys.") from None
-    entries = [line.split(maxsplit=1) for line in map(str.strip, lines) if line and not line.startswith("#")]
-    if not entries:
+    if not keys:
         raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
+    return keys
+
+
+def _parse(text: str) -> dict[str, str]:
+    """A line is `KEY TENANT`, or a key alone, which is then a tenant of its own."""
+    lines = [line for line in map(str.strip, text.splitlines()) if line and not line.startswith("#")]
+    entries = (line.split(maxsplit=1) for line in lines)
     return {key: name[0] if name else _digest(key)[:UNNAMED_TENANT_CHARS] for key, *name in entries}
 
 

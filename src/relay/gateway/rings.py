@@ -22,8 +22,9 @@ from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
 from relay.control.silence import BEAT_S
 from relay.errors import UserError
+from relay.gateway.diagnosis import DRAINING, diagnose
 from relay.gateway.dispatch import Dispatcher
-from relay.gateway.interface import Progress, Reason, StreamError
+from relay.gateway.interface import Problem, Progress, Reason, StreamError
 from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
 from relay.model.checkpoint import Checkpoint
@@ -38,7 +39,7 @@ log = structlog.get_logger()
 class GatewaySettings:
     name: str
     site: str
-    address: str  # Where clients reach this gateway.
+    address: str  # The URL at which clients reach this gateway.
     etcd: list[str]
     tls_dir: Path
     proxy: str | None
@@ -80,15 +81,22 @@ class Reader:
 class Rings:
     """Implements `Cluster`."""
 
-    def __init__(self, settings: GatewaySettings, fingerprint: str, vocabulary: int) -> None:
-        self._vocabulary = vocabulary
-        credentials = Credentials.load(settings.tls_dir, settings.name)
+    def __init__(
+        self, settings: GatewaySettings, fingerprint: str, vocabulary: int, planning: Settings
+    ) -> None:
+        self._vocabulary, self._planning = vocabulary, planning
+        credentials = self._credentials = Credentials.load(settings.tls_dir, settings.name)
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
         me = Member(peer, "gateway", os.getpid(), fingerprint)
         self._dispatcher = Dispatcher(settings.stall_s, settings.suspect_after_s)
         self._links = Links(me, credentials, settings.proxy, self._on_message, self._on_link_lost)
         self._membership = Membership(
-            settings.etcd, credentials.client_context(), settings.proxy, me, self._on_view, watch_members=True
+            settings.etcd or credentials.registrar_urls,
+            credentials.registrar_context(),
+            settings.proxy,
+            me,
+            self._on_view,
+            watch_members=True,
         )
         self._readers: dict[Record, Reader] = {}
         self._no_readers = asyncio.Event()
@@ -100,12 +108,13 @@ class Rings:
         cls, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str
     ) -> AsyncIterator["Rings"]:
         planner = Planner(_planner_settings(settings, checkpoint, workers_share(fingerprint)))
-        rings = cls(settings, fingerprint, checkpoint.config.vocabulary)
+        rings = cls(settings, fingerprint, checkpoint.config.vocabulary, planner.settings)
         await rings._membership.join()
         try:
             async with asyncio.TaskGroup() as group:
                 candidacy = Candidacy(planner, rings._dispatcher.health.observe)
-                chores = (rings._membership.run(), run_planner(rings._membership, candidacy), rings._beat())
+                planning = run_planner(rings._membership, candidacy)
+                chores = (rings._membership.run(), planning, rings._beat(), rings._credentials.keep_fresh())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield rings
                 for task in tasks:
@@ -117,6 +126,12 @@ class Rings:
     @property
     def ready(self) -> bool:
         return self._dispatcher.ready and not self._membership.member.draining
+
+    @property
+    def problem(self) -> Problem | None:
+        if self._membership.member.draining:
+            return DRAINING
+        return None if self.ready else diagnose(self.view, self._planning)
 
     @property
     def view(self) -> View:
@@ -136,7 +151,7 @@ class Rings:
 
     async def start(self, job: Job, committed: Sequence[int]) -> Reader:
         if self._membership.member.draining:
-            raise StreamError(Reason.UNAVAILABLE)
+            raise StreamError(Reason.UNAVAILABLE, DRAINING)
         record, effects = self._dispatcher.start(job, committed, time.monotonic())
         reader = self._readers[record] = Reader(self, record)
         self._no_readers.clear()
@@ -144,7 +159,7 @@ class Rings:
             self._perform(effects)
             await reader.news.wait()
             if record.failure and not record.admitted:
-                raise StreamError(record.failure)
+                raise StreamError(record.failure, self.problem)
         except BaseException:
             reader.close()
             raise

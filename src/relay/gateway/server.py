@@ -7,7 +7,6 @@ import ipaddress
 import resource
 import signal
 import socket
-from collections.abc import Sequence
 
 import structlog
 import uvicorn
@@ -21,6 +20,7 @@ from relay.gateway.connections import IDLE_S, BoundedConnection
 from relay.gateway.keys import ApiKeys
 from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
+from relay.options import ApiOptions, listed
 
 BACKLOG_CONNECTIONS = 4096
 MAX_OPEN_FILES = 65536
@@ -55,7 +55,7 @@ async def serve(
     checkpoint: Checkpoint,
     model: ServedModel,
     keys: ApiKeys | None,
-    allowed_origins: Sequence[str],
+    api: ApiOptions,
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
@@ -64,7 +64,8 @@ async def serve(
     any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)
     async with Rings.joined(settings, checkpoint, model.fingerprint) as rings, asyncio.TaskGroup() as tasks:
-        server = _Server(build_app(model, intake, rings, keys, allowed_origins, any_host=any_host))
+        origins = listed(api.allowed_origins)
+        server = _Server(build_app(model, intake, rings, keys, origins, any_host=any_host), api)
 
         async def stop(limit_s: float) -> None:
             log.info("draining", limit_s=limit_s)
@@ -76,17 +77,19 @@ async def serve(
         loop.add_signal_handler(signal.SIGTERM, lambda: tasks.create_task(stop(drain_s)))
         loop.add_signal_handler(signal.SIGINT, lambda: tasks.create_task(stop(0)))
         gc.freeze()  # Or each full collection walks every imported module, while tokens wait.
-        log.info("listening", url=f"http://{settings.address}")
+        log.info("listening", url=settings.address)
         await server.serve([listener])
     log.info("stopped")
 
 
 class _Server(uvicorn.Server):
-    def __init__(self, app: FastAPI) -> None:
+    def __init__(self, app: FastAPI, api: ApiOptions) -> None:
         config = uvicorn.Config(
             app,
             http=BoundedConnection,
             ws="none",
+            ssl_certfile=api.ssl_certfile,
+            ssl_keyfile=api.ssl_keyfile,
             log_config=None,
             access_log=False,
             proxy_headers=False,

@@ -1,6 +1,7 @@
 """A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
 import hashlib
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -29,6 +30,8 @@ class Checkpoint:
         self.header_extents = source.header_extents
         self.chat_template = source.chat_template
         self.special_tokens = source.special_tokens
+        # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
+        self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
@@ -47,6 +50,7 @@ class Checkpoint:
     def read(self, name: str) -> bytearray:
         """A tensor's bytes, checked against its digest. Raises CheckpointError."""
         tensor = self.tensors[name]
+        self.supply(tensor.extents)
         contents, filled = bytearray(tensor.size_bytes), 0
         try:
             for extent in tensor.extents:

@@ -7,6 +7,7 @@ whole of the access control, and why no fault can be ordered from another machin
 import os
 import socket
 import stat
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -15,6 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.errors import UserError
+from relay.transport.tcp import is_own
 
 MAX_LINE_BYTES = 1 << 20
 REPLY_TIMEOUT_S = 30.0
@@ -127,12 +129,8 @@ class Control:
 
 
 def _local_port(url: str) -> int:
-    try:
+    with suppress(ValueError):
         parts = urlsplit(url if "//" in url else f"//{url}")
-        port = parts.port or 80
-        host = parts.hostname or "?"
-        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as sock:
-            sock.bind((host, 0))  # Succeeds only for an address of this machine.
-    except (OSError, ValueError):
-        raise UserError(f"{url} is not on this machine; run this where `relay up` runs") from None
-    return port
+        if is_own(parts.hostname or ""):
+            return parts.port or 80
+    raise UserError(f"{url} is not on this machine; run this where `relay up` runs")

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from relay.processes import GroupClosedError, Process, ProcessGroup
+from relay.processes import GroupClosedError, Process, ProcessGroup, describe_exit
 from relay.testbed.control import NodeState
 from relay.testbed.etcd import EtcdError
 
@@ -37,7 +37,7 @@ class Keeper:
     def ending(self) -> str | None:
         """How its process ended, if it has."""
         code = self._process.poll() if self._process else None
-        return None if code is None else _ending(code)
+        return None if code is None else describe_exit(code)
 
     def start(self) -> None:
         with self._lock:
@@ -76,7 +76,7 @@ class Keeper:
                 return
             failing = code >= 0 and time.monotonic() - began_s < STEADY_AFTER_S
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S) if failing else MIN_BACKOFF_S
-            tell(f"{self.node.name} {_ending(code)}; its log is {self.log}")
+            tell(f"{self.node.name} {describe_exit(code)}; its log is {self.log}")
             with suppress(GroupClosedError):
                 self._restart(group, backoff_s)
                 tell(f"{self.node.name} is starting again")
@@ -89,7 +89,3 @@ class Keeper:
                 raise GroupClosedError
             with suppress(EtcdError):  # The others take no new member until they have been steady a while.
                 self.start()
-
-
-def _ending(code: int) -> str:
-    return f"was ended by signal {-code}" if code < 0 else f"exited with status {code}"

@@ -20,9 +20,6 @@ from relay.testbed.wan.places import Places
 
 MAX_THREADS = 6  # A step of the toy is too short for more to help.
 
-# The kernels have threads of their own. A library's idle pool would only spin against them.
-NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")
-
 
 @dataclass(frozen=True, slots=True)
 class Node:
@@ -77,8 +74,7 @@ class Layout:
         return self.options.threads or max(1, min(MAX_THREADS, share))
 
     def url(self, gateway: Node) -> str:
-        host = {"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.options.host, self.options.host)
-        return f"http://[{host}]:{gateway.port}" if ":" in host else f"http://{host}:{gateway.port}"
+        return self.options.url(gateway.port, "::1" if ":" in self.options.host else LOOPBACK)
 
     def command(self, node: Node, etcd: Sequence[str], tls_dir: Path) -> list[str]:
         common = flags(

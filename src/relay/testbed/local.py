@@ -40,7 +40,7 @@ class LocalCluster(Control):
 
     def status(self) -> list[dict[str, Any]]:
         """The nodes that `relay status --json` lists; none while the first gateway is down."""
-        return probes.status(self.url, self.options.api_keys)
+        return probes.listed_nodes(self.url)
 
     def stage(self, stage: int, ring: int = 0) -> str:
         """The name of the worker that holds this stage now."""

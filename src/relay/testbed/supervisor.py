@@ -5,7 +5,7 @@ outlasts the processes, so the last run's members and plans could only mislead t
 """
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from functools import partial
@@ -13,14 +13,18 @@ from pathlib import Path
 
 import msgspec
 
+from relay.agent.preflight import check_api, check_serving
+from relay.disk import claimed
 from relay.errors import UserError
-from relay.processes import LOOPBACK, Ports, ProcessGroup, last_line, wait_until
+from relay.gateway.keys import ensure_keys
+from relay.processes import LOOPBACK, NODE_ENVIRONMENT, Ports, ProcessGroup, last_line, wait_until
+from relay.terminal import Terminal
 from relay.testbed import control, faults, preflight, probes
 from relay.testbed.control import NodeState
 from relay.testbed.emulator.network import Host, Topology
 from relay.testbed.etcd import Etcd
 from relay.testbed.keeper import Keeper
-from relay.testbed.layout import NODE_ENVIRONMENT, Layout
+from relay.testbed.layout import Layout
 from relay.testbed.options import Options
 from relay.testbed.profile import load_profile
 from relay.transport.certificates import issue
@@ -29,8 +33,6 @@ DEFAULT_PORT = 8000
 START_TIMEOUT_S = 300.0  # After the kernels are compiled.
 
 _WARM = "from relay.worker.warm import warm; warm()"
-
-Tell = Callable[[str], None]  # Shows a line of news to whoever is watching.
 
 
 class Supervisor:
@@ -47,21 +49,22 @@ class Supervisor:
         keepers = [*self._node_keepers(), *self._etcd_keepers(), *emulators]
         self.keepers = {keeper.node.name: keeper for keeper in keepers}
 
-    def start(self, tell: Tell) -> None:
+    def start(self, terminal: Terminal) -> None:
         """Returns once the cluster is healthy. Until then, a process that ends is an error."""
-        tell("Starting etcd and the link emulator")
+        terminal.say("Starting etcd and the link emulator")
         for member in self.etcd.members:
             member.wipe()
         self._start("etcd", "emulator")
-        tell("Preparing the kernels; the first time, this compiles them")
+        terminal.wait("Preparing the kernels; the first time, this compiles them")
         self._warm()
         sites = ", ".join(self.layout.sites)
-        tell(f"Starting {len(self.layout.workers)} workers in {sites}, and the gateway")
+        terminal.wait(f"Starting {len(self.layout.workers)} workers in {sites}, and the gateway")
         self._start("worker", "gateway")
-        if not wait_until(self._is_healthy, START_TIMEOUT_S):
+        if not wait_until(partial(self._is_healthy, terminal), START_TIMEOUT_S):
             raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.state_dir / 'logs'}")
+        terminal.wait(None)
         for keeper in self.keepers.values():
-            keeper.keep(self._group, tell)
+            keeper.keep(self._group, terminal.say)
 
     def _start(self, *kinds: control.Kind) -> None:
         for keeper in self.keepers.values():
@@ -74,12 +77,18 @@ class Supervisor:
         if self._group.spawn([sys.executable, "-c", _WARM], log, NODE_ENVIRONMENT).wait() != 0:
             raise UserError(f"the kernels do not compile: {last_line(log)} (see {log})")
 
-    def _is_healthy(self) -> bool:
+    def _is_healthy(self, terminal: Terminal) -> bool:
         for name, keeper in self.keepers.items():
             if ending := keeper.ending:
                 reason = last_line(keeper.log).removeprefix("relay: ")
                 raise UserError(f"{name} {ending} as it started: {reason} (see {keeper.log})")
-        return probes.is_healthy(self.url)
+        status = probes.status(self.url)
+        if status is None or len(status.nodes) < len(self.layout.nodes):
+            return bool(status and status.ready)
+        if status.is_stuck:
+            raise UserError(status.problem)
+        terminal.wait(status.problem and f"Not serving yet: {status.problem}")
+        return status.ready
 
     def _log(self, name: str) -> Path:
         return self.state_dir / "logs" / f"{name}.log"
@@ -90,7 +99,7 @@ class Supervisor:
 
     def _node_keepers(self) -> Iterator[Keeper]:
         for node in self.layout.nodes:
-            tls_dir = issue(self.state_dir / "tls", node.name).directory
+            tls_dir = issue(self.state_dir / "tls", node.name, role=node.kind).directory
             url = self.layout.url(node) if node.kind == "gateway" else None
             command = self.layout.command(node, self.etcd.endpoints, tls_dir)
             yield self._keeper(NodeState(node.name, node.kind, node.site, url, None), command)
@@ -110,21 +119,25 @@ class Supervisor:
 
 
 @contextmanager
-def supervise(options: Options, tell: Tell) -> Iterator[Supervisor]:
+def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     """Yields once the cluster is healthy, and ends every process on the way out."""
     profile = load_profile(options.profile)
-    stages = preflight.stage_count(options, profile)
-    preflight.check_options(options)
+    checkpoint = preflight.open_model(options)
+    stages = min(len(profile.sites), checkpoint.config.layers) if options.stages is None else options.stages
+    check_api(options)
+    check_serving(checkpoint, options, stages, terminal.say)
     with ExitStack() as stack:
         ports = stack.enter_context(closing(Ports()))
         port = DEFAULT_PORT if options.port is None else options.port or ports.reserve()
         preflight.check_port(options.host, port)
-        state_dir = stack.enter_context(preflight.claimed(options.state_dir or Path(".relay") / str(port)))
-        layout = Layout(options, profile, stages, port, ports)
+        state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
+        layout = Layout(
+            ensure_keys(options, state_dir / "api-keys", terminal.say), profile, stages, port, ports
+        )
         group = stack.enter_context(closing(ProcessGroup()))
         supervisor = Supervisor(layout, state_dir, group, ports)
         obeying = faults.Faults(supervisor.keepers, supervisor.etcd, supervisor.emulator_socket)
         stack.enter_context(faults.serving(obeying, [gateway.port for gateway in layout.gateways]))
         stack.callback(supervisor.emulator_socket.unlink, missing_ok=True)
-        supervisor.start(tell)
+        supervisor.start(terminal)
         yield supervisor

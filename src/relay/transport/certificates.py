@@ -1,78 +1,146 @@
-"""The cluster's certificate authority, and the certificates it issues.
+"""Certificate authorities, and the certificates they issue.
 
-One certificate serves a node as client and as server, which is also what an etcd member needs. The
-authority's key stays in the top folder; a node's folder holds only what that node may know.
+A certificate names a node and its role, and serves it as client and as server. An authority's key stays
+in its own folder; a node's folder holds only what that node may know.
 """
 
+import hashlib
 import ipaddress
-import os
 from collections.abc import Sequence
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from relay.transport.tls import Credentials, CredentialsError
+from relay.disk import write_whole
+from relay.transport.tls import Credentials, CredentialsError, Role
 
-AUTHORITY_LIFE = timedelta(days=3650)
-NODE_LIFE = timedelta(days=730)
+AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.
+NODE_LIFE = timedelta(days=730)  # Of a certificate that nobody will renew.
 MAX_CLOCK_SKEW = timedelta(hours=1)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 Key = ec.EllipticCurvePrivateKey
+PublicKey = ec.EllipticCurvePublicKey
+
+_PEM = serialization.Encoding.PEM
 
 
-def issue(directory: Path, name: str, hosts: Sequence[str] = ()) -> Credentials:
-    """Write `directory/name`, signed by the authority in `directory`, which is made if it is missing.
+@dataclass(frozen=True, slots=True)
+class Authority:
+    certificate: x509.Certificate
+    key: Key
 
-    Only etcd looks at `hosts`: its members must be named by the addresses that they use.
-    """
-    authority, authority_key = _authority(directory)
-    key = ec.generate_private_key(ec.SECP256R1())
-    names = [_host_name(host) for host in dict.fromkeys([*LOOPBACK_HOSTS, *hosts])]
-    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    certificate = (
-        _draft(_subject(name), key, authority.subject, authority_key, NODE_LIFE)
-        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-        .add_extension(_key_usage(signs_certificates=False), critical=True)
-        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-        .add_extension(x509.SubjectAlternativeName(names), critical=False)
-        .sign(authority_key, hashes.SHA256())
-    )
-    credentials = Credentials(directory / name)
-    credentials.directory.mkdir(mode=0o700, exist_ok=True)
-    _write_certificate(credentials.authority, authority)
-    _write_certificate(credentials.certificate, certificate)
-    _write_key(credentials.key, key)
-    return credentials
+    @classmethod
+    def at(cls, directory: Path) -> Self:
+        """The authority in `directory`, which is made if it is missing."""
+        certificate_path, key_path = directory / "ca.pem", directory / "ca-key.pem"
+        if not certificate_path.exists():
+            key, subject = new_key(), _subject(directory.name, "authority")
+            certificate = (
+                _draft(subject, key.public_key(), subject, key, AUTHORITY_LIFE)
+                .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+                .add_extension(_key_usage(signs_certificates=True), critical=True)
+                .sign(key, hashes.SHA256())
+            )
+            write_key(key_path, key)
+            write_whole(certificate_path, certificate.public_bytes(_PEM))
+        return cls(x509.load_pem_x509_certificate(certificate_path.read_bytes()), read_key(key_path))
+
+    @property
+    def pem(self) -> bytes:
+        return self.certificate.public_bytes(_PEM)
+
+    @property
+    def secret(self) -> bytes:
+        """Known to whoever holds this authority, and to nobody else."""
+        return hashlib.sha256(b"Relay's secret" + _key_pem(self.key)).digest()
+
+    def sign(
+        self, key: PublicKey, name: str, role: Role, life: timedelta, hosts: Sequence[str] = ()
+    ) -> bytes:
+        """Only etcd looks at `hosts`: its members must be named by the addresses that they use."""
+        names = [_host_name(host) for host in dict.fromkeys([*LOOPBACK_HOSTS, *hosts])]
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        return (
+            _draft(_subject(name, role), key, self.certificate.subject, self.key, life)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(_key_usage(signs_certificates=False), critical=True)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+            .sign(self.key, hashes.SHA256())
+            .public_bytes(_PEM)
+        )
+
+    def issue(
+        self, credentials: Credentials, name: str, role: Role, life: timedelta, hosts: Sequence[str] = ()
+    ) -> Credentials:
+        """Fill a node's folder on this machine. A key that is already there is kept."""
+        if not credentials.key.exists():
+            write_key(credentials.key, new_key())
+        key = read_key(credentials.key).public_key()
+        write_whole(credentials.authority, self.pem)
+        write_whole(credentials.certificate, self.sign(key, name, role, life, hosts))
+        return credentials
 
 
-def _authority(directory: Path) -> tuple[x509.Certificate, Key]:
-    certificate_path, key_path = directory / "ca.pem", directory / "ca-key.pem"
-    if certificate_path.exists():
-        key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
-        if not isinstance(key, Key):
-            raise CredentialsError(f"{key_path} is not an elliptic-curve key")
-        return x509.load_pem_x509_certificate(certificate_path.read_bytes()), key
-    key = ec.generate_private_key(ec.SECP256R1())
-    subject = _subject("certificate authority")
-    certificate = (
-        _draft(subject, key, subject, key, AUTHORITY_LIFE)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        .add_extension(_key_usage(signs_certificates=True), critical=True)
-        .sign(key, hashes.SHA256())
-    )
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    _write_key(key_path, key)
-    _write_certificate(certificate_path, certificate)
-    return certificate, key
+def issue(directory: Path, name: str, hosts: Sequence[str] = (), role: Role = "worker") -> Credentials:
+    """Write `directory/name`, signed by the authority in `directory`."""
+    return Authority.at(directory).issue(Credentials(directory / name), name, role, NODE_LIFE, hosts)
+
+
+def signing_request(key: Key) -> bytes:
+    """Shows the public key, and proves that the sender has the private one."""
+    request = x509.CertificateSigningRequestBuilder().subject_name(x509.Name([]))
+    return request.sign(key, hashes.SHA256()).public_bytes(_PEM)
+
+
+def key_in_request(pem: bytes) -> PublicKey:
+    """Raises ValueError."""
+    request = x509.load_pem_x509_csr(pem)
+    if not request.is_signature_valid or not isinstance(key := request.public_key(), PublicKey):
+        raise ValueError("the request is not signed by an elliptic-curve key")
+    return key
+
+
+def key_digest(key: PublicKey) -> str:
+    der = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+    return hashlib.sha256(der).hexdigest()
+
+
+def is_due(credentials: Credentials) -> bool:
+    """Whether a third of the certificate's life has gone, which leaves time to try and try again."""
+    certificate = x509.load_pem_x509_certificate(credentials.certificate.read_bytes())
+    issued = certificate.not_valid_before_utc + MAX_CLOCK_SKEW
+    return datetime.now(UTC) > issued + (certificate.not_valid_after_utc - issued) / 3
+
+
+def new_key() -> Key:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def read_key(path: Path) -> Key:
+    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    if not isinstance(key, Key):
+        raise CredentialsError(f"{path} is not an elliptic-curve key")
+    return key
+
+
+def write_key(path: Path, key: Key) -> None:
+    write_whole(path, _key_pem(key))
+
+
+def _key_pem(key: Key) -> bytes:
+    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
 
 
 def _draft(
-    subject: x509.Name, key: Key, issuer: x509.Name, issuer_key: Key, life: timedelta
+    subject: x509.Name, key: PublicKey, issuer: x509.Name, issuer_key: Key, life: timedelta
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     signer = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
@@ -80,21 +148,22 @@ def _draft(
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - MAX_CLOCK_SKEW)
         .not_valid_after(now + life)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
         .add_extension(signer, critical=False)
     )
 
 
-def _subject(name: str) -> x509.Name:
+def _subject(name: str, role: str) -> x509.Name:
     # No common name: with its own access control on, etcd's JSON gateway refuses a client that has one.
     return x509.Name(
         [
             x509.NameAttribute(NameOID.ORGANIZATION_NAME, "Relay"),
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, name),
+            x509.NameAttribute(NameOID.TITLE, role),
         ]
     )
 
@@ -118,16 +187,3 @@ def _key_usage(*, signs_certificates: bool) -> x509.KeyUsage:
         encipher_only=False,
         decipher_only=False,
     )
-
-
-def _write_certificate(path: Path, certificate: x509.Certificate) -> None:
-    path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
-
-
-def _write_key(path: Path, key: Key) -> None:
-    pem = key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    path.unlink(missing_ok=True)  # A file that is already there would keep its mode.
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(pem)

@@ -14,7 +14,7 @@ import structlog
 from relay.transport import tcp
 from relay.transport.backoff import Backoff
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, header
-from relay.transport.tls import Credentials, name_in
+from relay.transport.tls import Credentials, Holder, holder_of
 
 __all__ = ["MAX_BACKLOG_BYTES", "MAX_FRAME_BYTES", "Connection", "Dialer", "listen"]
 
@@ -51,9 +51,9 @@ class Connection(asyncio.Protocol):
         return self._transport.get_write_buffer_size() if self.is_open else 0
 
     @property
-    def peer_name(self) -> str:
+    def holder(self) -> Holder:
         """To whom the peer's certificate was issued."""
-        return name_in(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+        return holder_of(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
     def send(self, frame: bytes) -> None:
         """Never blocks: a peer that has stopped reading loses its connection instead."""

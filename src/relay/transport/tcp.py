@@ -1,6 +1,7 @@
 """Addresses, and plain TCP connections to them: direct, or through an HTTP CONNECT proxy."""
 
 import asyncio
+import ipaddress
 import socket
 from contextlib import suppress
 
@@ -27,6 +28,27 @@ def tune(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     with suppress(OSError, AttributeError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_own(host: str) -> bool:
+    """Whether it is one of this machine's names or addresses, which are all that can be bound."""
+    try:
+        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as sock:
+            sock.bind((host, 0))
+    except (OSError, ValueError):
+        return False
+    return bool(host)
 
 
 async def connect(address: str, proxy: str | None) -> socket.socket:

@@ -1,33 +1,62 @@
 """A node's certificate, and the mutual TLS 1.3 settings made from it.
 
 A peer is trusted because the cluster's authority signed its certificate, whatever its host name:
-nodes move and are reached through proxies, and that authority signs nothing else. The name
-in it says which node the peer is, and so what it may send.
+nodes move and are reached through proxies, and that authority signs nothing else. The name and the role
+in it say which node the peer is, and so what it may send.
+
+On a machine that has joined a cluster, the agent keeps the folder up to date while the node runs.
 """
 
+import asyncio
 import ssl
-from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Self
+from typing import Literal, NamedTuple, Self
+from weakref import WeakSet
 
+import structlog
 from cryptography import x509
 from cryptography.x509.oid import NameOID
+
+from relay.disk import Watched
+
+LOOK_EVERY_S = 1.0
+WARN_EVERY = timedelta(hours=1)
+WARN_AT_SHARE = 0.9  # Of a certificate's life. It should have been renewed long before.
+
+Role = Literal["worker", "gateway"]
+
+log = structlog.get_logger()
 
 
 class CredentialsError(ValueError):
     """A folder does not hold a usable certificate, key and authority."""
 
 
-def name_in(certificate_der: bytes) -> str:
+class Holder(NamedTuple):
+    """To whom a certificate was issued."""
+
+    name: str
+    role: str
+
+
+def holder_of(certificate_der: bytes) -> Holder:
     subject = x509.load_der_x509_certificate(certificate_der).subject
-    return "".join(
-        str(unit.value) for unit in subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
-    )
+    fields = map(subject.get_attributes_for_oid, (NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.TITLE))
+    return Holder(*("".join(str(each.value) for each in field) for field in fields))
 
 
-@dataclass(frozen=True, slots=True)
 class Credentials:
-    directory: Path
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.authority = directory / "ca.pem"
+        self.certificate = directory / "node.pem"
+        self.key = directory / "node-key.pem"
+        self.registrar_authority = directory / "registrar-ca.pem"
+        self.gateways_file, self.removed_file = directory / "gateways", directory / "removed"
+        self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.
+        self.removed = Watched(self.removed_file, lambda text: frozenset(text.split()))  # Nodes' names.
+        self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 
     @classmethod
     def load(cls, tls_dir: Path | str, name: str | None = None) -> Self:
@@ -38,40 +67,61 @@ class Credentials:
         except OSError as error:
             raise CredentialsError(
                 f"{tls_dir} holds no usable ca.pem, node.pem and node-key.pem ({error.strerror}); "
-                "`relay init` makes such a folder for each node"
+                "`relay join` makes such a folder"
             ) from None
-        issued_to = name_in(ssl.PEM_cert_to_DER_cert(credentials.certificate.read_text()))
-        if name not in (None, issued_to):
+        issued_to = (
+            holder_of(ssl.PEM_cert_to_DER_cert(credentials.certificate.read_text())).name if name else None
+        )
+        if name != issued_to:
             raise CredentialsError(f"the certificate in {tls_dir} is {issued_to}'s: give {name} its own")
         return credentials
 
-    @property
-    def authority(self) -> Path:
-        return self.directory / "ca.pem"
-
-    @property
-    def certificate(self) -> Path:
-        return self.directory / "node.pem"
-
-    @property
-    def key(self) -> Path:
-        return self.directory / "node-key.pem"
-
     def client_context(self) -> ssl.SSLContext:
-        context = self._configure(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-        # Early etcd 3.5 stops at 1.2. Links between nodes are 1.3 all the same, since our servers insist.
-        context.minimum_version = ssl.TLSVersion.TLSv1_2
-        return context
+        return self._show_certificate(trusting(self.authority.read_bytes()))
 
-    def server_context(self) -> ssl.SSLContext:
-        context = self._configure(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+    def registrar_context(self) -> ssl.SSLContext:
+        """Registrars have an authority of their own, so that no worker can pose as one."""
+        authority = self.registrar_authority if self.registrar_authority.exists() else self.authority
+        return self._show_certificate(trusting(authority.read_bytes()))
+
+    def registrar_urls(self) -> list[str]:
+        return [f"https://{address}" for address in self.gateways()]
+
+    def server_context(self, clients: Path | None = None) -> ssl.SSLContext:
+        """Given another authority for `clients`, it lets in those with no certificate too."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.verify_mode = ssl.CERT_OPTIONAL if clients else ssl.CERT_REQUIRED
+        context.load_verify_locations(clients or self.authority)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.num_tickets = 0  # Every connection shows a certificate; none resumes a session.
+        return self._show_certificate(context)
+
+    async def keep_fresh(self) -> None:
+        """For ever: have new connections show each new certificate, and warn if one is overdue."""
+        shown, warn_after = b"", datetime.now(UTC)
+        while True:
+            if (latest := self.certificate.read_bytes()) != shown:
+                shown, certificate = latest, x509.load_pem_x509_certificate(latest)
+                for context in list(self._contexts):
+                    context.load_cert_chain(self.certificate, self.key)
+                begins, ends = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+                warn_after = begins + WARN_AT_SHARE * (ends - begins)
+            if datetime.now(UTC) > warn_after:
+                log.warning("this node's certificate has not been renewed", expires=ends.isoformat())
+                warn_after = datetime.now(UTC) + WARN_EVERY
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    def _show_certificate(self, context: ssl.SSLContext) -> ssl.SSLContext:
+        context.load_cert_chain(self.certificate, self.key)
+        self._contexts.add(context)
         return context
 
-    def _configure(self, context: ssl.SSLContext) -> ssl.SSLContext:
-        context.check_hostname = False
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(self.authority)
-        context.load_cert_chain(self.certificate, self.key)
-        return context
+
+def trusting(authority: bytes) -> ssl.SSLContext:
+    """For a client, with no certificate of its own yet."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.load_verify_locations(cadata=authority.decode())
+    # Early etcd 3.5 stops at 1.2. Links between nodes are 1.3 all the same, since our servers insist.
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    return context

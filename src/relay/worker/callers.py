@@ -2,7 +2,7 @@
 
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 import structlog
@@ -33,7 +33,9 @@ class Callers:
         fingerprint: str,
         on_message: Callable[[Caller, wire.Message], None],
         on_lost: Callable[[int], None],
+        removed: Callable[[], Container[str]],
     ) -> None:
+        self._removed = removed
         self._me, self._fingerprint, self._on_message, self._on_lost = me, fingerprint, on_message, on_lost
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
@@ -54,10 +56,13 @@ class Callers:
     def _greet(self, connection: Connection, hello: wire.Message) -> None:
         if not isinstance(hello, wire.Hello):
             raise ProtocolError("the first frame must say who is calling")
-        if hello.peer.name != connection.peer_name:
+        holder = connection.holder
+        if (holder.name, holder.role) != (hello.peer.name, hello.role):
             raise ProtocolError(
-                f"{hello.peer.name} has called with the certificate of {connection.peer_name}"
+                f"{hello.peer.name} has called with the certificate of the {holder.role} {holder.name}"
             )
+        if holder.name in self._removed():
+            raise ProtocolError(f"{holder.name} has been removed from the cluster")
         if found := differences(self._fingerprint, [hello.fingerprint]):
             raise ProtocolError(f"{hello.peer.name} differs from this worker in its {', '.join(found)}")
         if hello.to != self._me:
@@ -88,7 +93,7 @@ class Callers:
 
     def beat(self, now_s: float) -> None:
         for caller in self._by_number.values():
-            if caller.silence.tick(now_s) > DEAD_LINK_S:
+            if caller.silence.tick(now_s) > DEAD_LINK_S or caller.hello.peer.name in self._removed():
                 caller.connection.abort()
             else:
                 caller.connection.send(BEAT)

@@ -31,6 +31,7 @@ def load(
     # The early head reads the output of the layers that it was fitted to, and is of no use after others.
     early = heads if heads and not last and layers == range(heads.early_layers) else None
     planes = early.planes if early else 0
+    checkpoint.supply(checkpoint.extents(layers, ends=bool(early or late)))
     loaded = LayerRange(checkpoint, layers, capacity_pages * PAGE_SLOTS, extra_planes=planes, poison=poison)
     return Loaded(loaded, early.early(loaded) if early else None, late.late(loaded) if late else None)
 

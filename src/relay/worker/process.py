@@ -20,6 +20,7 @@ from relay.backend.grammar import grammars_of
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
+from relay.control.joining.replica import open_replica
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
@@ -61,6 +62,7 @@ class WorkerSettings:
     tls_dir: Path
     proxy: str | None
     model: Path | None
+    replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
     heads: Path | None
     speculation: Speculation
     layer_cost: Cost  # The least that a layer takes, to stand in for a larger model.
@@ -73,7 +75,9 @@ async def serve(settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
     credentials = Credentials.load(settings.tls_dir, settings.name)
     set_threads(settings.threads)
-    checkpoint = open_checkpoint(settings.model)
+    checkpoint = (
+        open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
+    )
     heads = None if settings.speculation.mode == "off" else load_heads(checkpoint, settings.heads)
     warm()
     timed, least = time_one_layer(checkpoint), settings.layer_cost
@@ -111,12 +115,14 @@ class Worker:
         self._settings, self._credentials, self._soundness = settings, credentials, occupant.soundness
         self._post = Assignments(me.peer, settings.suspect_after_s)
         self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
-        self.callers = Callers(me.peer, me.fingerprint, self._on_message, self._on_caller_lost)
+        self.callers = Callers(
+            me.peer, me.fingerprint, self._on_message, self._on_caller_lost, credentials.removed
+        )
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
         self.links = Links(me, credentials, settings.proxy, self._on_callee_beat, on_lost=lambda _: None)
         self._membership = Membership(
-            settings.etcd,
-            credentials.client_context(),
+            settings.etcd or credentials.registrar_urls,
+            credentials.registrar_context(),
             settings.proxy,
             me,
             self._on_view,
@@ -149,7 +155,13 @@ class Worker:
             self._report_round_trips,
         )
         async with asyncio.TaskGroup() as group:
-            chores = (self.engine.run(), self._membership.run(), self._beat(), surveying)
+            chores = (
+                self.engine.run(),
+                self._membership.run(),
+                self._beat(),
+                surveying,
+                self._credentials.keep_fresh(),
+            )
             tasks = [group.create_task(chore) for chore in chores]
             await self._stopping.wait()
             await self._drain()

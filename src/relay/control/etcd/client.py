@@ -10,6 +10,7 @@ import asyncio
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from relay.control.etcd.bodies import (
@@ -34,13 +35,23 @@ URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
 RETRY_S = 0.2
 MAX_REWATCH_S = 1.0
 
+Urls = Sequence[str] | Callable[[], Sequence[str]]  # A function, if members come and go.
+
 
 class Etcd:
     """Every call raises EtcdError if no endpoint answers it."""
 
-    def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext, proxy: str | None) -> None:
-        self._endpoints = [Endpoint(url, ssl_context, proxy) for url in urls]
+    def __init__(self, urls: Urls, ssl_context: ssl.SSLContext, proxy: str | None) -> None:
+        self.urls = urls if callable(urls) else lambda: urls
+        self._connect = partial(Endpoint, ssl_context=ssl_context, proxy=proxy)
+        self._known: dict[str, Endpoint] = {}
         self._calls: set[asyncio.Task[Any]] = set()
+
+    @property
+    def _endpoints(self) -> list[Endpoint]:
+        urls = self.urls()
+        self._known |= {url: self._connect(url) for url in urls if url not in self._known}
+        return [self._known[url] for url in urls]
 
     @property
     def is_there(self) -> bool:
@@ -97,15 +108,20 @@ class Etcd:
                     backoff.reset()
                 await backoff.wait()
 
+        following: dict[Endpoint, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
-            for endpoint in self._endpoints:
-                group.create_task(follow(endpoint))
+            while True:
+                endpoints = set(self._endpoints)
+                for endpoint in following.keys() - endpoints:
+                    following.pop(endpoint).cancel()
+                following |= {each: group.create_task(follow(each)) for each in endpoints - following.keys()}
+                await asyncio.sleep(MAX_REWATCH_S)
 
     async def close(self) -> None:
         for call in self._calls:
             call.cancel()
         await asyncio.gather(*self._calls, return_exceptions=True)
-        for endpoint in self._endpoints:
+        for endpoint in self._known.values():
             await endpoint.close()
 
     async def _ask(self, path: str, request: Json, reply: type[Reply], *, urgent: bool = False) -> Reply:

@@ -19,8 +19,8 @@ from relay.gateway.api.outbox import Outbox
 from relay.gateway.api.pacing import paced
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
-from relay.gateway.errors import ApiError, bad_field, error_for
-from relay.gateway.interface import Progress, Stream, StreamError
+from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
+from relay.gateway.interface import Progress, Reason, Stream, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
 
 KEEP_ALIVE_S = 5.0
@@ -98,6 +98,8 @@ class Exchange(Response):
         if isinstance(failure, ApiError):
             return failure
         if isinstance(failure, StreamError):
+            if failure.reason is Reason.UNAVAILABLE and failure.problem:
+                return not_serving(failure.problem, to_operator=False)
             return error_for(failure.reason)
         # Even after a mistake of ours, the client is owed its prefix.
         log.error("request failed", request_id=self._reply.id, exc_info=failure)

@@ -1,12 +1,13 @@
 """The routes for operators: health, status, metrics and the live page."""
 
 import msgspec
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
-from relay.gateway.errors import error_for
-from relay.gateway.interface import Cluster, Reason
+from relay.gateway.errors import not_serving
+from relay.gateway.interface import Cluster
+from relay.gateway.keys import OPERATOR
 from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
 
@@ -16,8 +17,12 @@ def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistr
     router = APIRouter()
 
     @router.get("/health")
-    async def health() -> Response:
-        return JSONResponse({"status": "ok"}) if cluster.ready else error_for(Reason.UNAVAILABLE).response()
+    async def health(request: Request) -> Response:
+        if problem := cluster.problem:
+            return not_serving(
+                problem, to_operator=request.scope.get("tenant", OPERATOR) == OPERATOR
+            ).response()
+        return JSONResponse({"status": "ok"})
 
     @router.get("/status")
     async def status() -> Response:

@@ -44,12 +44,17 @@ class Status(Struct, frozen=True):
     recoveries: int
     nodes: list[Node]
     rings: list[Ring]
+    problem: str | None = None  # Why it is not ready, and what to do.
+    is_stuck: bool = False  # Waiting will not end the problem.
 
 
 def describe(cluster: Cluster, model_name: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
     rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
-    return Status(model_name, cluster.ready, cluster.recoveries, list_nodes(cluster.view), rings)
+    status = Status(model_name, cluster.ready, cluster.recoveries, list_nodes(cluster.view), rings)
+    if problem := cluster.problem:
+        return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
+    return status
 
 
 def list_nodes(view: View) -> list[Node]:
@@ -95,7 +100,7 @@ def _node(member: Member, role: Role) -> Node:
         address=peer.address,
         health="draining" if member.draining else "healthy",
         pid=member.pid,
-        url=f"http://{peer.address}" if role == "gateway" else None,
+        url=peer.address if role == "gateway" else None,
         round_trips_ms=member.round_trips_ms,
     )
 

@@ -10,7 +10,7 @@ import httpx
 import msgspec
 
 from relay.errors import UserError
-from relay.gateway.keys import read_keys
+from relay.gateway.keys import own_headers, read_keys
 from relay.gateway.monitoring.status import Status
 
 ANSWER_S = 1.0
@@ -55,9 +55,9 @@ class Gateways:
         views = []
         for url in self.urls:
             with suppress(httpx.HTTPError):
-                views.append(msgspec.convert(self._get(f"{url}/status", ANSWER_S), Status))
+                views.append(msgspec.convert(self._get(f"{url}/status", ANSWER_S, own_headers(url)), Status))
         return max(views, key=lambda view: (sum(r.generation for r in view.rings), view.ready), default=None)
 
-    def _get(self, url: str, timeout_s: float) -> Any:
-        reply = httpx.get(url, headers=self.headers, timeout=timeout_s, trust_env=False)
+    def _get(self, url: str, timeout_s: float, headers: dict[str, str] | None = None) -> Any:
+        reply = httpx.get(url, headers=headers or self.headers, timeout=timeout_s, trust_env=False)
         return reply.raise_for_status().json()

@@ -7,7 +7,7 @@ async function call(path, options) {
   const key = sessionStorage.getItem(KEY_SLOT);
   const headers = { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) };
   const response = await fetch(path, { ...options, headers });
-  if (response.status === 401) askForKey();
+  if ([401, 403].includes(response.status)) askForKey();
   if (!response.ok) throw new Error((await response.json()).error.message);
   return response;
 }

@@ -1,0 +1,106 @@
+"""A registrar's answer to a machine that asks for a certificate."""
+
+import asyncio
+import hmac
+import os
+import time
+from collections.abc import Sequence
+from datetime import timedelta
+
+from msgspec.structs import replace
+
+from relay.agent.folder import Folder, site_of
+from relay.agent.gossip import Gossiper
+from relay.control.joining.messages import Admission, Application
+from relay.control.joining.roster import Roster
+from relay.control.joining.token import parse_token
+from relay.errors import UserError
+from relay.transport import certificates, tcp
+from relay.transport.certificates import Authority
+
+CERTIFICATE_LIFE_S = 30 * 24 * 3600
+CALL_BACK_TIMEOUT_S = 4.0
+NAME_DIGITS = 5
+
+
+def certificate_life() -> timedelta:
+    return timedelta(seconds=float(os.environ.get("RELAY_CERTIFICATE_LIFE_S", CERTIFICATE_LIFE_S)))
+
+
+def name_for(site: str, key_digest: str, secret: bytes) -> str:
+    """Gateways name machines without conferring. The secret stops a joiner from choosing another's name."""
+    return f"{site}-{hmac.new(secret, key_digest.encode(), 'sha256').hexdigest()[:NAME_DIGITS]}"
+
+
+def removal_notice(name: str) -> str:
+    return f"{name} has been removed from this cluster; to join as a new machine, give an empty --state-dir"
+
+
+class NotKnownYetError(Exception):
+    """Another gateway may have admitted this machine a moment ago."""
+
+
+class Admissions:
+    def __init__(self, folder: Folder, gossiper: Gossiper) -> None:
+        self._folder, self._gossiper = folder, gossiper
+        self._authority = Authority.at(folder.node_authority)
+
+    async def admit(self, application: Application, sites: Sequence[str]) -> Admission:
+        """Raises UserError, having changed nothing, and ValueError for a malformed application."""
+        key = certificates.key_in_request(application.request)
+        digest = certificates.key_digest(key)
+        if application.token is not None:
+            self._check_token(application.token, gateway=application.gateway)
+            await _call_back(application.address)
+        roster = self._gossiper.roster
+        name = next((name for name, known in roster.machines.items() if known == digest), None)
+        if name is None:
+            if application.token is None:
+                raise NotKnownYetError
+            name = self._enter(
+                digest, application.site or _vacant_site(sites, roster) or application.hostname
+            )
+            await self._gossiper.spread()
+        if name in roster.removed:
+            raise UserError(removal_notice(name))
+        certificate = self._authority.sign(key, name, "worker", certificate_life())
+        admission = Admission(name, certificate, self._authority.pem, roster.addresses)
+        return self._with_secrets(admission) if application.gateway and application.token else admission
+
+    def _check_token(self, text: str, *, gateway: bool) -> None:
+        token = parse_token(text)
+        token.check(self._authority.secret, self._gossiper.roster.revoked, time.time())
+        if gateway and not token.permission.gateway:
+            raise UserError(
+                "--gateway takes an operator's token, not a worker's; `relay token --gateway` makes one"
+            )
+
+    def _enter(self, digest: str, site: str) -> str:
+        name = name_for(site, digest, self._authority.secret)
+        if name in self._gossiper.roster.machines:
+            raise UserError(f"by rare chance the name {name} is taken; run the same command again")
+        self._gossiper.merge(Roster(machines={name: digest}))
+        return name
+
+    def _with_secrets(self, admission: Admission) -> Admission:
+        root = self._folder.secrets
+        secrets = {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*.pem")}
+        return replace(admission, secrets=secrets, roster=self._gossiper.roster)
+
+
+def _vacant_site(sites: Sequence[str], roster: Roster) -> str | None:
+    """Of those in --sites, the first with the fewest machines."""
+    taken = [site_of(name) for name in roster.machines.keys() - roster.removed]
+    return min(sites, key=taken.count, default=None)
+
+
+async def _call_back(address: str) -> None:
+    """A machine that cannot be reached would be given a stage, and break its ring."""
+    try:
+        async with asyncio.timeout(CALL_BACK_TIMEOUT_S):
+            (await tcp.connect(address, None)).close()
+    except OSError as error:
+        raise UserError(
+            f"the cluster cannot reach this machine at {address} ({error.strerror or 'no answer'}); "
+            "open that port to the other machines, or give --advertise an address that they can reach"
+        ) from None

@@ -1,0 +1,81 @@
+"""Writes a cluster's charter, on the machine that has the model."""
+
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import asdict
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from relay.control.joining.manifest import File, describe_file
+from relay.control.joining.messages import Charter, Layout
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import next_stamp
+from relay.model.checkpoint import Checkpoint
+from relay.options import ServingOptions
+from relay.speculation.heads import default_path
+from relay.terminal import Terminal
+
+
+def write_charter(
+    checkpoint: Checkpoint, serving: ServingOptions, layout: Layout, last_stamp: int, terminal: Terminal
+) -> Replica:
+    """This machine's replica is the original files, where they lie."""
+    given = {option: value for option, value in asdict(serving).items() if isinstance(value, Path)}
+    roots = {"model": checkpoint.path, **{option: path.absolute() for option, path in given.items()}}
+    tensors: dict[Path, list[tuple[int, int]]] = defaultdict(list)
+    for path, start, stop in checkpoint.extents(range(checkpoint.config.layers)):
+        tensors[path].append((start, stop))
+    drafter = ("heads", roots["heads"]) if serving.heads else ("model", default_path(checkpoint))
+
+    def named(root: str, path: Path) -> str:
+        return f"{root}/{path.relative_to(roots[root].parent)}"
+
+    paths = {named("model", path): path for path in (*tensors, *(e.file for e in checkpoint.header_extents))}
+    paths |= {named(option, path): path for option in given for path in _files_at(roots[option])}
+    paths[named(*drafter)] = drafter[1]
+    files = _describe({name: path for name, path in paths.items() if path.exists()}, tensors, terminal)
+    terminal.wait(f"Checking the weights of {checkpoint.name}")
+    charter = Charter(
+        stamp=next_stamp(last_stamp, time.time()),
+        model=named("model", checkpoint.path),
+        digests=checkpoint.digests(),
+        drafter=named(*drafter),
+        files=files,
+        options={option: value for option, value in asdict(serving).items() if option not in given},
+        file_options={option: named(option, roots[option]) for option in given},
+        layout=layout,
+    )
+    paths |= {named(root, path): path for root, path in roots.items()}
+    return Replica(charter, {name: str(path) for name, path in paths.items()}, is_whole=True)
+
+
+def with_new_drafter(replica: Replica) -> Replica:
+    """The same replica, unless the drafter's file has appeared or changed since its charter was written."""
+    charter, path = replica.charter, replica.path(replica.charter.drafter)
+    if not path.exists() or (file := describe_file(path, (), lambda _: None)) == charter.files.get(
+        charter.drafter
+    ):
+        return replica
+    files = {**charter.files, charter.drafter: file}
+    return replace(
+        replica, charter=replace(charter, stamp=next_stamp(charter.stamp, time.time()), files=files)
+    )
+
+
+def _files_at(path: Path) -> Iterator[Path]:
+    return (each for each in (sorted(path.iterdir()) if path.is_dir() else [path]) if each.is_file())
+
+
+def _describe(
+    paths: Mapping[str, Path], tensors: Mapping[Path, list[tuple[int, int]]], terminal: Terminal
+) -> dict[str, File]:
+    done_bytes, total_bytes = 0, sum(path.stat().st_size for path in paths.values())
+
+    def on_hashed(size_bytes: int) -> None:
+        nonlocal done_bytes
+        done_bytes += size_bytes
+        terminal.wait("Making checksums for the machines that will join", done_bytes, total_bytes)
+
+    return {name: describe_file(path, tensors.get(path, ()), on_hashed) for name, path in paths.items()}

@@ -1,0 +1,117 @@
+"""What a node may ask of etcd. No I/O.
+
+No node's certificate opens etcd itself. A registrar passes a call on once it has been through here, and
+passes on what was parsed, never the bytes that came, so etcd cannot read into it what we did not.
+
+A worker may read Relay's records, hold leases of its own, and write one key: its own, as a worker. A gateway
+may also write plans and the election. Nobody may touch etcd's members, users or history.
+"""
+
+import hmac
+import secrets
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from relay.control import keys
+from relay.control.etcd.bodies import under
+from relay.control.membership import LEASE_S
+from relay.errors import UserError
+from relay.transport.tls import Holder
+
+LEASE_BITS = 32  # The rest of a lease's id says whose it is.
+MAX_RECORD_BYTES = 64 * 1024
+
+
+class _Strict(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class _Range(_Strict, frozen=True):
+    key: bytes
+    range_end: bytes = b""
+
+
+class _From(_Range, frozen=True):
+    start_revision: int = 0
+
+
+class _Watch(_Strict, frozen=True):
+    create_request: _From
+
+
+class _Condition(_Range, frozen=True, kw_only=True):
+    target: Literal["MOD"]
+    result: Literal["EQUAL", "LESS"]
+    mod_revision: int
+
+
+class _Put(_Strict, frozen=True):
+    key: bytes
+    value: Annotated[bytes, Meta(max_length=MAX_RECORD_BYTES)]
+    lease: int = 0
+
+
+class _Operation(_Strict, frozen=True):
+    request_put: _Put | None = None
+    request_range: _Range | None = None
+
+
+class _Transaction(_Strict, frozen=True):
+    compare: list[_Condition]
+    success: list[_Operation]
+    failure: list[_Operation]
+
+
+class _Lease(_Strict, frozen=True, rename="upper"):
+    id: int = 0
+    ttl: int = 0
+
+
+def permit(holder: Holder, path: str, body: bytes, secret: bytes) -> bytes:
+    """What to send to etcd. Raises UserError, or msgspec's DecodeError."""
+    owner = int.from_bytes(hmac.digest(secret, b"lease" + holder.name.encode(), "sha256")[:4]) >> 1
+    request: _Strict
+    match path:
+        case "kv/range":
+            _check_read(request := msgspec.json.decode(body, type=_Range))
+        case "watch":
+            request = msgspec.json.decode(body, type=_Watch)
+            _check_read(request.create_request)
+        case "kv/txn":
+            _check_transaction(request := msgspec.json.decode(body, type=_Transaction), holder, owner)
+        case "lease/grant":
+            request = _Lease(owner << LEASE_BITS | secrets.randbits(LEASE_BITS), LEASE_S)
+        case "lease/keepalive" | "lease/revoke":
+            request = replace(msgspec.json.decode(body, type=_Lease), ttl=0)
+            _require(request.id >> LEASE_BITS == owner, "use another node's lease")
+        case _:
+            raise UserError(f"no node may call etcd's {path}")
+    return msgspec.json.encode(request)
+
+
+def _check_transaction(transaction: _Transaction, holder: Holder, owner: int) -> None:
+    operations = [*transaction.success, *transaction.failure]
+    for read in (*transaction.compare, *(each.request_range for each in operations if each.request_range)):
+        _check_read(read)
+    for write in (each.request_put for each in operations if each.request_put):
+        if holder.role == "gateway" and (write.key.startswith(keys.PLANS) or write.key == keys.PLANNER):
+            continue
+        _require(write.key == keys.member_key(holder.name), "write that key")
+        _require(write.lease >> LEASE_BITS == owner, "write without a lease of its own")
+        record = keys.decode(write.value, keys.Registration)
+        _require(record and (record.member.peer.name, record.member.role) == holder, "register as another")
+
+
+def _check_read(read: _Range) -> None:
+    _require(read.key.startswith(keys.ROOT), "read outside Relay's keys")
+    _require(
+        not read.range_end or read.key < read.range_end <= under(keys.ROOT)["range_end"], "read that far"
+    )
+
+
+def _require(condition: object, what: str) -> None:
+    if not condition:
+        raise UserError(f"this node may not {what}")

@@ -1,0 +1,100 @@
+"""A machine's state folder: all that it needs to come back after a reboot."""
+
+import itertools
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from relay.control.joining.roster import Roster
+from relay.disk import FolderInUseError, claimed, state_home, write_whole
+from relay.errors import UserError
+from relay.transport.tls import Credentials
+
+
+class Identity(Struct, frozen=True):
+    name: str
+    pin: bytes  # Of its cluster, as in that cluster's tokens.
+    is_gateway: bool
+
+    @property
+    def site(self) -> str:
+        return site_of(self.name)
+
+
+def site_of(name: str) -> str:
+    return name.rpartition("-")[0]
+
+
+class Folder:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.worker = Credentials(path / "tls" / "worker")  # The machine's own.
+        self.replica = path / "replica.json"
+        self.files = path / "files"
+        self.logs = path / "logs"
+        # The rest is on gateways' machines only.
+        self.gateway = Credentials(path / "tls" / "gateway")
+        self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd shows this too.
+        self.secrets = path / "secrets"  # Every gateway has the same.
+        self.node_authority = self.secrets / "nodes"
+        self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
+        self.outside_etcd = Credentials(self.secrets / "etcd")
+        self.etcd = path / "etcd"
+        self.api_keys = path / "api-keys"
+
+    @property
+    def identity(self) -> Identity | None:
+        """None until the machine has been admitted."""
+        file = self.path / "identity.json"
+        return msgspec.json.decode(file.read_bytes(), type=Identity) if file.exists() else None
+
+    def save_identity(self, identity: Identity) -> None:
+        write_whole(self.path / "identity.json", msgspec.json.encode(identity))
+
+    @property
+    def roster(self) -> Roster:
+        file = self.path / "roster.json"
+        return msgspec.json.decode(file.read_bytes(), type=Roster) if file.exists() else Roster()
+
+    def save_roster(self, roster: Roster) -> None:
+        write_whole(
+            self.path / "roster.json", msgspec.json.format(msgspec.json.encode(roster, order="sorted"))
+        )
+
+
+@contextmanager
+def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[Folder]:
+    """By default the first of this kind that is free, so that several agents can share a host.
+
+    One in which no machine was ever admitted is not left behind.
+    """
+    with ExitStack() as stack:
+        candidates = (state_home() / f"{kind}-{number}" for number in itertools.count(1))
+        while state_dir is None:
+            with suppress(FolderInUseError):
+                path = stack.enter_context(claimed(next(candidates)))
+                break
+        else:
+            path = stack.enter_context(claimed(state_dir))
+        try:
+            yield Folder(path)
+        finally:
+            if [entry.name for entry in path.iterdir()] == ["lock"]:
+                (path / "lock").unlink()
+                with suppress(OSError):
+                    path.rmdir()
+
+
+def gateways_folder(state_dir: Path | None) -> Folder:
+    """For an operator's commands. By default, that of the gateway that last started on this machine."""
+    paths = [state_dir] if state_dir else state_home().glob("*/")
+    found = [folder for folder in map(Folder, paths) if folder.roster.current_gateways]
+    if not found:
+        raise UserError(
+            f"no gateway has started in {state_dir or state_home()}; run this on the machine of "
+            "`relay serve` or of a `relay join --gateway`, with the same --state-dir"
+        )
+    return max(found, key=lambda folder: (folder.path / "lock").stat().st_mtime)

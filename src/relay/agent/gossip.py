@@ -1,0 +1,80 @@
+"""A gateway's copy of the roster, and what it hears from the other gateways as they exchange theirs."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from relay.agent.folder import Folder
+from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.messages import Gossip
+from relay.control.joining.roster import Roster
+from relay.disk import write_whole
+
+EVERY_S = 0.5
+TIMEOUT_S = 2.0
+FRESH_S = EVERY_S + TIMEOUT_S
+
+
+class Heard(NamedTuple):
+    gossip: Gossip
+    at_s: float
+
+
+class Gossiper:
+    def __init__(
+        self, folder: Folder, name: str, registrars: Registrars, on_change: Callable[[Roster, Roster], None]
+    ) -> None:
+        self.name = name
+        self.roster = folder.roster
+        self.has_quorum = False
+        self.charter_stamp = 0
+        self._folder, self._registrars, self._on_change = folder, registrars, on_change
+        self._heard: dict[str, Heard] = {}  # By address.
+
+    @property
+    def gossip(self) -> Gossip:
+        return Gossip(self.roster, self.has_quorum, self.charter_stamp)
+
+    @property
+    def others(self) -> list[str]:
+        return [each.address for name, each in self.roster.current_gateways.items() if name != self.name]
+
+    @property
+    def answering(self) -> dict[str, Gossip]:
+        """The latest word of each other gateway that has lately answered, by its address."""
+        since_s, others = time.monotonic() - FRESH_S, self.others
+        return {
+            at: heard.gossip for at, heard in self._heard.items() if at in others and heard.at_s > since_s
+        }
+
+    def merge(self, roster: Roster) -> None:
+        """It is on disk by the time this returns."""
+        before, merged = self.roster, self.roster.merge(roster)
+        if merged != before:
+            if merged.api_keys != before.api_keys:
+                write_whole(self._folder.api_keys, merged.api_keys.text.encode())
+            self._folder.save_roster(merged)
+            self.roster = merged
+            self._on_change(before, merged)
+
+    async def spread(self) -> None:
+        """Tell those that are answering now, rather than at their next turn."""
+        await asyncio.gather(*map(self._exchange, self.answering))
+
+    async def run(self) -> None:
+        """For ever, or until another gateway refuses us. One that is dead holds up none of the rest."""
+        calls: dict[str, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                for address in self.others:
+                    if address not in calls or calls[address].done():
+                        calls[address] = group.create_task(self._exchange(address))
+                await asyncio.sleep(EVERY_S)
+
+    async def _exchange(self, address: str) -> None:
+        with suppress(NoAnswerError):
+            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, self.gossip)
+            self.merge(theirs.roster)
+            self._heard[address] = Heard(theirs, time.monotonic())

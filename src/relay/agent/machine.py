@@ -1,0 +1,60 @@
+"""One machine's place in a cluster, and the command lines of the nodes that it runs."""
+
+from dataclasses import dataclass
+
+from relay.agent.folder import Folder, Identity
+from relay.agent.network import Listeners
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import GATEWAY_SUFFIX
+from relay.options import ApiOptions, ComputeOptions, arguments, flags
+from relay.processes import RELAY
+from relay.transport.tcp import join_address
+
+
+@dataclass(frozen=True, slots=True)
+class Api:
+    options: ApiOptions
+    port: int
+
+    def url(self, host_for_everywhere: str) -> str:
+        return self.options.url(self.port, host_for_everywhere)
+
+
+@dataclass(frozen=True, slots=True)
+class Machine:
+    folder: Folder
+    identity: Identity
+    listeners: Listeners
+    worker_port: int
+    compute: ComputeOptions
+    api: Api | None  # A gateway's machine has one.
+
+    def address(self, port: int) -> str:
+        return join_address(self.listeners.advertise, port)
+
+    def worker_command(self, replica: Replica) -> list[str]:
+        own = flags(
+            name=self.identity.name,
+            tls_dir=self.folder.worker.directory,
+            listen=join_address(self.listeners.bind, self.worker_port),
+            advertise=self.address(self.worker_port),
+        )
+        return [*RELAY, "worker", *own, *arguments(self.compute), *self._common(replica)]
+
+    def gateway_command(self, replica: Replica, api: Api) -> list[str]:
+        layout = replica.charter.layout
+        own = flags(
+            name=self.identity.name + GATEWAY_SUFFIX,
+            tls_dir=self.folder.gateway.directory,
+            port=api.port,
+            advertise=api.url(self.listeners.advertise),
+            stages=layout.stages,
+            rings=layout.rings,
+            sites=",".join(layout.sites),
+        )
+        return [*RELAY, "gateway", *own, *arguments(api.options), *self._common(replica)]
+
+    def _common(self, replica: Replica) -> list[str]:
+        charter = replica.charter
+        files = {option: replica.path(name) for option, name in charter.file_options.items()}
+        return flags(site=self.identity.site, replica=self.folder.replica, **charter.options, **files)

@@ -1,0 +1,54 @@
+"""What an agent tells its operator: what has changed, and the one thing that most needs waiting for."""
+
+from relay.agent.child import Event
+from relay.terminal import Terminal
+
+STARTING = "Starting the worker; the first time, this compiles its kernels"
+
+
+class Narrator:
+    def __init__(self, terminal: Terminal, when_serving: str) -> None:
+        self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
+        self._terminal, self._when_serving = terminal, when_serving
+        self._own_wait: tuple[str, int, int] | None = None  # It comes first, since it may be why.
+
+    def on_news(self, problem: str | None) -> None:
+        if problem is None and self.problem is not None:
+            self._terminal.say(self._when_serving)
+        self.problem = problem
+        self._show()
+
+    def on_worker_event(self, event: Event) -> None:
+        match event:
+            case {"event": "starting"}:
+                self._own_wait = STARTING, 0, 0
+            case {"event": "joined" | "fetched"}:
+                self._own_wait = None
+            case {"event": "fetching", "done_bytes": int(done_bytes), "total_bytes": int(total_bytes)}:
+                self._own_wait = "Fetching this machine's layers", done_bytes, total_bytes
+            case {"event": "assigned", "role": "spare"}:
+                self._terminal.say("This machine is now a spare")
+            case {"event": "assigned", "ring": ring, "stage": stage}:
+                self._terminal.say(f"This machine is stage {stage} of ring {ring}")
+            case {"event": "ended", "reason": reason}:
+                self._own_wait = f"About to try again: {reason}", 0, 0
+                self._terminal.say(_sentence(reason))
+        self._show()
+
+    def on_gateway_event(self, event: Event) -> None:
+        if event.get("event") == "ended":
+            self._terminal.say(_sentence(event["reason"]))
+
+    def on_leaving(self) -> None:
+        self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0
+        self._show()
+
+    def _show(self) -> None:
+        if self._own_wait:
+            self._terminal.wait(*self._own_wait)
+        else:
+            self._terminal.wait(self.problem and f"Not serving: {self.problem}")
+
+
+def _sentence(words: str) -> str:
+    return words[0].upper() + words[1:]

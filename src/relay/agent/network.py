@@ -1,0 +1,73 @@
+"""Which address and ports a machine offers to the others."""
+
+import re
+import socket
+import sys
+from contextlib import ExitStack, suppress
+
+import psutil
+
+from relay.errors import UserError
+from relay.processes import LOOPBACK
+from relay.transport.tcp import is_loopback, join_address
+
+MAX_PORTS_TRIED = 500
+ANYWHERE = "192.0.2.1"  # Reserved for examples, so the default route is the one that leads there.
+
+
+def own_host(towards: str = ANYWHERE) -> str:
+    """The address that packets to `towards` leave from, or failing that any but loopback's."""
+    with suppress(OSError):
+        family, kind, _, _, target = socket.getaddrinfo(towards, 1, type=socket.SOCK_DGRAM)[0]
+        with socket.socket(family, kind) as sock:
+            sock.connect(target)  # Sends nothing.
+            return str(sock.getsockname()[0])
+    addresses = (each for interface in psutil.net_if_addrs().values() for each in interface)
+    hosts = (each.address for each in addresses if each.family == socket.AF_INET)
+    return next((host for host in hosts if not is_loopback(host)), LOOPBACK)
+
+
+def own_site() -> str:
+    """What a machine's site is called when nobody has said."""
+    return re.sub(r"[^A-Za-z0-9]+", "-", socket.gethostname().partition(".")[0]).strip("-")[:32] or "site"
+
+
+class Listeners:
+    """Finds free ports, and keeps other agents on this host from finding the same before they are bound."""
+
+    def __init__(self, advertise: str, stack: ExitStack) -> None:
+        self.advertise = advertise.strip("[]")
+        if self.advertise.count(":") == 1 or self.advertise in ("0.0.0.0", "::"):
+            raise UserError(
+                "--advertise takes the name or address that others reach this machine by, with no port"
+            )
+        everywhere = "::" if ":" in self.advertise else "0.0.0.0"
+        # Behind a NAT the advertised address is not one of ours, so it cannot be the one that we bind.
+        self.bind = (
+            self.advertise.replace("localhost", LOOPBACK) if is_loopback(self.advertise) else everywhere
+        )
+        self._stack = stack
+
+    def from_here(self, port: int) -> str:
+        """How this machine reaches itself, which may not be as others do."""
+        return join_address({"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.bind, self.bind), port)
+
+    def claim(self, first_port: int, host: str | None = None) -> int:
+        """The first free port from `first_port` on."""
+        for port in range(first_port, min(first_port + MAX_PORTS_TRIED, 2**16)):
+            with suppress(OSError):
+                self.hold(port, host or self.bind)
+                return port
+        raise UserError(f"no port from {first_port} on is free; choose another --node-port")
+
+    def hold(self, port: int, host: str) -> None:
+        """Raises OSError if it is taken."""
+        with ExitStack() as trial:
+            if sys.platform == "linux":  # A name that vanishes with us, in this network namespace alone.
+                trial.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0relay-port-{port}")
+            listen_on(host, port).close()
+            self._stack.push(trial.pop_all())
+
+
+def listen_on(host: str, port: int) -> socket.socket:
+    return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)

@@ -1,0 +1,63 @@
+"""What `relay up` and `relay serve` check before they start anything, so that a mistake costs one line."""
+
+import ssl
+from collections.abc import Callable
+from dataclasses import fields
+from pathlib import Path
+
+from relay.errors import UserError
+from relay.gateway.keys import read_keys
+from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.options import ApiOptions, ServingOptions
+from relay.ring.speculation import Speculation
+from relay.speculation.heads import default_path
+from relay.terminal import Terminal
+
+
+def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
+    """And its Hub id, if that is how it was named."""
+    if model == "toy":
+        return open_checkpoint(), None
+    if not (path := Path(model).expanduser()).exists() and path.suffix != ".gguf":
+        from relay.model.hub import HUB_ID, open_from_hub
+
+        if found := HUB_ID.fullmatch(model):
+            terminal.wait(f"Fetching {model} from the Hub, unless it is in the cache")
+            return open_from_hub(found["repository"], found["quantization"]), model
+    return open_checkpoint(path), None
+
+
+def check_serving(
+    checkpoint: Checkpoint, serving: ServingOptions, stages: int, tell: Callable[[str], None]
+) -> None:
+    layers = checkpoint.config.layers
+    if not 1 <= stages <= layers:
+        raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
+    try:
+        speculation = Speculation.parse(serving.speculation)
+    except ValueError as error:
+        raise UserError(str(error)) from None
+    for option in (field.name for field in fields(ServingOptions)):
+        if isinstance(value := getattr(serving, option), Path) and not value.exists():
+            raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
+    if (
+        stages > 1
+        and speculation.mode == "adaptive"
+        and not (serving.heads or default_path(checkpoint).exists())
+    ):
+        tell(
+            f"{checkpoint.name} has no drafter, so only text that repeats will be sped up. "
+            f"To fit one: relay distill --model {checkpoint.path} --minutes 10"
+        )
+
+
+def check_api(api: ApiOptions) -> None:
+    if api.api_keys:
+        read_keys(api.api_keys)
+    if api.ssl_keyfile and not api.ssl_certfile:
+        raise UserError("--ssl-keyfile needs --ssl-certfile")
+    if api.ssl_certfile:
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(api.ssl_certfile, api.ssl_keyfile)
+        except OSError as error:
+            raise UserError(f"cannot serve HTTPS ({error}); check --ssl-certfile and --ssl-keyfile") from None

@@ -1,0 +1,163 @@
+"""The HTTPS server on a gateway's machine by which other machines join, fetch the model and reach etcd.
+
+A caller is who its certificate says. Only the way to a first or a fresh certificate is open without one.
+"""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from typing import Protocol
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from relay.agent import etcd_guard
+from relay.agent.admissions import Admissions, NotKnownYetError, removal_notice
+from relay.agent.etcd_door import EtcdDoor
+from relay.agent.etcd_member import EtcdMember
+from relay.agent.folder import Folder
+from relay.agent.gossip import Gossiper
+from relay.control.etcd import EtcdError
+from relay.control.joining.client import REFUSED
+from relay.control.joining.messages import Application, Gossip, News, Readmission
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import machine_of
+from relay.errors import UserError
+from relay.transport.certificates import Authority
+from relay.transport.tls import Holder, holder_of
+
+MAX_BODY_BYTES = 4 * 2**20
+MAX_APPLICATION_BYTES = 8192  # Anyone at all may send one.
+APPLICATION_TIMEOUT_S = 10.0
+IDLE_CONNECTION_S = 75.0
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class Host(Protocol):
+    """The agent whose registrar this is."""
+
+    @property
+    def replica(self) -> Replica: ...
+    def news(self) -> News: ...
+    def on_refusal(self, caller: str, reason: str) -> None: ...
+
+
+class Registrar:
+    def __init__(
+        self, host: Host, folder: Folder, gossiper: Gossiper, door: EtcdDoor, member: EtcdMember | None
+    ) -> None:
+        self._host, self._gossiper, self._door, self._member = host, gossiper, door, member
+        self._admissions = Admissions(folder, gossiper)
+        self._authority = Authority.at(folder.registrar_authority)
+
+    @asynccontextmanager
+    async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
+        app = web.Application(middlewares=[_explain_failures], client_max_size=MAX_BODY_BYTES)
+        app.router.add_get("/authority", self._show_authority)
+        app.router.add_post("/enrol", self._enrol)
+        app.router.add_get("/news", self._news)
+        app.router.add_get("/charter", self._charter)
+        app.router.add_get("/files/{name:.+}", self._file)
+        app.router.add_post("/v3/{call:.+}", self._etcd)
+        app.router.add_post("/gossip", self._gossip)
+        app.router.add_post("/readmit", self._readmit)
+        runner = web.AppRunner(
+            app,
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=IDLE_CONNECTION_S,
+            shutdown_timeout=0.1,
+        )
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=context).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    def _caller(self, request: web.Request, *, gateway: bool = False) -> Holder:
+        link = request.get_extra_info("ssl_object")
+        if not (certificate := link and link.getpeercert(binary_form=True)):
+            raise UserError("this takes a node's certificate")
+        holder = holder_of(certificate)
+        if machine_of(holder.name) in self._gossiper.roster.removed:
+            raise UserError(removal_notice(machine_of(holder.name)))
+        if gateway and holder.role != "gateway":
+            raise UserError("this takes a gateway's certificate")
+        return holder
+
+    async def _show_authority(self, _: web.Request) -> web.Response:
+        return web.Response(body=self._authority.pem)
+
+    async def _enrol(self, request: web.Request) -> web.Response:
+        async with asyncio.timeout(APPLICATION_TIMEOUT_S):
+            body = await request.clone(client_max_size=MAX_APPLICATION_BYTES).read()
+        application = msgspec.json.decode(body, type=Application)
+        try:
+            return _json(await self._admissions.admit(application, self._host.replica.charter.layout.sites))
+        except UserError as error:
+            self._host.on_refusal(request.remote or "?", str(error))
+            raise
+
+    async def _news(self, request: web.Request) -> web.Response:
+        self._caller(request)
+        return _json(self._host.news())
+
+    async def _charter(self, request: web.Request) -> web.Response:
+        self._caller(request)
+        return _json(self._host.replica.charter)
+
+    async def _file(self, request: web.Request) -> web.StreamResponse:
+        self._caller(request)
+        replica, name = self._host.replica, request.match_info["name"]
+        if name not in replica.charter.files:
+            raise web.HTTPNotFound(text=f"the cluster has no file {name}")
+        return web.FileResponse(replica.path(name))
+
+    async def _etcd(self, request: web.Request) -> web.StreamResponse:
+        holder, call = self._caller(request), request.match_info["call"]
+        body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
+        if call != "watch":
+            return web.Response(body=await self._door.call(call, body))
+        response = web.StreamResponse()
+        async with await self._door.open(call, body, timeout_s=None) as events:
+            with suppress(aiohttp.ClientError, OSError, UserError):
+                await response.prepare(request)
+                async for chunk in events.content.iter_any():
+                    self._caller(request)  # It may have been removed since.
+                    await response.write(chunk)
+        return response
+
+    async def _gossip(self, request: web.Request) -> web.Response:
+        self._caller(request, gateway=True)
+        self._gossiper.merge(msgspec.json.decode(await request.read(), type=Gossip).roster)
+        return _json(self._gossiper.gossip)
+
+    async def _readmit(self, request: web.Request) -> web.Response:
+        self._caller(request, gateway=True)
+        if self._member is None:
+            raise EtcdError("this cluster uses its operator's own etcd")
+        return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=Readmission)))
+
+
+@web.middleware
+async def _explain_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except UserError as error:
+        return web.Response(status=REFUSED, text=str(error))
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        return web.Response(
+            status=400, text=f"the request is malformed, or of another version of Relay: {error}"
+        )
+    except NotKnownYetError:
+        return web.Response(status=503, text="this machine is not on the roster here")
+    except EtcdError as error:
+        return web.Response(status=503, text=str(error))
+
+
+def _json(message: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(message), content_type="application/json")

@@ -1,0 +1,161 @@
+"""The two ways in which an agent comes to run: by founding a cluster, or by joining one.
+
+Either may be run again after a reboot, and then finds its identity in its folder. Mistakes are reported
+before anything is started or written.
+"""
+
+import asyncio
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import uvloop
+
+from relay.agent import enrolment
+from relay.agent.agent import NEWS_EVERY_S, NEWS_TIMEOUT_S, Agent
+from relay.agent.chartering import write_charter
+from relay.agent.copying import copy_files
+from relay.agent.folder import Folder, Identity, claimed_folder
+from relay.agent.machine import Api, Machine
+from relay.agent.network import Listeners, listen_on, own_host, own_site
+from relay.agent.operating import new_token
+from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.messages import Charter, Layout
+from relay.control.joining.replica import Replica
+from relay.control.joining.token import Token
+from relay.disk import write_whole
+from relay.errors import UserError
+from relay.gateway.keys import ensure_keys
+from relay.model.checkpoint import Checkpoint
+from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.terminal import Terminal
+from relay.transport.tcp import join_address, split_address
+from relay.transport.tls import Credentials
+
+
+def serve(
+    checkpoint: Checkpoint,
+    layout: Layout,
+    serving: ServingOptions,
+    api: ApiOptions,
+    node: NodeOptions,
+    compute: ComputeOptions,
+    etcd_credentials: Credentials | None,
+    terminal: Terminal,
+) -> None:
+    with ExitStack() as stack:
+        listeners = Listeners(node.advertise or own_host(), stack)
+        _hold_api_port(listeners, api.host, layout.port)
+        folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
+        identity = folder.identity
+        if identity and not identity.is_gateway:
+            raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
+        _check_site(identity, node.site, folder)
+        last_stamp = Replica.load(folder.replica).charter.stamp if folder.replica.exists() else 0
+        replica = write_charter(checkpoint, serving, layout, last_stamp, terminal)
+        identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
+        enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+        if etcd_credentials:
+            for path in (etcd_credentials.authority, etcd_credentials.certificate, etcd_credentials.key):
+                write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
+        _introduce(identity, listeners, folder, terminal)
+        api = ensure_keys(api, folder.api_keys, terminal.say)
+        machine = Machine(
+            folder, identity, listeners, listeners.claim(node.node_port), compute, Api(api, layout.port)
+        )
+        agent = Agent(machine, replica, terminal, is_origin=True)
+        assert agent.duties
+        agent.duties.keys_to_share = api.api_keys or folder.api_keys
+        uvloop.run(
+            agent.run(lambda: _invite(folder, layout.stages * (2 if serving.standby else 1) - 1, terminal))
+        )
+
+
+def join(
+    token: Token,
+    own_copy: Path | None,
+    gateway: bool,
+    port: int | None,
+    api: ApiOptions,
+    node: NodeOptions,
+    compute: ComputeOptions,
+    terminal: Terminal,
+) -> None:
+    with ExitStack() as stack:
+        listeners = Listeners(node.advertise or own_host(split_address(token.addresses[0])[0]), stack)
+        if port:
+            _hold_api_port(listeners, api.host, port)
+        kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
+        folder = stack.enter_context(claimed_folder(node.state_dir, kind))
+        identity, worker_port = folder.identity, listeners.claim(node.node_port)
+        if identity and identity.pin != token.pin:
+            raise UserError(
+                f"{folder.path} belongs to another cluster than this token's; choose another --state-dir"
+            )
+        _check_site(identity, node.site, folder)
+        if identity is None or gateway > identity.is_gateway:
+            with listen_on(listeners.bind, worker_port):
+                address = join_address(listeners.advertise, worker_port)
+                identity = enrolment.enrol(folder, token, node.site, address, terminal, gateway=gateway)
+        else:
+            enrolment.note_gateways(
+                folder.worker, [*dict.fromkeys([*folder.worker.gateways(), *token.addresses])]
+            )
+        if identity.is_gateway:
+            enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+        charter = _latest_charter(folder, identity, terminal)
+        _introduce(identity, listeners, folder, terminal)
+        replica = asyncio.run(copy_files(folder, charter, own_copy, terminal))
+        own_api = None
+        if identity.is_gateway:
+            own_api = Api(
+                ensure_keys(api, folder.api_keys, terminal.say),
+                port or listeners.claim(charter.layout.port, api.host),
+            )
+        machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
+        uvloop.run(Agent(machine, replica, terminal, is_origin=False, own_copy=own_copy).run())
+
+
+def _hold_api_port(listeners: Listeners, host: str, port: int) -> None:
+    try:
+        listeners.hold(port, host)
+    except OSError as error:
+        reason = (error.strerror or str(error)).partition(" (")[0]
+        raise UserError(
+            f"cannot listen on {host}:{port} ({reason}); choose another --port or --host"
+        ) from None
+
+
+def _check_site(identity: Identity | None, site: str | None, folder: Folder) -> None:
+    if identity and site not in (None, identity.site):
+        raise UserError(
+            f"{folder.path} is {identity.name}'s, in {identity.site}; for {site} choose another --state-dir"
+        )
+
+
+def _introduce(identity: Identity, listeners: Listeners, folder: Folder, terminal: Terminal) -> None:
+    terminal.say(f"This machine is {identity.name}, at {listeners.advertise}. Its state is in {folder.path}")
+
+
+def _invite(folder: Folder, wanted: int, terminal: Terminal) -> None:
+    if wanted:
+        others = "the other machine" if wanted == 1 else f"each of the {wanted} other machines"
+        terminal.say(
+            f"Run this on {others}, and on any spares, within a day:\n\n    relay join {new_token(folder)}\n"
+        )
+
+
+def _latest_charter(folder: Folder, identity: Identity, terminal: Terminal) -> Charter:
+    """A worker waits for a gateway. A gateway that has run before does not: it may be the first one back."""
+    while True:
+        terminal.wait("Asking the cluster what it serves")
+        try:
+            if not identity.is_gateway:
+                enrolment.renew(folder.worker)
+            with closing(Registrars(folder.worker.registrar_context(), NEWS_TIMEOUT_S)) as registrars:
+                return registrars.ask_any(folder.worker.gateways(), "charter", Charter)
+        except NoAnswerError as error:
+            if identity.is_gateway and folder.replica.exists():
+                return Replica.load(folder.replica).charter
+            terminal.wait(f"Waiting for a gateway to answer ({error})")
+            time.sleep(NEWS_EVERY_S)

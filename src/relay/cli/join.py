@@ -1,0 +1,81 @@
+"""`relay join`, and the operator's commands that say who may: `relay token` and `relay remove`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from relay import options
+from relay.cli.groups import with_groups
+from relay.errors import UserError
+from relay.terminal import open_terminal
+
+GatewaysFolder = Annotated[
+    Path | None, Option(help="As given to `relay serve`, or to a `relay join --gateway`, on this machine.")
+]
+
+
+@with_groups
+def join(
+    token: Annotated[str, Argument(envvar="RELAY_TOKEN", help="From `relay serve` or `relay token`.")],
+    node: options.NodeOptions,
+    compute: options.ComputeOptions,
+    api: options.ApiOptions,
+    gateway: Annotated[
+        bool, Option("--gateway", help="Also serve the API, and keep all that the cluster needs to go on.")
+    ] = False,
+    port: Annotated[
+        int | None,
+        Option(min=1, max=65535, help="A gateway's API's.", show_default="the cluster's, or the next"),
+    ] = None,
+    model: Annotated[
+        Path | None, Option(help="A copy of the cluster's model, to check and use in place.")
+    ] = None,
+) -> None:
+    """Add this machine to a cluster. It learns the settings from there, and fetches only its own layers."""
+    if not gateway and (port or api != options.ApiOptions()):
+        raise UserError("only a gateway has an API; add --gateway, or leave out the API's options")
+    with open_terminal() as terminal:
+        terminal.wait("Starting")
+        from relay.agent import starting
+        from relay.agent.preflight import check_api
+        from relay.control.joining.token import parse_token
+
+        check_api(api)
+        starting.join(parse_token(token), model, gateway, port, api, node, compute, terminal)
+
+
+def token(
+    state_dir: GatewaysFolder = None,
+    gateway: Annotated[
+        bool,
+        Option("--gateway", help="An operator's token, for `join --gateway`. It buys the whole cluster."),
+    ] = False,
+    hours: Annotated[float, Option(min=0, max=1e6, help="Until it expires.")] = options.TOKEN_HOURS,
+    revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
+) -> None:
+    """Print a token that admits any number of machines, until it expires."""
+    from relay.agent import operating
+    from relay.agent.folder import gateways_folder
+    from relay.control.joining.token import parse_token
+
+    folder = gateways_folder(state_dir)
+    if revoke:
+        operating.revoke(folder, parse_token(revoke))
+        typer.echo("That token admits nobody now.")
+    else:
+        typer.echo(operating.new_token(folder, hours, gateway=gateway))
+
+
+def remove(
+    node: Annotated[str, Argument(help="As `relay status` lists it.")], state_dir: GatewaysFolder = None
+) -> None:
+    """Shut a machine out of the cluster for good. A spare takes its stage."""
+    from relay.agent import operating
+    from relay.agent.folder import gateways_folder
+
+    operating.remove(gateways_folder(state_dir), node)
+    typer.echo(
+        f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
+    )

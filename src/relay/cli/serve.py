@@ -1,0 +1,47 @@
+"""`relay serve`: start a cluster on this machine, for others to join."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from relay import options
+from relay.cli.groups import with_groups
+from relay.terminal import open_terminal
+
+
+@with_groups
+def serve(
+    model: Annotated[str, Argument(help="`toy`, a GGUF file, a Hugging Face folder, or a Hub id.")],
+    serving: options.ServingOptions,
+    api: options.ApiOptions,
+    node: options.NodeOptions,
+    compute: options.ComputeOptions,
+    stages: Annotated[
+        int | None, Option(min=1, help="Machines to split the model across.", show_default="1, or one a site")
+    ] = None,
+    sites: Annotated[str, Option(help="The ring's sites in order, separated by commas.")] = "",
+    port: Annotated[int, Option(min=1, max=65535, help="The API's.")] = 8000,
+    rings: options.MostRings = None,
+    etcd: Annotated[str, Option(help="URLs of an etcd of your own, separated by commas.")] = "",
+    etcd_tls_dir: Annotated[
+        Path | None, Option(help="Its client's ca.pem, node.pem and node-key.pem.")
+    ] = None,
+) -> None:
+    """Serve a model from this machine, or with --stages from this one and those that join it."""
+    with open_terminal() as terminal:
+        terminal.wait(f"Opening {model}")
+        from relay.agent import starting
+        from relay.agent.preflight import check_api, check_serving, find_model
+        from relay.control.joining.messages import Layout
+        from relay.transport.tls import Credentials
+
+        named = tuple(site.strip() for site in sites.split(",") if site and options.check_site(site.strip()))
+        layout = Layout(stages or len(named) or 1, rings, named, port, tuple(filter(None, etcd.split(","))))
+        check_api(api)
+        checkpoint, hub_id = find_model(model, terminal)
+        serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
+        check_serving(checkpoint, serving, layout.stages, terminal.say)
+        credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
+        starting.serve(checkpoint, layout, serving, api, node, compute, credentials, terminal)

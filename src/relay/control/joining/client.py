@@ -1,0 +1,65 @@
+"""Calls to gateways' registrars. They block, so an event loop makes them from a thread."""
+
+import ssl
+from collections.abc import Iterable
+from typing import TypeVar
+
+import httpx
+import msgspec
+
+from relay.errors import UserError
+
+TIMEOUT_S = 5.0
+REFUSED = 403
+
+Reply = TypeVar("Reply")
+
+
+class NoAnswerError(Exception):
+    """The gateway cannot be reached, or cannot help just now. Another may, or it may later."""
+
+
+class RefusedError(UserError):
+    """The cluster has said no, and will again."""
+
+
+class Registrars:
+    """Every call raises NoAnswerError or RefusedError."""
+
+    def __init__(self, context: ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
+        self._http = httpx.Client(verify=context, timeout=timeout_s, trust_env=False)
+
+    def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
+        content = self.send(address, path, None if request is None else msgspec.json.encode(request))
+        try:
+            return msgspec.json.decode(content, type=reply)
+        except msgspec.DecodeError as error:
+            raise NoAnswerError(f"{address} runs another version of Relay ({error})") from None
+
+    def ask_any(
+        self, addresses: Iterable[str], path: str, reply: type[Reply], request: object = None
+    ) -> Reply:
+        failures = []
+        for address in addresses:
+            try:
+                return self.ask(address, path, reply, request)
+            except NoAnswerError as error:
+                failures.append(str(error))
+        raise NoAnswerError("; ".join(failures))
+
+    def send(
+        self, address: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None
+    ) -> bytes:
+        try:
+            method = "GET" if body is None else "POST"
+            response = self._http.request(method, f"https://{address}/{path}", content=body, headers=headers)
+        except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
+            raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
+        if response.status_code == REFUSED:
+            raise RefusedError(response.text)
+        if not response.is_success:
+            raise NoAnswerError(f"{address}: {response.text[:200]}")
+        return response.content
+
+    def close(self) -> None:
+        self._http.close()

@@ -1,0 +1,84 @@
+"""A cluster's files as checksummed pieces, so that a machine can hold, and trust, just some of them.
+
+No piece crosses the edge of a tensor. So a range of layers is a set of pieces, whatever the file's format.
+"""
+
+import hashlib
+import os
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from msgspec import Struct
+
+PIECE_BYTES = 4 * 2**20
+HASHING_THREADS = 4
+
+Span = tuple[int, int, bool]  # A start, a stop, and whether a tensor lies between.
+Progress = Callable[[int, int], None]  # Takes the bytes done, and the bytes in all.
+
+
+class Piece(Struct, frozen=True, array_like=True):
+    start: int
+    stop: int
+    is_tensor: bool  # Every machine needs all the others.
+    sha256: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return self.stop - self.start
+
+    def matches(self, content: bytes) -> bool:
+        return hashlib.sha256(content).digest() == self.sha256
+
+    def is_in(self, path: Path) -> bool:
+        return self.matches(_read(path, self.start, self.stop))
+
+
+class File(Struct, frozen=True):
+    size_bytes: int
+    pieces: tuple[Piece, ...]
+
+    @property
+    def has_tensors(self) -> bool:
+        return any(piece.is_tensor for piece in self.pieces)
+
+    def within(self, start: int, stop: int) -> tuple[Piece, ...]:
+        first, last = (
+            bisect_left(self.pieces, edge, key=lambda piece: piece.start) for edge in (start, stop)
+        )
+        return self.pieces[first:last]
+
+
+def describe_file(path: Path, tensors: Iterable[tuple[int, int]], on_hashed: Callable[[int], None]) -> File:
+    """`tensors` are where each starts and stops."""
+
+    def describe(span: Span) -> Piece:
+        start, stop, is_tensor = span
+        return Piece(start, stop, is_tensor, hashlib.sha256(_read(path, start, stop)).digest())
+
+    size_bytes, pieces = path.stat().st_size, []
+    with ThreadPoolExecutor(HASHING_THREADS) as threads:
+        for piece in threads.map(describe, _spans(size_bytes, tensors)):
+            pieces.append(piece)
+            on_hashed(piece.size_bytes)
+    return File(size_bytes, tuple(pieces))
+
+
+def _spans(size_bytes: int, tensors: Iterable[tuple[int, int]]) -> Iterator[Span]:
+    covered = 0
+    for start, stop in sorted(set(tensors)):
+        yield from _cut(covered, start, is_tensor=False)
+        yield from _cut(start, stop, is_tensor=True)
+        covered = stop
+    yield from _cut(covered, size_bytes, is_tensor=False)
+
+
+def _cut(start: int, stop: int, *, is_tensor: bool) -> Iterator[Span]:
+    return ((edge, min(edge + PIECE_BYTES, stop), is_tensor) for edge in range(start, stop, PIECE_BYTES))
+
+
+def _read(path: Path, start: int, stop: int) -> bytes:
+    with path.open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), stop - start, start)

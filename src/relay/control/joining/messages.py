@@ -1,0 +1,77 @@
+"""What agents send to a gateway's registrar, and what it answers: JSON over HTTPS."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+from relay.control.joining.manifest import File
+from relay.control.joining.roster import Roster
+from relay.options import SITE_PATTERN
+
+FileName = Annotated[str, Meta(pattern=r"^(?!.*(^|/)\.\.(/|$))[^/]")]  # It cannot lead out of a folder.
+
+
+class Application(Struct, frozen=True):
+    """Asks for a certificate. A machine that is already on the roster needs no token."""
+
+    request: bytes  # A certificate signing request, which proves that the sender has the key.
+    token: str | None = None
+    gateway: bool = False
+    site: Annotated[str, Meta(pattern=SITE_PATTERN)] | None = None
+    hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
+    address: str = ""  # Where it is listening, to be called back.
+
+
+class Admission(Struct, frozen=True):
+    name: str
+    certificate: bytes
+    authority: bytes
+    gateways: list[str]  # Their registrars' addresses.
+    secrets: dict[FileName, bytes] = {}  # A gateway's: the files of the signing authority.
+    roster: Roster | None = None  # Likewise.
+
+
+class Layout(Struct, frozen=True):
+    stages: int
+    rings: int | None
+    sites: tuple[str, ...]
+    port: int  # Of the API.
+    etcd: tuple[str, ...]  # The operator's own, if any.
+
+
+class Charter(Struct, frozen=True):
+    """What a cluster serves, and how. `relay serve` writes it, and every other machine copies it."""
+
+    stamp: int
+    model: FileName  # A file, or a folder of files.
+    digests: dict[str, str]  # Of its tensors, which name the model on a machine that lacks most of them.
+    files: dict[FileName, File]
+    drafter: FileName  # It may not be among the files yet.
+    options: dict[str, Any]  # The fields of `ServingOptions`, but for those that name files.
+    file_options: dict[str, FileName]
+    layout: Layout
+
+
+class News(Struct, frozen=True):
+    """What every machine asks for."""
+
+    gateways: list[str]  # Their registrars' addresses.
+    removed: list[str]  # Nodes.
+    charter_stamp: int  # Of the latest,
+    charter_at: str  # which this gateway has.
+    problem: str | None  # Why the cluster is not serving.
+
+
+class Gossip(Struct, frozen=True):
+    """What gateways tell each other."""
+
+    roster: Roster
+    has_quorum: bool = False  # The sender's member of etcd can commit.
+    charter_stamp: int = 0
+
+
+class Readmission(Struct, frozen=True):
+    """Asks that a member of etcd be forgotten, and a learner added in its place."""
+
+    name: str
+    peer_url: str

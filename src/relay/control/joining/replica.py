@@ -1,0 +1,183 @@
+"""One machine's copy of a cluster's files, of which a worker holds only the tensors that it has needed.
+
+The files have their true names and sizes, with holes, so they open as any checkpoint does. Nothing records
+what has been fetched: a piece is there if its checksum says so. That one rule resumes a broken transfer
+and mends a damaged disk. Nothing is written before it has been checked.
+"""
+
+import os
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.manifest import File, Piece, Progress
+from relay.control.joining.messages import Charter
+from relay.errors import UserError
+from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.stored import Extent
+from relay.transport.tls import Credentials
+
+CONNECTIONS = 4
+MAX_BAD_COPIES = 3  # Of one piece, besides one for each gateway.
+RETRY_S = 1.0
+GIVE_UP_S = 300.0  # Without any gateway answering.
+LOG_EVERY_S = 0.25
+
+log = structlog.get_logger()
+
+Named = tuple[str, Piece]  # A piece, and its file's name.
+
+
+class Replica(Struct, frozen=True):
+    """Where a machine keeps what the charter names. Its agent writes this down for its worker and gateway."""
+
+    charter: Charter
+    paths: dict[str, str]
+    is_whole: bool
+
+    @classmethod
+    def load(cls, path: Path) -> "Replica":
+        return msgspec.json.decode(path.read_bytes(), type=cls)
+
+    def path(self, name: str) -> Path:
+        return Path(self.paths[name])
+
+
+class Fetcher:
+    """Fills in a replica from whichever gateways answer. Every method blocks, and raises UserError."""
+
+    def __init__(
+        self, replica: Replica, registrars: Registrars, gateways: Callable[[], Sequence[str]]
+    ) -> None:
+        self._replica, self._registrars, self._gateways = replica, registrars, gateways
+        self._supplied: set[Named] = set()
+        self._turn = 0  # Counts failures, so that the gateway that last answered is asked first.
+        self.cancelled = False
+
+    def lay_out(self, progress: Progress) -> None:
+        """Fetch all but the tensors, or all if the replica is to be whole."""
+        pieces = []
+        for name, file in self._replica.charter.files.items():
+            if file.has_tensors:
+                _make_sparse(self._replica.path(name), file.size_bytes)
+                pieces += [
+                    (name, each) for each in file.pieces if self._replica.is_whole or not each.is_tensor
+                ]
+            else:
+                self._replace(name, file, progress)
+        self._fill(pieces, self._replica.path, progress)
+
+    def supply(self, extents: Iterable[Extent], progress: Progress) -> None:
+        """Have these ranges of the files, which must be ranges of tensors."""
+        names = {Path(path): name for name, path in self._replica.paths.items()}
+        files = self._replica.charter.files
+        wanted = [
+            (names[path], piece)
+            for path, start, stop in extents
+            for piece in files[names[path]].within(start, stop)
+        ]
+        self._fill([named for named in wanted if named not in self._supplied], self._replica.path, progress)
+        self._supplied.update(wanted)
+
+    def _replace(self, name: str, file: File, progress: Progress) -> None:
+        """A running worker may be watching this file, so it changes all at once."""
+        path = self._replica.path(name)
+        if not _is_copy(path, file):
+            part = path.with_name(f".{path.name}.part")
+            _make_sparse(part, file.size_bytes)
+            self._fill([(name, piece) for piece in file.pieces], lambda _: part, progress)
+            part.replace(path)
+
+    def _fill(self, pieces: Sequence[Named], path_of: Callable[[str], Path], progress: Progress) -> None:
+        done_bytes, all_bytes = 0, sum(piece.size_bytes for _, piece in pieces)
+        with ThreadPoolExecutor(CONNECTIONS) as threads:
+            for size_bytes in threads.map(partial(self._ensure, path_of), pieces):
+                done_bytes += size_bytes
+                progress(done_bytes, all_bytes)
+
+    def _ensure(self, path_of: Callable[[str], Path], named: Named) -> int:
+        name, piece = named
+        path = path_of(name)
+        if not piece.is_in(path):
+            if path.is_symlink():
+                raise UserError(f"{path.resolve()} differs from the cluster's {name}; leave out --model")
+            _write(path, piece.start, self._download(name, piece))
+        return piece.size_bytes
+
+    def _download(self, name: str, piece: Piece) -> bytes:
+        deadline_s, bad_copies = time.monotonic() + GIVE_UP_S, 0
+        wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}"}
+        while not self.cancelled:
+            gateways, turn = self._gateways(), self._turn
+            address = gateways[turn % len(gateways)]
+            try:
+                content = self._registrars.send(address, f"files/{quote(name)}", headers=wanted)
+            except NoAnswerError as error:
+                if time.monotonic() > deadline_s:
+                    raise UserError(f"no gateway has sent {name} for {GIVE_UP_S:g} s ({error})") from None
+                time.sleep(RETRY_S)
+            else:
+                if piece.matches(content):
+                    return content
+                if (bad_copies := bad_copies + 1) >= MAX_BAD_COPIES + len(gateways):
+                    raise UserError(
+                        f"{name} is corrupted: bytes {piece.start} to {piece.stop} from {address} fail their "
+                        "checksum, and were not kept. Restore the file on that machine"
+                    )
+            self._turn = turn + 1
+        raise UserError("the transfer was interrupted")
+
+
+def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:
+    """With a worker's `credentials`, tensors that are not there yet are fetched before they are read."""
+    replica = Replica.load(path)
+    checkpoint = open_checkpoint(replica.path(replica.charter.model), replica.charter.digests)
+    if credentials and not replica.is_whole:
+        fetcher = Fetcher(replica, Registrars(credentials.registrar_context()), credentials.gateways)
+        checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())
+    return checkpoint
+
+
+class _LoggedProgress:
+    """The agent reads the worker's log, and draws the bar."""
+
+    def __init__(self) -> None:
+        self._next_s = 0.0
+
+    def __call__(self, done_bytes: int, total_bytes: int) -> None:
+        if done_bytes == total_bytes:
+            log.info("fetched", total_bytes=total_bytes)
+        elif time.monotonic() > self._next_s:
+            self._next_s = time.monotonic() + LOG_EVERY_S
+            log.info("fetching", done_bytes=done_bytes, total_bytes=total_bytes)
+
+
+def _is_copy(path: Path, file: File) -> bool:
+    is_same_size = path.is_file() and path.stat().st_size == file.size_bytes
+    return is_same_size and all(piece.is_in(path) for piece in file.pieces)
+
+
+def _make_sparse(path: Path, size_bytes: int) -> None:
+    if not path.is_symlink() and not (path.exists() and path.stat().st_size == size_bytes):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+        os.truncate(path, size_bytes)
+
+
+def _write(path: Path, start: int, content: bytes) -> None:
+    try:
+        with path.open("r+b") as file:
+            file.seek(start)
+            file.write(content)
+    except OSError as error:
+        raise UserError(
+            f"cannot write {path} ({error.strerror}); make room, or choose another --state-dir"
+        ) from None

@@ -1,0 +1,75 @@
+"""Who belongs to a cluster. Every gateway keeps a copy on disk, and they merge their copies.
+
+It is not in etcd, because it is what etcd is rebuilt from, and the only record that cannot be recomputed.
+Merging never loses a removal or a revocation, in whatever order and however often copies meet. So an old
+disk cannot let a machine back in, and one surviving gateway is enough.
+"""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+from msgspec import Struct
+
+GATEWAY_SUFFIX = "-gateway"
+
+Value = TypeVar("Value", "Gateway", str)
+
+
+class Gateway(Struct, frozen=True, order=True):
+    stamp: int  # Of two records of one thing, that with the higher stamp is the later.
+    address: str  # HOST:PORT of its registrar.
+    peer_url: str  # Of its member of etcd.
+
+
+class KeysFile(Struct, frozen=True, order=True):
+    stamp: int = 0
+    text: str = ""
+
+
+class Roster(Struct, frozen=True):
+    machines: dict[str, str] = {}  # The digest of each one's public key, by name.
+    gateways: dict[str, Gateway] = {}  # By their machines' names. See `current_gateways`.
+    removed: frozenset[str] = frozenset()  # Machines. A name is never used again.
+    revoked: frozenset[str] = frozenset()  # Tokens' ids.
+    etcd_stamp: int = 0  # Of the last time that etcd was started afresh.
+    api_keys: KeysFile = KeysFile()
+
+    def merge(self, other: "Roster") -> "Roster":
+        return Roster(
+            machines=_greatest(self.machines, other.machines),
+            gateways=_greatest(self.gateways, other.gateways),
+            removed=self.removed | other.removed,
+            revoked=self.revoked | other.revoked,
+            etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
+            api_keys=max(self.api_keys, other.api_keys),
+        )
+
+    @property
+    def current_gateways(self) -> dict[str, Gateway]:
+        """Not those removed, nor one whose address another has since taken, as after a lost disk."""
+        oldest_first = sorted(self.gateways.items(), key=lambda entry: (entry[1], entry[0]))
+        holders = {gateway.address: name for name, gateway in oldest_first}
+        return {name: self.gateways[name] for name in sorted(holders.values()) if name not in self.removed}
+
+    @property
+    def addresses(self) -> list[str]:
+        return [gateway.address for gateway in self.current_gateways.values()]
+
+    @property
+    def removed_nodes(self) -> list[str]:
+        """The names in the certificates that are no longer good."""
+        return sorted(name + suffix for name in self.removed for suffix in ("", GATEWAY_SUFFIX))
+
+
+def machine_of(node: str) -> str:
+    """A machine's worker bears its name, and its gateway, if it has one, that name with a suffix."""
+    return node.removesuffix(GATEWAY_SUFFIX)
+
+
+def next_stamp(last: int, now_s: float) -> int:
+    """The time in milliseconds, unless the clock that made `last` was ahead of ours."""
+    return max(last + 1, int(now_s * 1000))
+
+
+def _greatest(ours: Mapping[str, Value], theirs: Mapping[str, Value]) -> dict[str, Value]:
+    return {**ours, **{name: max(value, ours.get(name, value)) for name, value in theirs.items()}}

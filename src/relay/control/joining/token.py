@@ -1,0 +1,76 @@
+"""The token that admits a machine: where the cluster is, how to recognise it, and a signed permission.
+
+A token is signed with a secret that only gateways hold, so any of them can check one that another made,
+and nothing is stored when one is made. Only a revocation is.
+"""
+
+import base64
+import hashlib
+import hmac
+import secrets
+from collections.abc import Container, Sequence
+from datetime import UTC, datetime
+
+import msgspec
+from msgspec import Struct
+
+from relay.errors import UserError
+
+PREFIX = "relay1_"
+DIGEST_BYTES = 16
+ID_BYTES = 6
+
+
+class Permission(Struct, frozen=True, array_like=True):
+    id: bytes
+    expires_s: int  # Unix time.
+    gateway: bool  # An operator's token: its holder may have the signing authority.
+
+
+class Token(Struct, frozen=True, array_like=True):
+    addresses: tuple[str, ...]  # Of the gateways when it was made.
+    pin: bytes  # Of the authority that they prove themselves by.
+    permission: Permission
+    signature: bytes
+
+    def __str__(self) -> str:
+        # Base 32 has no dash, so a double click selects the whole token.
+        return PREFIX + base64.b32encode(msgspec.msgpack.encode(self)).decode().rstrip("=").lower()
+
+    def check(self, secret: bytes, revoked: Container[str], now_s: float) -> None:
+        """Raises UserError, with what its holder should do."""
+        advice = "run `relay token` on a gateway's machine for a new one"
+        if not hmac.compare_digest(self.signature, _sign(self.permission, secret)):
+            raise UserError(f"this token was not made by this cluster, or was altered; {advice}")
+        if self.permission.id.hex() in revoked:
+            raise UserError(f"this token has been revoked; {advice}")
+        if now_s > self.permission.expires_s:
+            ended = datetime.fromtimestamp(self.permission.expires_s, UTC)
+            raise UserError(f"this token expired at {ended:%Y-%m-%d %H:%M:%S} UTC; {advice}")
+
+
+def make_token(
+    addresses: Sequence[str], authority: bytes, secret: bytes, expires_s: float, *, gateway: bool
+) -> Token:
+    permission = Permission(secrets.token_bytes(ID_BYTES), int(expires_s), gateway)
+    return Token(tuple(addresses), pin_of(authority), permission, _sign(permission, secret))
+
+
+def parse_token(text: str) -> Token:
+    body = text.strip().removeprefix(PREFIX).upper()
+    try:
+        token = msgspec.msgpack.decode(base64.b32decode(body + "=" * (-len(body) % 8)), type=Token)
+    except (ValueError, msgspec.DecodeError):
+        token = None
+    # Base 32's last letter has bits to spare, so a token with another last letter may decode the same.
+    if token is None or str(token) != text.strip() or not token.addresses:
+        raise UserError("that is not a whole Relay token; copy it again from `relay serve` or `relay token`")
+    return token
+
+
+def pin_of(authority: bytes) -> bytes:
+    return hashlib.sha256(authority).digest()[:DIGEST_BYTES]
+
+
+def _sign(permission: Permission, secret: bytes) -> bytes:
+    return hmac.digest(secret, b"token" + msgspec.msgpack.encode(permission), "sha256")[:DIGEST_BYTES]

@@ -1,0 +1,88 @@
+"""A node's own files: written whole or not at all, and in a folder that one process has to itself."""
+
+import fcntl
+import os
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from relay.errors import UserError
+
+LOOK_EVERY_S = 0.25
+
+Value = TypeVar("Value")
+
+
+class Watched(Generic[Value]):
+    """What a small file says now. One that is missing or unreadable says what an empty one would."""
+
+    def __init__(self, path: Path, parse: Callable[[str], Value]) -> None:
+        self._path, self._parse = path, parse
+        self._text, self._value = "", parse("")
+        self._look_s = 0.0
+
+    def __call__(self) -> Value:
+        if (now_s := time.monotonic()) >= self._look_s:
+            self._look_s = now_s + LOOK_EVERY_S
+            try:
+                text = self._path.read_text(errors="replace")
+            except (FileNotFoundError, PermissionError):
+                text = ""
+            except OSError:  # Out of descriptors, say, which tells nothing of the file.
+                text = self._text
+            if text != self._text:
+                self._text, self._value = text, self._parse(text)
+        return self._value
+
+
+class FolderInUseError(UserError):
+    """Another process has claimed the folder."""
+
+
+def state_home() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "relay"
+
+
+def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:
+    """Readable by this user alone. Whenever the power fails, the file is the old one or the new one."""
+    if path.is_file() and path.read_bytes() == content:
+        return
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+    if keep_existing:
+        with suppress(FileExistsError):
+            path.hardlink_to(file.name)
+        Path(file.name).unlink()
+    else:
+        Path(file.name).replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+@contextmanager
+def claimed(state_dir: Path) -> Iterator[Path]:
+    """The state folder, made if need be, and ours alone for as long as this process lives."""
+    try:
+        state_dir.mkdir(parents=True, exist_ok=True)
+        lock = (state_dir / "lock").open("w")
+    except OSError as error:
+        raise UserError(
+            f"cannot write in {state_dir} ({error.strerror}); choose another --state-dir"
+        ) from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise FolderInUseError(
+                f"another Relay is using {state_dir}; choose another --state-dir"
+            ) from None
+        yield state_dir.absolute()

@@ -1,0 +1,69 @@
+"""Why a gateway is not serving, and what to do about it: for the terminal, `relay status` and the 503.
+
+No I/O. The first cause found is the one told, so they are looked for in the order they must be put right.
+"""
+
+from collections.abc import Sequence
+
+from relay.control.fingerprint import differences
+from relay.control.plan import Member, Plan, View
+from relay.control.planner import Settings
+from relay.control.planner.sizing import shortfall
+from relay.gateway.interface import Problem
+
+DRAINING = Problem("this gateway is shutting down; use another")
+
+
+def diagnose(view: View, settings: Settings) -> Problem:
+    """For a gateway that has no working ring."""
+    everyone = [member for _, member in sorted(view.members.items()) if member.role == "worker"]
+    workers = [each for each in everyone if each.fingerprint == settings.fingerprint and not each.draining]
+    plans = [plan for _, plan in sorted(view.plans.items()) if plan.seats]
+    if len(workers) < settings.stages:
+        return _too_few(everyone, workers, settings)
+    if plans:
+        return _ring_is_down(plans[0], view)
+    largest = sorted(workers, key=lambda worker: -worker.memory_bytes)[: settings.stages]
+    if by_how_much := shortfall(largest, settings):
+        advice = "the model does not fit in its machines' memory; it needs more of them, or larger ones"
+        return Problem(advice, by_how_much, is_final=True)
+    if missing := _missing_sites(workers, settings):
+        return Problem(
+            "a ring is about to form", f"waiting a few seconds for {missing}, before a ring forms without"
+        )
+    return Problem("a ring is about to form")
+
+
+def _too_few(everyone: Sequence[Member], workers: Sequence[Member], settings: Settings) -> Problem:
+    short = settings.stages - len(workers)
+    summary = f"waiting for {short} more machine{'s' * (short > 1)}, of {settings.stages}"
+    advice = "run `relay join TOKEN` on each"
+    notes = [f"{summary}, in {missing}" if (missing := _missing_sites(workers, settings)) else summary]
+    if workers:
+        notes.append(f"here: {', '.join(worker.peer.name for worker in workers)}")
+    for worker in everyone:
+        if found := differences(settings.fingerprint, [worker.fingerprint]):
+            notes.append(f"{worker.peer.name} cannot be used, as it differs in its {', '.join(found)}")
+    return Problem(f"{summary}; {advice}", "; ".join([*notes, advice]))
+
+
+def _missing_sites(workers: Sequence[Member], settings: Settings) -> str:
+    present = {worker.peer.site for worker in workers}
+    return ", ".join(site for site in settings.sites if site not in present)
+
+
+def _ring_is_down(plan: Plan, view: View) -> Problem:
+    alive = {member.peer for member in view.members.values()}
+    if lost := [seat.worker.name for seat in plan.seats if seat.worker not in alive]:
+        advice = "if no spare takes over, add one that has the memory for those layers"
+        return Problem(f"a stage is lost; {advice}", f"ring {plan.ring} has lost {', '.join(lost)}; {advice}")
+    silences = [
+        f"{member.peer.name} does not hear {each.suspect.name} ({each.suspect.address})"
+        for member in view.members.values()
+        for each in member.suspicions
+        if each.generation == plan.generation
+    ]
+    if silences:
+        advice = "check that every machine is up, and that its port is open to the others for TCP and UDP"
+        return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(silences)}; {advice}")
+    return Problem("the stages are fetching and loading their layers")

@@ -1,0 +1,44 @@
+"""Finds a model on the Hugging Face Hub, or in that library's cache, which is tried first."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from huggingface_hub import snapshot_download
+from huggingface_hub.errors import HfHubHTTPError, LocalEntryNotFoundError
+
+from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.errors import CheckpointError
+
+HUB_ID = re.compile(r"(?P<repository>\w[\w.-]*/\w[\w.-]*)(:(?P<quantization>[\w.-]+))?")
+FOLDER_FILES = ["*.json", "*.jinja", "model*.safetensors"]
+
+
+def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
+    """With a quantization, as in `owner/name:Q4_K_M`, that GGUF file. Raises CheckpointError."""
+    with suppress(CheckpointError):  # An interrupted download leaves part of a model in the cache.
+        return _open(repository, quantization, offline=True)
+    return _open(repository, quantization, offline=False)
+
+
+def _open(repository: str, quantization: str | None, *, offline: bool) -> Checkpoint:
+    spellings = {quantization, quantization.lower(), quantization.upper()} if quantization else set()
+    patterns = [f"*{each}*.gguf" for each in spellings] or FOLDER_FILES
+    try:
+        folder = Path(snapshot_download(repository, allow_patterns=patterns, local_files_only=offline))
+    except (HfHubHTTPError, LocalEntryNotFoundError, OSError, ValueError) as error:
+        raise CheckpointError(
+            f"{repository} is no file here, and cannot be had from the Hub or its cache "
+            f"({type(error).__name__}); check the name and the network, and for a gated model set HF_TOKEN"
+        ) from None
+    if quantization is None:
+        if not any(folder.glob("model*.safetensors")):
+            raise CheckpointError(
+                f"{repository} has no safetensors; for a GGUF file, say {repository}:Q4_K_M"
+            )
+        return open_checkpoint(folder)
+    # The shortest name, since Q6_K is also in Q6_K_L; and of a file in several parts, the first.
+    files = [file for pattern in patterns for file in folder.rglob(pattern) if "mmproj" not in file.name]
+    if not files:
+        raise CheckpointError(f"{repository} has no GGUF file with {quantization} in its name")
+    return open_checkpoint(min(files, key=lambda file: (len(file.name), file.name)))

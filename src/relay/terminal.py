@@ -1,0 +1,106 @@
+"""What a person sees while a command runs: lines of news, and under them whatever is being waited for.
+
+No wait is silent. A terminal shows it live, with a bar if it has an end. A log gets a line every
+`REMINDER_S`, and fewer once the same wait has lasted a minute.
+"""
+
+import signal
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from rich.console import Console
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.table import Table
+from rich.text import Text
+
+TICK_S = 0.1
+REMINDER_S = 1.5
+LONG_WAIT_S = 60.0
+LONG_REMINDER_S = 30.0
+BAR_COLUMNS = 24
+
+
+class _Wait(NamedTuple):
+    what: str
+    began_s: float
+    done_bytes: int
+    total_bytes: int
+
+    def describe(self, now_s: float) -> str:
+        amount = (
+            f"{self.done_bytes / 1e6:,.0f} of {self.total_bytes / 1e6:,.0f} MB, " if self.total_bytes else ""
+        )
+        return f"{self.what} ({amount}{now_s - self.began_s:.0f} s)"
+
+
+class Terminal:
+    """Any thread may call any method."""
+
+    def __init__(self) -> None:
+        self.console = Console(highlight=False)
+        self._began_s = self._said_s = time.monotonic()
+        self._wait: _Wait | None = None
+        self._live = Live(console=self.console, auto_refresh=False, transient=True)
+        self._lock = threading.Lock()
+
+    def say(self, news: str) -> None:
+        self._said_s = time.monotonic()
+        self.console.print(f"{self._said_s - self._began_s:7.1f} s  {news}", markup=False, soft_wrap=True)
+
+    def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
+        """Say what is being waited for from now on, or with None that nothing is."""
+        before = self._wait
+        if what is None:
+            with self._lock:  # So that the last row is gone before anyone writes without a line's end.
+                self._wait = None
+                self._live.stop()
+        elif before and before.what == what:
+            self._wait = _Wait(what, before.began_s, done_bytes, total_bytes)
+        else:
+            self._wait = _Wait(what, time.monotonic(), done_bytes, total_bytes)
+            if not self.console.is_terminal:
+                self.say(what)
+
+    def show(self) -> None:
+        """Call every `TICK_S`."""
+        wait, now_s = self._wait, time.monotonic()
+        if wait and self.console.is_terminal:
+            with self._lock:
+                if self._wait:
+                    self._live.start()
+                    self._live.update(_row(wait, now_s), refresh=True)
+        elif wait:
+            is_long = now_s - wait.began_s > LONG_WAIT_S and not wait.total_bytes
+            if now_s - self._said_s > (LONG_REMINDER_S if is_long else REMINDER_S):
+                self.say(wait.describe(now_s))
+
+
+def _row(wait: _Wait, now_s: float) -> Table:
+    row = Table.grid(padding=(0, 1))
+    bar = [ProgressBar(wait.total_bytes, wait.done_bytes, BAR_COLUMNS)] if wait.total_bytes else []
+    row.add_row(*bar, Text(wait.describe(now_s), "yellow"))
+    return row
+
+
+@contextmanager
+def open_terminal() -> Iterator[Terminal]:
+    """For a command that runs until it is stopped. SIGINT and SIGTERM then leave the block in good order."""
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: sys.exit(0))
+    terminal, closed = Terminal(), threading.Event()
+
+    def keep_showing() -> None:
+        while not closed.wait(TICK_S):
+            terminal.show()
+
+    threading.Thread(target=keep_showing, name="terminal", daemon=True).start()
+    try:
+        yield terminal
+    finally:
+        closed.set()
+        terminal.wait(None)

@@ -1,0 +1,106 @@
+"""Real `relay serve` and `relay join` commands on loopback, each standing for a machine of its own.
+
+with closing(Machines(folder)) as machines:
+    first = machines.serve("toy", "--stages=2")
+    machines.join("second", first.token())
+    machines.wait_until(first.is_serving)
+"""
+
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from relay.agent.folder import Folder
+from relay.errors import UserError
+from relay.gateway.monitoring.status import Node
+from relay.options import flags
+from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
+from relay.testbed import probes
+
+WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.
+
+
+@dataclass
+class Machine:
+    folder: Folder
+    command: list[str]
+    log: Path  # What its operator sees.
+    url: str  # If it is a gateway.
+    process: Process
+
+    @property
+    def name(self) -> str:
+        identity = self.folder.identity
+        assert identity, f"see {self.log}"
+        return identity.name
+
+    def operate(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """`relay token` or `relay remove`, on this machine."""
+        command = [*RELAY, *arguments, f"--state-dir={self.folder.path}"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=WAIT_TIMEOUT_S)
+
+    def token(self, *arguments: str) -> str:
+        wait_until(lambda: self.folder.roster.gateways or self.process.poll() is not None, WAIT_TIMEOUT_S)
+        return self.operate("token", *arguments).stdout.strip()
+
+    def has_said(self, words: str) -> bool:
+        return words in self.log.read_text()
+
+    def is_serving(self) -> bool:
+        return probes.is_healthy(self.url)
+
+    def nodes(self) -> dict[str, Node]:
+        """As this gateway sees them."""
+        status = probes.status(self.url)
+        return {node.name: node for node in status.nodes if node.role != "lost"} if status else {}
+
+    def refusal(self) -> str:
+        """Its last words, once it has given up."""
+        assert self.process.wait(WAIT_TIMEOUT_S) == 1, f"see {self.log}"
+        return last_line(self.log)
+
+    def power_off(self) -> None:
+        self.process.send_signal(signal.SIGKILL)
+        self.process.wait()
+
+    def destroy(self) -> None:
+        self.power_off()
+        shutil.rmtree(self.folder.path, ignore_errors=True)
+
+
+class Machines:
+    def __init__(self, folder: Path, environment: Mapping[str, str] | None = None) -> None:
+        self._folder, self._environment = folder, environment
+        self._group, self._ports = ProcessGroup(), Ports()
+
+    def serve(self, model: str, *arguments: str) -> Machine:
+        return self._start("first", ["serve", model, *arguments], has_api=True)
+
+    def join(self, label: str, token: str, *arguments: str) -> Machine:
+        """A label names a disk: with the same one, it is the same machine."""
+        return self._start(label, ["join", token, *arguments], has_api="--gateway" in arguments)
+
+    def reboot(self, machine: Machine) -> None:
+        machine.power_off()
+        machine.log.unlink()
+        machine.process = self._group.spawn(machine.command, machine.log, self._environment)
+
+    def wait_until(self, condition: Callable[[], object], timeout_s: float = WAIT_TIMEOUT_S) -> None:
+        if not wait_until(condition, timeout_s):
+            words = (f"{log.stem}: {last_line(log)}" for log in sorted(self._folder.glob("*.log")))
+            raise UserError(f"still waiting after {timeout_s:g} s. " + "\n".join(words))
+
+    def close(self) -> None:
+        self._group.close()
+        self._ports.close()
+
+    def _start(self, label: str, arguments: list[str], *, has_api: bool) -> Machine:
+        folder, log, port = self._folder / label, self._folder / f"{label}.log", self._ports.reserve()
+        defaults = flags(state_dir=folder, advertise=LOOPBACK, threads=1, port=port if has_api else None)
+        command = [*RELAY, *arguments[:2], *defaults, *arguments[2:]]
+        log.unlink(missing_ok=True)
+        process = self._group.spawn(command, log, self._environment)
+        return Machine(Folder(folder), command, log, f"http://{LOOPBACK}:{port}", process)

@@ -1,0 +1,80 @@
+"""With three gateways, any one machine may lose its disk, get an old one back, or be destroyed."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import httpx
+import psutil
+
+from relay.testbed.machines import Machine, Machines
+from tests.gateway.readings import Reading, connect, reference
+
+
+def voters(machine: Machine) -> dict[str, int]:
+    """Each voter's id by its name, as this machine's member of etcd knows them."""
+    url = f"{machine.folder.roster.gateways[machine.name].peer_url}/members"
+    try:
+        members: list[dict[str, Any]] = httpx.get(
+            url, verify=machine.folder.registrar.client_context(), trust_env=False
+        ).json()
+    except httpx.TransportError:
+        return {}
+    return {
+        member["name"]: member["id"] for member in members if "name" in member and "isLearner" not in member
+    }
+
+
+def is_whole(gateways: list[Machine]) -> bool:
+    return all(
+        each.is_serving() and voters(each).keys() == {each.name for each in gateways} for each in gateways
+    )
+
+
+def power_off(machines: Machines, machine: Machine) -> None:
+    children = psutil.Process(machine.process.pid).children(recursive=True)
+    machine.power_off()
+    machines.wait_until(lambda: not any(each.is_running() and each.status() != "zombie" for each in children))
+
+
+def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--stages=2", "--rings=1", "--site=a", "--suspect-after-s=5")
+        token = first.token("--gateway")
+        second, third = (machines.join(site, token, "--gateway", f"--site={site}") for site in "bc")
+        machines.wait_until(lambda: is_whole([first, second, third]))
+
+        # The third machine comes back with a disk from before a token was revoked.
+        shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
+        old_id = voters(first)[third.name]
+        assert first.operate("token", f"--revoke={token}").returncode == 0
+        power_off(machines, third)
+        shutil.rmtree(third.folder.path)
+        (tmp_path / "old").rename(third.folder.path)
+        machines.reboot(third)
+        machines.wait_until(lambda: is_whole([first, second, third]))
+        assert voters(first)[third.name] != old_id
+        assert third.folder.roster.revoked == first.folder.roster.revoked != set()
+
+        # Mending the ring now needs the third machine's vote.
+        lost = first.name
+        assert third.nodes()[lost].role == "stage"
+        with connect(third.url) as http:
+            reading = Reading(http, max_tokens=1500).until(20)
+            first.destroy()
+            assert reading.until().tokens == reference(1500)
+        newcomer = machines.join("newcomer", third.token(), "--site=d")
+        machines.wait_until(lambda: newcomer.folder.identity and newcomer.name in second.nodes())
+        assert second.operate("remove", lost).returncode == 0
+        machines.wait_until(lambda: is_whole([second, third]))
+
+        # With half of etcd's disks gone there is no quorum to be had, so it starts afresh.
+        stamp = second.folder.roster.etcd_stamp
+        power_off(machines, third)
+        shutil.rmtree(third.folder.etcd)
+        machines.reboot(third)
+        machines.wait_until(lambda: second.folder.roster.etcd_stamp > stamp and is_whole([second, third]))
+        with connect(third.url) as http:
+            assert Reading(http, max_tokens=40).until().tokens == reference(40)
+        assert lost in third.folder.roster.removed

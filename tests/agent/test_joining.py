@@ -1,0 +1,262 @@
+"""`relay serve` and `relay join`, as real commands. The tests share one cluster, and leave it serving."""
+
+import base64
+import os
+import shutil
+import socket
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from relay.control import keys, wire
+from relay.control.etcd import put
+from relay.control.joining.replica import Replica
+from relay.control.joining.token import parse_token
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.testbed import probes
+from relay.testbed.machines import Machine, Machines
+from relay.transport.frames import header
+from relay.transport.tcp import split_address
+from relay.transport.tls import Credentials
+from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
+
+pytestmark = pytest.mark.xdist_group("joining")
+
+CERTIFICATE_LIFE_S = 45  # So that every test runs across renewals.
+
+
+@dataclass
+class Cluster:
+    machines: Machines
+    model: Path
+    first: Machine
+    token: str
+    refusals: list[str]  # What a request and `/health` were told before the second machine joined.
+    second: Machine
+
+
+@pytest.fixture(scope="module")
+def joined(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("machines")
+    model = shutil.copytree(TOY, folder / "toy")
+    environment = {
+        "RELAY_CERTIFICATE_LIFE_S": str(CERTIFICATE_LIFE_S),
+        "XDG_CACHE_HOME": str(folder / "cache"),
+    }
+    with closing(Machines(folder, environment)) as machines:
+        first = machines.serve(str(model), "--sites=sydney,perth", "--rings=1", "--suspect-after-s=5")
+        machines.wait_until(lambda: first.has_said("waiting for 1 more machine"))
+        with connect(first.url) as http:
+            replies = [http.post("/v1/completions", json=request()), http.get("/health")]
+        refusals = [f"{reply.status_code} {reply.json()['error']['message']}" for reply in replies]
+        (printed,) = [
+            line for line in first.log.read_text().splitlines() if line.startswith("    relay join ")
+        ]
+        second = machines.join("second", token := printed.split()[-1])
+        machines.wait_until(first.is_serving)
+        yield Cluster(machines, model, first, token, refusals, second)
+
+
+def last_stage(cluster: Cluster) -> str | None:
+    return next((name for name, node in cluster.first.nodes().items() if node.stage == 1), None)
+
+
+def test_until_a_ring_forms_everyone_is_told_whom_it_waits_for(joined: Cluster) -> None:
+    assert all(told.startswith("503 Not serving: waiting for 1 more machine") for told in joined.refusals)
+    assert joined.first.has_said("waiting for 1 more machine, of 2, in perth")
+
+
+def test_two_commands_make_a_cluster_that_streams_the_references_tokens(joined: Cluster) -> None:
+    stages = [(node.stage, node.site) for node in joined.first.nodes().values() if node.role == "stage"]
+
+    assert stages == [(0, "sydney"), (1, "perth")]
+    with connect(joined.first.url) as http:
+        assert Reading(http, max_tokens=40).until().tokens == reference(40)
+
+
+def test_a_joiner_holds_its_own_layers_and_no_others(joined: Cluster) -> None:
+    replica = Replica.load(joined.second.folder.replica)
+    original, copy = open_checkpoint(), open_checkpoint(replica.path(replica.charter.model))
+    weights, held = (TOY / "model.safetensors").read_bytes(), (copy.path / "model.safetensors").read_bytes()
+    layers = joined.first.nodes()[joined.second.name].layers
+    assert layers
+
+    for layer in range(1, original.config.layers - 1):
+        for _, start, stop in original.extents(range(layer, layer + 1)):
+            assert held[start:stop] == (weights[start:stop] if layer >= layers[0] else bytes(stop - start))
+
+
+def test_a_worker_gets_no_key_but_its_own(joined: Cluster) -> None:
+    files = [path for path in joined.second.folder.path.rglob("*") if path.is_file()]
+    (key,) = [path for path in files if b"PRIVATE KEY" in path.read_bytes()]
+
+    assert key.stat().st_mode & 0o077 == 0
+    assert key.read_bytes() not in [path.read_bytes() for path in joined.first.folder.path.rglob("*.pem")]
+
+
+def test_a_bad_token_or_address_gets_a_clear_error_and_changes_nothing(joined: Cluster) -> None:
+    first, good = joined.first, parse_token(joined.token)
+    revoked = first.token()
+    assert first.operate("token", f"--revoke={revoked}").returncode == 0
+    promoted = replace(good, permission=replace(good.permission, gateway=True))
+    attempts = {
+        "not a whole Relay token": [joined.token[:-4]],
+        "for another cluster": [str(replace(good, pin=bytes(16)))],
+        "was altered": [str(promoted), "--gateway"],
+        "expired at": [first.token("--hours=0")],
+        "has been revoked": [revoked],
+        "takes an operator's token": [joined.token, "--gateway"],
+        "cannot reach this machine": [joined.token, "--advertise=nowhere.invalid"],
+    }
+    roster = first.folder.roster
+
+    started = {error: joined.machines.join(f"bad-{n}", *attempts[error]) for n, error in enumerate(attempts)}
+
+    for error, machine in started.items():
+        assert error in machine.refusal()
+        assert not machine.folder.path.exists()
+    assert first.folder.roster == roster
+
+
+def ask(credentials: Credentials, path: str, body: object) -> httpx.Response:
+    url, content = f"{credentials.registrar_urls()[0]}/{path}", msgspec.json.encode(body)
+    return httpx.post(url, content=content, verify=credentials.registrar_context(), trust_env=False)
+
+
+def entry(credentials: Credentials, key: bytes) -> tuple[bytes, int]:
+    (found,) = ask(credentials, "v3/kv/range", {"key": key}).json()["kvs"]
+    return base64.b64decode(found["value"]), int(found.get("lease", 0))
+
+
+def test_a_workers_certificate_writes_its_own_record_and_nothing_else(joined: Cluster) -> None:
+    stolen = joined.second.folder.worker
+    own_key, other_key = keys.member_key(joined.second.name), keys.member_key(joined.first.name)
+    (own, lease), (other, other_lease) = entry(stolen, own_key), entry(stolen, other_key)
+
+    def write(key: bytes, value: bytes, lease: int) -> int:
+        body = {"compare": [], "success": [put(key, value, lease)], "failure": []}
+        return ask(stolen, "v3/kv/txn", body).status_code
+
+    assert write(own_key, own, lease) == 200
+    assert write(keys.plan_key(0), entry(stolen, keys.plan_key(0))[0], lease) == 403
+    assert write(keys.PLANNER, b"me", lease) == 403
+    assert write(other_key, other, lease) == 403
+    assert write(own_key, other, lease) == 403
+    assert write(own_key, own.replace(b'"worker"', b'"gateway"'), lease) == 403
+    assert write(own_key, own, 0) == write(own_key, own, other_lease) == 403
+    nested = {"compare": [], "success": [{"request_delete_range": {"key": other_key}}], "failure": []}
+    assert ask(stolen, "v3/kv/txn", nested).status_code == 400
+    for path, body in {
+        "v3/lease/revoke": {"ID": other_lease},
+        "v3/kv/put": {"key": other_key},
+        "v3/auth/user/add": {"name": "root", "password": "x"},
+        "v3/cluster/member/add": {"peerURLs": ["https://127.0.0.1:1"]},
+        "gossip": {"roster": {"removed": [joined.first.name]}},
+        "readmit": {"name": "me", "peer_url": "https://127.0.0.1:1"},
+    }.items():
+        assert ask(stolen, path, body).status_code == 403, path
+
+
+def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> None:
+    url = f"{joined.first.folder.roster.gateways[joined.first.name].peer_url}/members"
+
+    assert httpx.get(url, verify=joined.first.folder.registrar.client_context(), trust_env=False).is_success
+    with pytest.raises(httpx.TransportError):
+        httpx.get(url, verify=joined.second.folder.worker.registrar_context(), trust_env=False)
+
+
+def is_answered(cluster: Cluster, caller: Machine, role: str) -> bool:
+    """Whether the first stage takes a link from this machine's worker, in this role."""
+    value, _ = entry(cluster.first.folder.gateway, keys.member_key(cluster.first.name))
+    stage = keys.decode(value, keys.Registration).member
+    hello = wire.Hello(replace(stage.peer, name=caller.name), role, stage.fingerprint, stage.peer)
+    plain = socket.create_connection(split_address(stage.peer.address), TIMEOUT_S)
+    with caller.folder.worker.client_context().wrap_socket(plain) as link:
+        link.sendall(b"".join(header(frame) + frame for frame in map(wire.encode, (hello, wire.Ping(1.0)))))
+        try:
+            return bool(link.recv(1))
+        except OSError:
+            return False
+
+
+def test_a_workers_certificate_cannot_call_as_a_gateway(joined: Cluster) -> None:
+    assert is_answered(joined, joined.second, "worker")
+    assert not is_answered(joined, joined.second, "gateway")
+
+
+def test_a_running_node_comes_to_show_a_new_certificate(joined: Cluster) -> None:
+    node = joined.first.nodes()[joined.second.name]
+
+    def shown() -> bytes | None:
+        plain = socket.create_connection(split_address(node.address), TIMEOUT_S)
+        with joined.first.folder.gateway.client_context().wrap_socket(plain) as link:
+            return link.getpeercert(binary_form=True)
+
+    before = shown()
+    joined.machines.wait_until(lambda: shown() != before, CERTIFICATE_LIFE_S)
+
+    assert joined.first.nodes()[joined.second.name].pid == node.pid
+
+
+def test_a_new_drafter_reaches_a_joiner(joined: Cluster) -> None:
+    replica = Replica.load(joined.second.folder.replica)
+    copy = replica.path(replica.charter.drafter)
+    drafter = joined.model / copy.name
+    original = drafter.read_bytes()
+
+    for content in (original[:-1] + bytes([original[-1] ^ 1]), original):
+        drafter.with_name("new").write_bytes(content)
+        drafter.with_name("new").replace(drafter)
+        joined.machines.wait_until(lambda content=content: copy.read_bytes() == content)
+
+
+def test_a_corrupted_transfer_is_refused_and_only_the_good_pieces_are_kept(joined: Cluster) -> None:
+    token, weights = joined.first.token("--gateway"), joined.model / "model.safetensors"
+    original = weights.read_bytes()
+    with weights.open("r+b") as file:
+        os.pwrite(file.fileno(), b"rot!", len(original) - 4)
+        try:
+            machine = joined.machines.join("unlucky", token, "--gateway")
+            assert "model.safetensors is corrupted" in machine.refusal()
+        finally:
+            os.pwrite(file.fileno(), original[-4:], len(original) - 4)
+
+    (copy,) = machine.folder.files.rglob("model.safetensors")
+    assert copy.read_bytes()[-4:] == bytes(4)
+    assert copy.read_bytes()[: len(original) // 2] == original[: len(original) // 2]
+    assert list(joined.first.folder.roster.current_gateways) == [joined.first.name]
+
+
+def test_a_spare_takes_over_a_lost_stage_which_comes_back_and_then_from_a_removed_one(
+    joined: Cluster,
+) -> None:
+    machines, first, second = joined.machines, joined.first, joined.second
+    spare = machines.join("spare", joined.token, "--site=perth", f"--model={TOY}")
+    machines.wait_until(lambda: spare.folder.identity and spare.name in first.nodes())
+    assert first.operate("token", f"--revoke={joined.token}").returncode == 0  # A reboot needs no token.
+
+    with connect(first.url) as http:
+        reading = Reading(http, max_tokens=1500).until(20)
+        second.power_off()
+        machines.wait_until(lambda: last_stage(joined) == spare.name)
+        assert reading.until().tokens == reference(1500)
+
+        machines.reboot(second)
+        machines.wait_until(lambda: second.name in first.nodes())
+        assert is_answered(joined, spare, "worker")
+        reading = Reading(http, max_tokens=1500).until(20)
+        assert first.operate("remove", spare.name).returncode == 0
+        machines.wait_until(lambda: last_stage(joined) == second.name)
+        assert reading.until().tokens == reference(1500)
+
+    assert "has been removed" in spare.refusal()
+    machines.wait_until(lambda: not is_answered(joined, spare, "worker"), CERTIFICATE_LIFE_S / 3)
+    machines.reboot(spare)
+    assert "has been removed" in spare.refusal()
+    assert probes.is_healthy(first.url)
