@@ -74,7 +74,7 @@ class Ring:
         ]
         for number, stage in enumerate(self._stages):
             assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number, False)
-            stage.prepare(assignment)
+            stage.prepare(assignment.shard)
             stage.assign(assignment, 0)
 
     def _loader(self, shares: Shares):

@@ -22,7 +22,7 @@ def start_generation(runner: StageRunner, generation: int, now_s: float) -> Stag
     worker, twin = (Peer(name, 1, "perth", name) for name in ("worker", "twin"))
     seat = Seat(worker, 0, tiny_checkpoint().config.layers, COST, twin)
     assignment = Assignment(Plan(0, generation, generation, (seat,), 64), 0)
-    runner.prepare(assignment)
+    runner.prepare(assignment.shard)
     runner.assign(assignment, now_s)
     return runner
 

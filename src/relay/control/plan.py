@@ -42,6 +42,7 @@ class Member(Struct, frozen=True):
     round_trips_ms: dict[str, float] = field(default_factory=dict)  # Measured, by site.
     suspicions: tuple[Suspicion, ...] = ()
     draining: bool = False
+    first_layer: Count | None = None  # Of those that it has loaded, as a stage or as a spare.
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
 
 

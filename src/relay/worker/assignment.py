@@ -13,6 +13,16 @@ from relay.worker.failure_detector import FailureDetector
 MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last looked.
 
 
+class Shard(NamedTuple):
+    """What a worker keeps loaded: some layers, and a KV cache for them."""
+
+    layers: range
+    capacity_pages: int
+
+    def serves(self, wanted: "Shard") -> bool:
+        return self.layers == wanted.layers and self.capacity_pages >= wanted.capacity_pages
+
+
 class Assignment(NamedTuple):
     plan: Plan
     stage: int
@@ -20,6 +30,10 @@ class Assignment(NamedTuple):
     @property
     def seat(self) -> Seat:
         return self.plan.seats[self.stage]
+
+    @property
+    def shard(self) -> Shard:
+        return Shard(self.seat.layers, self.plan.capacity_pages)
 
     def neighbour(self, offset: int) -> Seat | None:
         seats = self.plan.seats
@@ -45,6 +59,20 @@ class Assignments:
         generation = self.assignment.plan.generation if self.assignment else 0
         self.sentry.guard(generation, self._previous_stage, self.next_stage, now_s)
         return True
+
+    def shard_to_hold(self, held: Shard | None) -> Shard | None:
+        """A stage's own. A spare loads one that it may have to take over; a city's spares share them out."""
+        if self.assignment:
+            return self.assignment.shard
+        stages = [
+            Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.seats))
+        ]
+        local = [each for each in stages if each.seat.home == self._me.site]
+        shards = sorted({each.shard for each in local or stages}, key=lambda shard: shard.layers.start)
+        if not shards or (held and any(map(held.serves, shards))):
+            return held
+        earlier_spares = sum(peer.name < self._me.name for peer in self._spares(self._me.site))
+        return shards[earlier_spares % len(shards)]
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""
@@ -80,13 +108,13 @@ class Assignments:
         following = self.assignment and self.assignment.neighbour(1)
         if not following:
             return set()
-        return {following.worker, *self._spares(following.worker.site)}
+        return {following.worker, *self._spares(following.worker.site)[:MAX_EARLY_SPARES]}
 
     def _spares(self, site: str) -> list[Peer]:
-        """The first few, in the order that the planner takes them."""
+        """In the order that the planner takes them."""
         placed = {seat.worker for plan in self._plans.values() for seat in plan.seats}
         spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
-        return sorted(spares, key=lambda peer: peer.name)[:MAX_EARLY_SPARES]
+        return sorted(spares, key=lambda peer: peer.name)
 
     @property
     def peers(self) -> set[Peer]:

@@ -15,7 +15,7 @@ from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.machine import Announce, Effect, Forward, Reply, ToTwin
 from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
-from relay.worker.assignment import Assignment, Assignments
+from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task, Watchdog
 
@@ -45,7 +45,7 @@ class Callers(Protocol):
 class Engine(Protocol):
     """Passes these to the occupant, in order, between its steps."""
 
-    def assign(self, assignment: Assignment | None) -> None: ...
+    def assign(self, assignment: Assignment | None, shard: Shard | None) -> None: ...
     def deliver(self, message: wire.ToStage, source: int) -> None: ...
 
     @property
@@ -61,8 +61,8 @@ class Shell(Protocol):
     @property
     def engine(self) -> Engine: ...
 
-    def on_assigned(self, ours: Assignment | None) -> None:
-        """The worker's place has changed, and its links and engine have been told."""
+    def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
+        """The worker's place or layers have changed, and its links and engine have been told."""
 
 
 class Dispatcher:
@@ -72,14 +72,14 @@ class Dispatcher:
         self._shell, self._me, self._config = shell, me, config
         self._post, self._occupant = post, occupant
         self._watchdog = Watchdog(occupant.soundness)
+        self._shard: Shard | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._hearsay_version, self._hearsay_s = 0, 0.0  # ...and the highest from a peer, with when.
 
     def on_view(self, view: View, now_s: float) -> None:
-        for plan in view.plans.values():
-            if not _flaw(plan, self._me, self._config):
-                self._etcd_version = max(self._etcd_version, plan.version)
-                self._learn(plan, now_s)
+        plans = [plan for plan in view.plans.values() if not _flaw(plan, self._me, self._config)]
+        self._etcd_version = max([self._etcd_version, *(plan.version for plan in plans)])
+        self._learn(plans, now_s)
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
         self._post.workers = workers
@@ -120,7 +120,7 @@ class Dispatcher:
         if plan.version <= self._etcd_version + MAX_VERSION_LEAP:
             if plan.version > self._hearsay_version:
                 self._hearsay_version, self._hearsay_s = plan.version, now_s
-            self._learn(plan, now_s)
+            self._learn([plan], now_s)
 
     def unconfirmed_version(self, now_s: float) -> int:
         """Of a plan that etcd has not borne out, or 0. Once published, true plans are numbered above it."""
@@ -152,11 +152,13 @@ class Dispatcher:
                 case Announce(status):
                     self._shell.callers.tell_gateways(status)
 
-    def _learn(self, plan: Plan, now_s: float) -> None:
-        if self._post.learn(plan, now_s):
+    def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
+        moves, held = [self._post.learn(plan, now_s) for plan in plans], self._shard
+        self._shard = self._post.shard_to_hold(held)
+        if any(moves) or self._shard != held:
             self._keep_links()
-            self._shell.engine.assign(self._post.assignment)
-            self._shell.on_assigned(self._post.assignment)
+            self._shell.engine.assign(self._post.assignment, self._shard)
+            self._shell.on_assigned(self._post.assignment, self._shard)
 
     def _keep_links(self) -> None:
         post, ours = self._post, self._post.assignment

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from relay.control.wire import ToStage
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import ProtocolError
-from relay.worker.assignment import Assignment
+from relay.worker.assignment import Assignment, Shard
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
@@ -44,10 +44,10 @@ class Engine:
     def idle(self) -> bool:
         return self._occupant.idle
 
-    def assign(self, assignment: Assignment | None) -> None:
+    def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def take_seat() -> None:
             self.task = Task(next(self._numbers), is_loading=True)
-            self._occupant.prepare(assignment)
+            self._occupant.prepare(shard)
             self._occupant.assign(assignment, time.monotonic())
 
         self._inbox.put(take_seat)

@@ -32,7 +32,7 @@ from relay.ring.speculation import Speculation
 from relay.speculation.heads import load_heads
 from relay.transport.connection import listen
 from relay.transport.tls import Credentials
-from relay.worker.assignment import Assignment, Assignments
+from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Caller, Callers
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.engine import Engine
@@ -211,9 +211,10 @@ class Worker:
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
 
-    def on_assigned(self, ours: Assignment | None) -> None:
+    def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
+        self._publish(first_layer=shard.layers.start if shard else None)
         if ours is None:
-            log.info("assigned", role="spare")
+            log.info("assigned", role="spare", loading=shard and str(shard.layers))
             return
         log.info(
             "assigned", role="stage", ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation

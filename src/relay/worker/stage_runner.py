@@ -17,7 +17,7 @@ from relay.ring.solo import Solo
 from relay.ring.soundness import Soundness
 from relay.ring.speculation import Speculation
 from relay.ring.stage import Stage
-from relay.worker.assignment import Assignment
+from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.mirror import Mirror
 
@@ -35,6 +35,7 @@ class StageRunner:
         self.soundness, self._constraints = Soundness(), constraints
         self._load, self._speculation, self._layer_cost = load, speculation, layer_cost
         self._assignment: Assignment | None = None
+        self._shard: Shard | None = None
         self._cache: Cache | None = None
         self._machine: Machine | None = None
         self._head: FirstStage | None = None
@@ -44,13 +45,12 @@ class StageRunner:
         self._mirror: Mirror | None = None
         self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
 
-    def prepare(self, assignment: Assignment | None) -> None:
-        """The slow part of taking a seat. The same layers are kept, and with them the prefix cache."""
-        if _layers_of(assignment) != _layers_of(self._assignment):
+    def prepare(self, shard: Shard | None) -> None:
+        """The slow part of taking a seat. Layers that serve are kept, and with them the prefix cache."""
+        if shard and not (self._shard and self._shard.serves(shard)):
             self._leave()
             self.loaded = self._assignment = None  # So that two sets are never in memory together.
-            if wanted := _layers_of(assignment):
-                self.loaded = self._load(*wanted)
+            self.loaded, self._shard = self._load(*shard), shard
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""
@@ -156,7 +156,3 @@ class StageRunner:
             return []
         self._mirror.on_sealed(sealed)
         return [] if self.twin_is_behind else [ToTwin(pages) for pages in self._mirror.outgoing(now_s)]
-
-
-def _layers_of(assignment: Assignment | None) -> tuple[range, int] | None:
-    return (assignment.seat.layers, assignment.plan.capacity_pages) if assignment else None

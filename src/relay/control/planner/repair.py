@@ -61,10 +61,11 @@ def _mended(draft: Draft, plan: Plan, workers: Sequence[Member]) -> Plan | None:
 
 
 def replacement(draft: Draft, seat: Seat, workers: Sequence[Member]) -> Member | None:
-    """The nearest to the seat's home, of those that are likeliest to work."""
+    """The nearest to the seat's home, of those that are likeliest to work; then one with its layers."""
 
-    def rank(worker: Member) -> tuple[tuple[bool, float, bool], float]:
-        return draft.evidence.doubt(worker.peer), draft.geography.round_trip_ms(seat.home, worker.peer.site)
+    def rank(worker: Member) -> tuple[tuple[bool, float, bool], float, bool]:
+        distance_ms = draft.geography.round_trip_ms(seat.home, worker.peer.site)
+        return draft.evidence.doubt(worker.peer), distance_ms, worker.first_layer != seat.first_layer
 
     able = (worker for worker in workers if can_hold(worker, seat.layers, draft.settings))
     hopeful = (worker for worker in able if not draft.evidence.fell_with_its_site(worker.peer))

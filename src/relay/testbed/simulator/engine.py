@@ -8,7 +8,7 @@ from functools import partial
 from relay.control.wire import ToStage
 from relay.ring.machine import Effect
 from relay.testbed.simulator.world import Action, Process
-from relay.worker.assignment import Assignment
+from relay.worker.assignment import Assignment, Shard
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
@@ -32,9 +32,9 @@ class Engine:
     def task(self) -> Task | None:
         return Task(self._stalls) if self._clock.now_s < self._stalled_until_s else None
 
-    def assign(self, assignment: Assignment | None) -> None:
+    def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def take_seat() -> None:
-            self._occupant.prepare(assignment)
+            self._occupant.prepare(shard)
             self._occupant.assign(assignment, self._clock.now_s)
 
         self._put(take_seat)

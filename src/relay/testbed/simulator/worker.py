@@ -14,7 +14,7 @@ from relay.testbed.simulator.etcd import Etcd, Session
 from relay.testbed.simulator.links import Callers, Links
 from relay.testbed.simulator.watchdog import Watchdog
 from relay.testbed.simulator.world import Action, Process
-from relay.worker.assignment import Assignment, Assignments
+from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
@@ -51,8 +51,8 @@ class Worker:
         self._switchboard.on_workers([each.peer for each in view.members.values() if each.role == "worker"])
         self.session.publish(round_trips_ms=round_trips_ms)
 
-    def on_assigned(self, ours: Assignment | None) -> None:
-        """A simulated worker keeps no log."""
+    def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
+        self.session.publish(first_layer=shard.layers.start if shard else None)
 
     def _beat(self) -> None:
         try:
