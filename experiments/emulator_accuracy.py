@@ -66,7 +66,7 @@ async def trips(source: Host, target: Host, size_bytes: int, every_s: float) -> 
     server = await asyncio.start_server(
         lambda *ends: accepted.put_nowait(ends), *tcp.split_address(target.address), limit=1 << 20
     )
-    sock = await tcp.connect(target.address, f"{LOOPBACK}:{source.proxy_port}")
+    sock, _ = await tcp.connect(target.address, f"{LOOPBACK}:{source.proxy_port}")
     _, writer = await asyncio.open_connection(sock=sock)
     reader, _far = await accepted.get()
 

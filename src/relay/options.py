@@ -38,6 +38,7 @@ class ServingOptions:
     speculation: Speculation = "adaptive"
     heads: Heads = None
     standby: Standby = False
+    tcp_only: Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")] = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
     served_model_name: Annotated[

@@ -1,6 +1,7 @@
 """Child processes that cannot outlive their parent, and ports that nobody else can take from them."""
 
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -14,6 +15,8 @@ LOOPBACK = "127.0.0.1"
 RELAY = (sys.executable, "-m", "relay")
 MAX_LOG_TAIL_BYTES = 4096
 POLL_S = 0.1
+# Below those that the kernel hands out, so a worker finds the UDP port of the same number free too.
+_PORTS = range(24000, 32000)
 
 # The kernels have threads of their own. A library's idle pool would only spin against them.
 NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")
@@ -81,9 +84,8 @@ class Ports:
 
     def reserve(self) -> int:
         sock = socket.socket()
-        sock.bind((LOOPBACK, 0))
+        port = next(port for port in random.sample(_PORTS, len(_PORTS)) if _binds(sock, port))
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        port: int = sock.getsockname()[1]
         self._held.append(sock)
         if sys.platform != "linux":
             sock.close()
@@ -92,6 +94,14 @@ class Ports:
     def close(self) -> None:
         for sock in self._held:
             sock.close()
+
+
+def _binds(sock: socket.socket, port: int) -> bool:
+    try:
+        sock.bind((LOOPBACK, port))
+    except OSError:
+        return False
+    return True
 
 
 def wait_until(condition: Callable[[], object], timeout_s: float) -> bool:

@@ -61,7 +61,8 @@ class Bench:
 
     async def connect(self, name: str = "caller", address: str | None = None) -> tuple[Socket, Socket]:
         proxy = f"{LOOPBACK}:{self.network.hosts[name].proxy_port}"
-        near = Socket(*await asyncio.open_connection(sock=await tcp.connect(address or self.address, proxy)))
+        stream = await tcp.connect(address or self.address, proxy)
+        near = Socket(*await asyncio.open_connection(sock=stream.socket))
         far = await self._accepted.get()
         for end in (near, far):
             self._stack.callback(end.writer.close)

@@ -98,7 +98,7 @@ async def _call_back(address: str) -> None:
     """A machine that cannot be reached would be given a stage, and break its ring."""
     try:
         async with asyncio.timeout(CALL_BACK_TIMEOUT_S):
-            (await tcp.connect(address, None)).close()
+            (await tcp.connect(address, None)).socket.close()
     except OSError as error:
         raise UserError(
             f"the cluster cannot reach this machine at {address} ({error.strerror or 'no answer'}); "

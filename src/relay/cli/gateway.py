@@ -48,6 +48,7 @@ def gateway(
         etcd=etcd.split(",") if etcd else [],
         tls_dir=tls_dir,
         proxy=proxy,
+        datagrams=not serving.tcp_only,
         stages=stages,
         rings=rings,
         standby=serving.standby,

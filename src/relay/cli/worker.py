@@ -49,6 +49,7 @@ def worker(
         etcd=etcd.split(",") if etcd else [],
         tls_dir=tls_dir,
         proxy=proxy,
+        datagrams=not serving.tcp_only,
         model=model,
         replica=replica,
         heads=serving.heads,

@@ -14,14 +14,21 @@ import structlog
 from relay.control import wire
 from relay.control.plan import Member, Peer, Plan
 from relay.control.silence import DEAD_LINK_S, Silence
-from relay.ring.messages import ProtocolError
-from relay.transport.connection import Connection, Dialer
+from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
+from relay.transport.connection import Connection, Dialer, Priority
 from relay.transport.tls import Credentials
 from relay.transport.warmup import WarmUp
 
 BEAT = wire.encode(wire.Beat())
 
 log = structlog.get_logger()
+
+
+def _priority(message: wire.Message) -> Priority:
+    """A message may pass less urgent ones, but is never passed by them. So `Hello` is always first."""
+    if isinstance(message, wire.Ping | Plan | Verdicts):
+        return Priority.URGENT
+    return Priority.BULK if isinstance(message, Pages) else Priority.NORMAL
 
 
 class _Open(NamedTuple):
@@ -45,7 +52,10 @@ class Links:
         proxy: str | None,
         on_message: Callable[[Peer, wire.Message], None],
         on_lost: Callable[[Peer], None],
+        *,
+        datagrams: bool = True,
     ) -> None:
+        self._datagrams = datagrams
         self._me, self._credentials, self._proxy = me, credentials, proxy
         self._on_message, self._on_lost = on_message, on_lost
         self._dialers: dict[Peer, Dialer] = {}
@@ -67,17 +77,21 @@ class Links:
 
     def send(self, peer: Peer | None, message: wire.Message) -> None:
         if peer and (dialer := self._dialers.get(peer)):
-            dialer.send(wire.encode(message))
+            dialer.send(wire.encode(message), _priority(message))
 
     def backlog_bytes(self, peer: Peer | None) -> int:
         return self._dialers[peer].backlog_bytes if peer and peer in self._dialers else 0
+
+    def report(self, peer: Peer | None) -> LinkReport | None:
+        figures = self._dialers[peer].figures if peer and peer in self._dialers else None
+        return LinkReport(*figures) if figures else None
 
     def beat(self, now_s: float) -> None:
         for peer, link in self._open.items():
             if link.silence.tick(now_s) > DEAD_LINK_S or peer.name in self._credentials.removed():
                 link.connection.abort()
             else:
-                link.connection.send(BEAT)
+                link.connection.send(BEAT, Priority.URGENT)
 
     def _dial(self, peer: Peer) -> Dialer:
         return Dialer(
@@ -87,6 +101,7 @@ class Links:
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
+            datagrams=self._datagrams,
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:
@@ -95,11 +110,13 @@ class Links:
             return connection.abort()
         if peer.name in self._credentials.removed():
             return connection.abort()
-        link = _Open(connection, Silence(time.monotonic()), WarmUp() if peer in self._warm else None)
+        is_cold = peer in self._warm and connection.figures is None  # Datagrams start with a wide window.
+        link = _Open(connection, Silence(time.monotonic()), WarmUp() if is_cold else None)
         self._open[peer] = link
-        connection.send(wire.encode(wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)))
+        hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)
+        connection.send(wire.encode(hello), Priority.URGENT)
         if plan := self._plans[peer]:
-            connection.send(wire.encode(plan))
+            connection.send(wire.encode(plan), Priority.URGENT)
         link.pad()
 
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:

@@ -43,6 +43,7 @@ class GatewaySettings:
     etcd: list[str]
     tls_dir: Path
     proxy: str | None
+    datagrams: bool
     stages: int
     rings: int | None
     standby: bool
@@ -89,7 +90,14 @@ class Rings:
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
         me = Member(peer, "gateway", os.getpid(), fingerprint)
         self._dispatcher = Dispatcher(settings.stall_s, settings.suspect_after_s)
-        self._links = Links(me, credentials, settings.proxy, self._on_message, self._on_link_lost)
+        self._links = Links(
+            me,
+            credentials,
+            settings.proxy,
+            self._on_message,
+            self._on_link_lost,
+            datagrams=settings.datagrams,
+        )
         self._membership = Membership(
             settings.etcd or credentials.registrar_urls,
             credentials.registrar_context(),

@@ -78,6 +78,18 @@ class Cost(Struct, frozen=True, array_like=True):
         return self.step_s + rows * self.row_s
 
 
+class LinkReport(Struct, frozen=True, array_like=True):
+    """What the transport has measured of one direction of a link. Counts are since it last connected."""
+
+    packet_bytes: Count = 0  # Zero while TCP carries it, of whose loss nothing is known.
+    round_trip_s: Seconds = 0
+    loss: Chance = 0  # A share of the last few seconds' packets.
+    data_packets: Id = 0
+    parity_packets: Id = 0
+    lost_packets: Id = 0
+    resent_blocks: Id = 0  # Parity was not enough for these, so they took another round trip.
+
+
 class Load(Struct, frozen=True, array_like=True):
     """What a stage has measured of itself, and of the link that leads to it."""
 
@@ -91,6 +103,7 @@ class Load(Struct, frozen=True, array_like=True):
     fenced_rows: Id = 0  # Rows that the fence saved this stage from running.
     skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
     non_finite_steps: Id = 0  # In which this stage's own arithmetic gave a NaN or an infinity.
+    link: LinkReport | None = None  # The one that leaves this stage.
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -25,6 +25,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
     jitter_ms: Amount = 0
     loss_percent: Annotated[float, Meta(ge=0, le=100)] = 0  # Of the packets between sites, each way...
     loss_burst: Annotated[int, Meta(ge=1, le=1000)] = 1  # ...in runs of this many.
+    mtu_bytes: Annotated[int, Meta(ge=576, le=9000)] = 1500  # In the emulator. Under 1,228 blocks our UDP.
     layer_step_ms: Amount = 0
     layer_row_us: Amount = 0
     site_names: tuple[SiteName, ...] = msgspec.field(default=(), name="sites")

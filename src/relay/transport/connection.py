@@ -1,22 +1,30 @@
 """Framed connections over mutual TLS, accepted or dialled. Call everything from the loop's thread.
 
-Frames on one connection arrive whole and in order. Those in flight when it breaks are lost, and
-nothing here sends them again. No callback ever runs for a peer whose certificate was refused.
+Frames on one connection arrive whole, and in order but for their priority. Those in flight when it breaks
+are lost, and nothing here sends them again. No callback ever runs for a peer whose certificate was refused.
+
+If the dialer's first frame is an `Offer`, the connection is a `Link`: its frames go in datagrams wherever
+those get through. Otherwise they simply follow each other on the stream, and priorities mean nothing.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from typing import cast
 
 import structlog
 
-from relay.transport import tcp
+from relay.transport import tcp, udp
 from relay.transport.backoff import Backoff
-from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, header
+from relay.transport.datagrams.formats import Offer
+from relay.transport.datagrams.lanes import Priority
+from relay.transport.datagrams.link import Figures
+from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
+from relay.transport.link_shell import HAS_DATAGRAMS, LinkShell, Port, Route
 from relay.transport.tls import Credentials, Holder, holder_of
 
-__all__ = ["MAX_BACKLOG_BYTES", "MAX_FRAME_BYTES", "Connection", "Dialer", "listen"]
+__all__ = ["MAX_BACKLOG_BYTES", "MAX_FRAME_BYTES", "Connection", "Dialer", "Priority", "listen"]
 
 MAX_BACKLOG_BYTES = 4 * MAX_FRAME_BYTES  # Unsent, on an open connection.
 MAX_QUEUED_BYTES = MAX_FRAME_BYTES  # Waiting for a dialer to connect.
@@ -37,7 +45,10 @@ class Connection(asyncio.Protocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange) -> None:
+    def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange, route: Route | None) -> None:
+        self._route = route
+        self._shell: LinkShell | None = None
+        self._may_be_offered = not (route and route.peer)
         self._on_open = on_open
         self._on_frame = on_frame
         self._on_close = on_close
@@ -48,14 +59,21 @@ class Connection(asyncio.Protocol):
     @property
     def backlog_bytes(self) -> int:
         """Sent by us, but not yet taken by the kernel."""
-        return self._transport.get_write_buffer_size() if self.is_open else 0
+        if not self.is_open:
+            return 0
+        waiting_bytes = self._shell.link.waiting_bytes if self._shell else 0
+        return waiting_bytes + self._transport.get_write_buffer_size()
+
+    @property
+    def figures(self) -> Figures | None:
+        return self._shell.link.figures if self._shell else None
 
     @property
     def holder(self) -> Holder:
         """To whom the peer's certificate was issued."""
         return holder_of(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         """Never blocks: a peer that has stopped reading loses its connection instead."""
         if not self.is_open:
             return
@@ -64,56 +82,127 @@ class Connection(asyncio.Protocol):
             self.abort()
             return
         self.sent_bytes += len(frame)
-        # One write, or the length would travel in a TLS record and a packet of its own.
-        self._transport.write(header(frame) + frame)
+        if self._shell:
+            check_size(len(frame))
+            self._shell.send(frame, priority)
+        else:
+            # One write, or the length would travel in a TLS record and a packet of its own.
+            self._transport.write(header(frame) + frame)
 
     def close(self) -> None:
         """Deliver no more frames, and give those already sent a moment to leave."""
         if self.is_open:
-            self.is_open = False
+            if self._shell:
+                self._shell.send_the_rest()
+            self._stop()
             self._transport.close()
 
     def abort(self) -> None:
         if self.is_open:
-            self.is_open = False
+            self._stop()
             self._transport.abort()
+
+    def _stop(self) -> None:
+        self.is_open = False
+        if self._shell:
+            self._shell.close()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         tcp.tune(transport.get_extra_info("socket"))
         self.is_open = True
+        if not self._may_be_offered:
+            offer = Offer.draw()
+            self.send(offer.encode())
+            self._become_link(offer)
         self._on_open(self)
+
+    def _become_link(self, offer: Offer) -> None:
+        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self._refuse)
 
     def data_received(self, data: bytes) -> None:
         try:
             frames = self._reader.feed(data)
+            if frames and self._may_be_offered and self.is_open:
+                self._may_be_offered = False
+                if offer := Offer.decode(frames[0]):
+                    self._become_link(offer)
+                    del frames[0]
+            if self._shell:
+                self._shell.on_records(frames)
+            else:
+                self._deliver(frames)
         except FrameError as error:
-            _log.warning("link dropped", reason=str(error))
-            self.abort()
-            return
+            self._refuse(error)
+
+    def _deliver(self, frames: list[bytes]) -> None:
         for frame in frames:
             if self.is_open:
                 self._on_frame(self, frame)
 
+    def _refuse(self, error: FrameError) -> None:
+        _log.warning("link dropped", reason=str(error))
+        self.abort()
+
+    def pause_writing(self) -> None:
+        if self._shell:
+            self._shell.set_stream_full(True)
+
+    def resume_writing(self) -> None:
+        if self._shell:
+            self._shell.set_stream_full(False)
+
     def eof_received(self) -> None:
-        self.is_open = False
+        self._stop()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.is_open = False
+        self._stop()
         self._on_close(self)
+
+
+class Listener:
+    """A TCP port, and the UDP port of the same number."""
+
+    def __init__(self, server: asyncio.Server) -> None:
+        self.sockets, self._server = server.sockets, server
+        self.route: Route | None = None
+        try:
+            if HAS_DATAGRAMS:
+                self.route = Route(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
+        except OSError as error:
+            _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
+
+    def close(self) -> None:
+        self._server.close()
+        if self.route:
+            self.route.port.socket.close()
 
 
 async def listen(
     host: str, port: int, credentials: Credentials, on_frame: OnFrame, on_close: OnChange
-) -> asyncio.Server:
-    return await asyncio.get_running_loop().create_server(
-        lambda: Connection(lambda _: None, on_frame, on_close),
+) -> Listener:
+    server = await asyncio.get_running_loop().create_server(
+        lambda: Connection(lambda _: None, on_frame, on_close, listener.route),
         host,
         port,
         ssl=credentials.server_context(),
         ssl_handshake_timeout=CONNECT_TIMEOUT_S,
         ssl_shutdown_timeout=CLOSE_TIMEOUT_S,
+        start_serving=False,
     )
+    listener: Listener = Listener(server)
+    await server.start_serving()
+    return listener
+
+
+def _route_beside(stream: tcp.Stream) -> Route | None:
+    """A UDP socket of our own, and where to send from it."""
+    if HAS_DATAGRAMS and stream.datagram_port is not None:
+        with suppress(OSError):
+            family, (host, _, *more) = stream.socket.family, stream.socket.getpeername()
+            peer = udp.pack_address(family, (host, stream.datagram_port, *more))
+            return Route(Port(family, ("", 0)), peer)
+    return None
 
 
 class Dialer:
@@ -128,15 +217,17 @@ class Dialer:
         on_open: OnChange,
         on_frame: OnFrame,
         on_close: OnChange,
+        datagrams: bool = True,
     ) -> None:
         self.address = address
+        self._datagrams = datagrams
         self._context = credentials.client_context()
         self._proxy = proxy
         self._on_open = on_open
         self._on_frame = on_frame
         self._on_close = on_close
         self._connection: Connection | None = None
-        self._queue: deque[bytes] = deque()
+        self._queue: deque[tuple[bytes, Priority]] = deque()
         self._queued_bytes = 0
         self._lost = asyncio.Event()
         self._closed = False
@@ -146,15 +237,19 @@ class Dialer:
     def backlog_bytes(self) -> int:
         return self._queued_bytes + (self._connection.backlog_bytes if self._connection else 0)
 
-    def send(self, frame: bytes) -> None:
+    @property
+    def figures(self) -> Figures | None:
+        return self._connection.figures if self._connection else None
+
+    def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         """While not connected, the newest frames wait and the oldest are lost."""
         if self._connection is not None and self._connection.is_open:
-            self._connection.send(frame)
+            self._connection.send(frame, priority)
             return
-        self._queue.append(frame)
+        self._queue.append((frame, priority))
         self._queued_bytes += len(frame)
         while self._queued_bytes > MAX_QUEUED_BYTES or len(self._queue) > MAX_QUEUED_FRAMES:
-            self._queued_bytes -= len(self._queue.popleft())
+            self._queued_bytes -= len(self._queue.popleft()[0])
 
     def reset(self) -> None:
         """Drop the connection, if there is one, and dial again."""
@@ -182,17 +277,23 @@ class Dialer:
     async def _dial(self) -> None:
         """Returns when the attempt has failed, or its connection has ended."""
         self._lost.clear()
+        route = None
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                stream = await tcp.connect(self.address, self._proxy)
+                route = _route_beside(stream) if self._datagrams else None
                 await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self._opened, self._on_frame, self._ended),
-                    sock=await tcp.connect(self.address, self._proxy),
+                    lambda: Connection(self._opened, self._on_frame, self._ended, route),
+                    sock=stream.socket,
                     ssl=self._context,
                     server_hostname="",
                     ssl_shutdown_timeout=CLOSE_TIMEOUT_S,
                 )
         except (OSError, ValueError):  # Whoever depends on this peer notices its silence.
             self.reset()
+        finally:
+            if route and not route.port.links:  # Otherwise it is its link's to close.
+                route.port.socket.close()
         if self._connection is not None:
             await self._lost.wait()
 
@@ -203,7 +304,7 @@ class Dialer:
         self._connection = connection
         self._on_open(connection)
         while self._queue:
-            connection.send(self._queue.popleft())
+            connection.send(*self._queue.popleft())
         self._queued_bytes = 0
 
     def _ended(self, connection: Connection) -> None:

@@ -16,7 +16,7 @@ class FrameError(ValueError):
 
 def header(frame: bytes) -> bytes:
     """What goes on the wire before `frame`."""
-    _check(len(frame))
+    check_size(len(frame))
     return _HEADER.pack(len(frame))
 
 
@@ -34,7 +34,7 @@ class FrameReader:
         with memoryview(self._buffer) as view:
             while (body := start + _HEADER.size) <= len(view):
                 (frame_bytes,) = _HEADER.unpack_from(view, start)
-                _check(frame_bytes)
+                check_size(frame_bytes)
                 if body + frame_bytes > len(view):
                     break
                 start = body + frame_bytes
@@ -43,6 +43,6 @@ class FrameReader:
         return frames
 
 
-def _check(frame_bytes: int) -> None:
+def check_size(frame_bytes: int) -> None:
     if frame_bytes > MAX_FRAME_BYTES:
         raise FrameError(f"frame is {frame_bytes} bytes; limit is {MAX_FRAME_BYTES}")

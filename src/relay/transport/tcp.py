@@ -2,13 +2,22 @@
 
 import asyncio
 import ipaddress
+import re
 import socket
 from contextlib import suppress
+from typing import NamedTuple
 
 MAX_PROXY_REPLY_BYTES = 4096
 MAX_PORT = 65535
 # What the kernel may hold unsent. The rest waits with us, where it can be counted.
 MAX_UNSENT_BYTES = 128 << 10
+# A proxy that will pass datagrams to the same peer says where, as the link emulator does.
+DATAGRAM_PORT_HEADER = b"Relay-Datagram-Port"
+
+
+class Stream(NamedTuple):
+    socket: socket.socket  # Non-blocking.
+    datagram_port: int | None  # At the same host.
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -51,16 +60,14 @@ def is_own(host: str) -> bool:
     return bool(host)
 
 
-async def connect(address: str, proxy: str | None) -> socket.socket:
-    """A non-blocking socket to a peer that waits for us to speak first. Raises OSError."""
+async def connect(address: str, proxy: str | None) -> Stream:
+    """To a peer that waits for us to speak first. Raises OSError."""
     sock = await _connect_directly(proxy or address)
     try:
-        if proxy is not None:
-            await _open_tunnel(sock, address)
+        return Stream(sock, split_address(address)[1] if proxy is None else await _open_tunnel(sock, address))
     except BaseException:
         sock.close()
         raise
-    return sock
 
 
 async def _connect_directly(address: str) -> socket.socket:
@@ -83,7 +90,8 @@ async def _connect_directly(address: str) -> socket.socket:
     raise failure
 
 
-async def _open_tunnel(sock: socket.socket, address: str) -> None:
+async def _open_tunnel(sock: socket.socket, address: str) -> int | None:
+    """Returns the proxy's port for datagrams, if it has one."""
     loop = asyncio.get_running_loop()
     await loop.sock_sendall(sock, f"CONNECT {address} HTTP/1.1\r\nHost: {address}\r\n\r\n".encode())
     reply = b""
@@ -94,3 +102,5 @@ async def _open_tunnel(sock: socket.socket, address: str) -> None:
             raise ConnectionError(f"the proxy gave no proper answer for {address}")
     if reply.split()[1:2] != [b"200"]:
         raise ConnectionRefusedError(f"the proxy could not reach {address}")
+    found = re.search(DATAGRAM_PORT_HEADER + rb": (\d{1,5})\r", reply)
+    return int(found[1]) if found and int(found[1]) <= MAX_PORT else None

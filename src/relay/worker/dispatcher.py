@@ -7,6 +7,8 @@ No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of wh
 from collections.abc import Container, Sequence
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
@@ -14,7 +16,7 @@ from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.machine import Announce, Effect, Forward, Reply, ToTwin
-from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Cost, LinkReport, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task, Watchdog
@@ -31,6 +33,7 @@ class Links(Protocol):
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer]) -> None: ...
     def send(self, peer: Peer | None, message: wire.Message) -> None: ...
     def backlog_bytes(self, peer: Peer | None) -> int: ...
+    def report(self, peer: Peer | None) -> LinkReport | None: ...
     def beat(self, now_s: float) -> None: ...
 
 
@@ -143,7 +146,7 @@ class Dispatcher:
         for effect in effects:
             match effect:
                 case Forward(message):
-                    self._shell.links.send(self._post.next_stage, message)
+                    self._shell.links.send(self._post.next_stage, self._with_link_report(message))
                 case ToTwin(pages):
                     self._shell.links.send(self._post.twin, pages)
                     self._pace_mirror()
@@ -151,6 +154,11 @@ class Dispatcher:
                     self._shell.callers.send(gateway, reply)
                 case Announce(status):
                     self._shell.callers.tell_gateways(status)
+
+    def _with_link_report(self, message: Batch | Verdicts) -> Batch | Verdicts:
+        """The last load is this stage's own. It knows nothing of packets, so we fill those in."""
+        ours = replace(message.loads[-1], link=self._shell.links.report(self._post.next_stage))
+        return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
         moves, held = [self._post.learn(plan, now_s) for plan in plans], self._shard

@@ -61,6 +61,7 @@ class WorkerSettings:
     etcd: list[str]
     tls_dir: Path
     proxy: str | None
+    datagrams: bool
     model: Path | None
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
     heads: Path | None
@@ -119,7 +120,14 @@ class Worker:
             me.peer, me.fingerprint, self._on_message, self._on_caller_lost, credentials.removed
         )
         self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
-        self.links = Links(me, credentials, settings.proxy, self._on_callee_beat, on_lost=lambda _: None)
+        self.links = Links(
+            me,
+            credentials,
+            settings.proxy,
+            self._on_callee_beat,
+            on_lost=lambda _: None,
+            datagrams=settings.datagrams,
+        )
         self._membership = Membership(
             settings.etcd or credentials.registrar_urls,
             credentials.registrar_context(),

@@ -50,7 +50,7 @@ async def _round_trip_ms(me: Member, peer: Peer, credentials: Credentials, proxy
         if isinstance(message, wire.Ping):
             echoes.put_nowait((time.monotonic() - message.sent_s) * 1000)
 
-    links = Links(me, credentials, proxy, on_message, on_lost=lambda _: None)
+    links = Links(me, credentials, proxy, on_message, on_lost=lambda _: None, datagrams=False)
     links.keep({peer: None})
     timings = []
     try:

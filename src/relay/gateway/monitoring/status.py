@@ -113,7 +113,10 @@ def _ring(plan: Plan, report: RingStatus | None) -> Ring:
     if report is None or report.generation != plan.generation:
         return Ring(plan.ring, plan.generation, "down", None, plan.twin)
     figures = asdict(report) | {
-        "loads": [asdict(load) | {"cost": asdict(load.cost)} for load in report.loads]
+        "loads": [
+            asdict(load) | {"cost": asdict(load.cost), "link": load.link and asdict(load.link)}
+            for load in report.loads
+        ]
     }
     del figures["ring"], figures["generation"]
     if not report.closed:

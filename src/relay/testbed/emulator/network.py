@@ -37,6 +37,7 @@ class Line:
     random: Random
     loss_share: float = 0
     loss_burst: int = 1  # Packets are lost in runs of this many.
+    mtu_bytes: int = 9000
     free_s: float = 0  # When the last byte booked so far will have left.
     losing: int = 0  # What is left of the present run.
 
@@ -61,6 +62,11 @@ class Line:
             return False
         self.losing -= 1
         return True
+
+    def resending_s(self, size_bytes: int) -> float:
+        """What loss adds to the trip of a stream's chunk: TCP takes a round trip to replace a packet."""
+        packets = -(-size_bytes // self.mtu_bytes) if self.loss_share else 0
+        return 2 * self.delay_s if sum(self.loses() for _ in range(packets)) else 0
 
     def book(self, size_bytes: int, now_s: float) -> float:
         """Queue a chunk behind all others, and return when its last byte arrives."""
@@ -99,4 +105,5 @@ def _line(profile: Profile, source: str, target: str, random: Random) -> Line:
         return Line(0, 0, float("inf"), random)
     delay_s = profile.delay_ms(source, target) / 1e3
     jitter_s, bytes_per_s = profile.jitter_ms / 1e3, profile.link_mbit_s * 1e6 / 8
-    return Line(delay_s, jitter_s, bytes_per_s, random, profile.loss_percent / 100, profile.loss_burst)
+    loss = profile.loss_percent / 100, profile.loss_burst
+    return Line(delay_s, jitter_s, bytes_per_s, random, *loss, profile.mtu_bytes)

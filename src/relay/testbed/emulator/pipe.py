@@ -43,7 +43,9 @@ class Pipe:
 
     def carry(self, data: bytes) -> None:
         now_s = self._loop.time()
-        self._chunks.append(Chunk(self._line.book(len(data), now_s), data))
+        self._chunks.append(
+            Chunk(self._line.book(len(data), now_s) + self._line.resending_s(len(data)), data)
+        )
         self._flight_bytes += len(data)
         if self._line.free_s > now_s + MAX_BOOKED_S and self._line_wait is None:
             self._line_wait = self._loop.call_at(self._line.free_s - MAX_BOOKED_S / 2, self._line_cleared)

@@ -1,6 +1,7 @@
 """The emulator's HTTP CONNECT proxy: a port for each node, and tunnels only to the cluster's own nodes.
 
 Connecting costs a round trip, as a TCP handshake would, and hangs for as long as either way is cut.
+The answer names a UDP port, by which datagrams go the same way for as long as the tunnel lasts.
 """
 
 import asyncio
@@ -10,9 +11,10 @@ from functools import partial
 from typing import cast
 
 from relay.processes import LOOPBACK
+from relay.testbed.emulator.datagrams import DatagramRelay
 from relay.testbed.emulator.network import Network
 from relay.testbed.emulator.pipe import End, Pipe
-from relay.transport import tcp
+from relay.transport import tcp, udp
 
 MAX_REQUEST_BYTES = 4096
 # Left to itself the kernel would take megabytes on our behalf, and hide a full line from its sender.
@@ -23,6 +25,7 @@ RECEIVE_BUFFER_BYTES = 256 << 10
 class Tunnel:
     names: tuple[str, str]
     transports: tuple[asyncio.Transport, asyncio.Transport]
+    datagrams: DatagramRelay | None
     pipes: list[Pipe] = field(default_factory=list)
 
 
@@ -100,8 +103,10 @@ class Proxy:
         except OSError:
             _refuse(near, b"502 Bad Gateway")
             return
-        near.write(b"HTTP/1.1 200 OK\r\n\r\n")
-        self._join(Tunnel((source, target), (near, far.transport)))
+        datagrams = DatagramRelay(self._network, source, target, address) if udp.IS_AVAILABLE else None
+        offer = b"%s: %d\r\n" % (tcp.DATAGRAM_PORT_HEADER, datagrams.socket.port) if datagrams else b""
+        near.write(b"HTTP/1.1 200 OK\r\n" + offer + b"\r\n")
+        self._join(Tunnel((source, target), (near, far.transport), datagrams))
 
     async def _cross(self, source: str, target: str) -> None:
         """One packet of a handshake."""
@@ -127,6 +132,8 @@ class Proxy:
     def _lost(self, tunnel: Tunnel) -> None:
         if all(transport.is_closing() for transport in tunnel.transports):
             self._tunnels.discard(tunnel)
+            if tunnel.datagrams:
+                tunnel.datagrams.socket.close()
 
 
 class Callee(asyncio.Protocol):

@@ -117,6 +117,9 @@ class Links:
     def backlog_bytes(self, peer: Peer | None) -> int:
         return self._dialers[peer].backlog_bytes if peer in self._dialers else 0
 
+    def report(self, peer: Peer | None) -> None:
+        """There are no packets here to count."""
+
     def beat(self, now_s: float) -> None:
         for dialer in self._dialers.values():
             if dialer.pulse:

@@ -1,0 +1,164 @@
+"""How much may be in flight, and how fast it may leave. It tells a full link from one that loses at random.
+
+Two signs do that. A full link has a queue, which shows in the one-way delay. And the loss of a full link
+goes away when we send less, so whatever is still lost just after we have backed off is the path's own.
+Loss beyond that shrinks the window, as TCP's does. With no queue the window grows quickly, except near
+where it last met a limit. With one it grows as slowly as TCP's, so that neither starves the other.
+
+It decides once a *round*: a round trip's worth of acks.
+"""
+
+import math
+from dataclasses import dataclass, field
+from statistics import median_low
+from typing import NamedTuple
+
+INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
+MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 24 << 10, 64 << 20
+QUEUE_S = 0.015  # Less than this may be jitter.
+
+_MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
+_MIN_ROUND_S = 0.025
+_MIN_PACING_ROUND_S = 0.005
+_BASE_SPAN_S = 15.0  # The least delay is remembered for this long, or up to twice as long.
+_BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
+_BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
+_SLOW_GROWTH_BYTES = 1500
+_MAX_RANDOM_LOSS = 0.25
+_FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
+# With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
+_UNCONFIRMED_SHARE, _UNCONFIRMED_PACKETS = 0.03, 8
+
+
+@dataclass(slots=True)
+class Round:
+    began_s: float
+    packets: int = 0
+    lost_runs: list[int] = field(default_factory=list)
+    peak_bytes: int = 0  # In flight.
+    delays_s: list[float] = field(default_factory=list)
+    overflowed: bool = False  # Its loss is put down to our sending too much, which parity would make worse.
+
+    @property
+    def lost_share(self) -> float:
+        return sum(self.lost_runs) / self.packets
+
+
+class _BackOff(NamedTuple):
+    """How things were before it, in case it turns out to have been needless."""
+
+    window_bytes: int
+    limit_bytes: float
+    lost_share: float
+
+
+class Congestion:
+    def __init__(self, now_s: float) -> None:
+        self.window_bytes = self.bulk_window_bytes = INITIAL_WINDOW_BYTES
+        self.round_trip_s = 0.0
+        self.queue_s = 0.0
+        self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
+        self._round = Round(now_s)
+        self._least_delays_s = [math.inf, math.inf]  # In the last span, and in this one.
+        self._span_ends_s = now_s + _BASE_SPAN_S
+        self._random_loss = 0.0
+        self._limit_bytes = math.inf  # What the path held when it last overflowed.
+        self._backed_off_s = -math.inf
+        self._on_trial: _BackOff | None = None  # Until the next round shows what is lost now.
+        self._paced_s = now_s  # When all that has been sent would have left, at the pacing rate.
+
+    @property
+    def _is_near_limit(self) -> bool:
+        return self.window_bytes < 1.5 * self._limit_bytes < math.inf
+
+    @property
+    def paced_window_bytes(self) -> int:
+        return self.bulk_window_bytes if self.is_bulk else self.window_bytes
+
+    @property
+    def burst_bytes(self) -> int:
+        share_bytes = self.paced_window_bytes // (32 if self.is_bulk or self._is_near_limit else 4)
+        return min(max(share_bytes, _MIN_BURST_BYTES), _MAX_BURST_BYTES)
+
+    @property
+    def release_s(self) -> float:
+        """When pacing lets the next burst go. A batch on an idle link goes at once."""
+        return self._paced_s - self.burst_bytes / self._bytes_per_s
+
+    @property
+    def _bytes_per_s(self) -> float:
+        gain = 1.2 if self.is_bulk or self._is_near_limit else 4
+        return gain * self.paced_window_bytes / max(self.round_trip_s, _MIN_PACING_ROUND_S)
+
+    def on_send(self, sent_bytes: int, flying_bytes: int, now_s: float) -> None:
+        self._paced_s = max(self._paced_s, now_s) + sent_bytes / self._bytes_per_s
+        self._round.peak_bytes = max(self._round.peak_bytes, flying_bytes)
+
+    def on_fates(self, packets: int, lost_runs: list[int], sent_s: float) -> None:
+        if sent_s > self._backed_off_s:  # What was sent before that has been answered for.
+            self._round.packets += packets
+            self._round.lost_runs += lost_runs
+
+    def on_ack(self, round_trip_s: float, delay_s: float, acked_bytes: int, now_s: float) -> Round | None:
+        """`delay_s` is one way, plus the difference between the clocks. Returns a round as it ends."""
+        self.round_trip_s += (round_trip_s - self.round_trip_s) / (8 if self.round_trip_s else 1)
+        if now_s >= self._span_ends_s:
+            self._least_delays_s = [self._least_delays_s[1], math.inf]
+            self._span_ends_s = now_s + _BASE_SPAN_S
+        self._least_delays_s[1] = min(self._least_delays_s[1], delay_s)
+        if not self._is_near_limit and delay_s - min(self._least_delays_s) < QUEUE_S:
+            self._grow(acked_bytes, self._round)  # TCP's slow start.
+        if not self._round.packets:
+            self._round.began_s = now_s
+            return None
+        self._round.delays_s.append(delay_s)
+        if now_s - self._round.began_s < max(self.round_trip_s, _MIN_ROUND_S):
+            return None
+        ended, self._round = self._round, Round(now_s)
+        self.queue_s = max(median_low(ended.delays_s) - min(self._least_delays_s), 0)
+        self._judge(ended, now_s)
+        return ended
+
+    def restart(self, now_s: float) -> None:
+        """After an outage, which says little of how much the path can carry."""
+        self.window_bytes = max(self.window_bytes // 2, min(self.window_bytes, INITIAL_WINDOW_BYTES))
+        self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
+
+    def _judge(self, ended: Round, now_s: float) -> None:
+        has_queue = self.queue_s > QUEUE_S
+        is_our_queue = has_queue and ended.peak_bytes * self.queue_s > _FAIR_QUEUE_BYTES * self.round_trip_s
+        was_limited = ended.peak_bytes >= 0.9 * self.window_bytes
+        trial, self._on_trial = self._on_trial, None
+        if trial and not has_queue and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
+            self._random_loss = min(ended.lost_share, trial.lost_share)
+            self.window_bytes, self._limit_bytes = trial.window_bytes, trial.limit_bytes
+            return
+        is_congested = sum(ended.lost_runs) > self._excused_losses(ended.packets, is_our_queue)
+        ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
+        if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
+            self._random_loss += (ended.lost_share - self._random_loss) / 16
+        if is_congested:
+            self._back_off(ended, now_s)
+        elif has_queue:
+            self._grow(_SLOW_GROWTH_BYTES * was_limited, ended)
+        elif self._is_near_limit:  # Ever more slowly up to it, and ever faster past it, as CUBIC does.
+            self._grow(abs(self._limit_bytes - self.window_bytes) / 3 + self.window_bytes / 100, ended)
+        bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if has_queue else _BULK_GROWTH)
+        self.bulk_window_bytes = min(max(int(bulk_bytes), MIN_WINDOW_BYTES), self.window_bytes)
+
+    def _excused_losses(self, packets: int, is_our_queue: bool) -> float:
+        expected = self._random_loss * packets
+        unconfirmed = 0 if is_our_queue else _UNCONFIRMED_PACKETS + _UNCONFIRMED_SHARE * packets
+        return 1.5 * expected + 4 * math.sqrt(expected) + unconfirmed
+
+    def _grow(self, by_bytes: float, during: Round) -> None:
+        """Twice what has been used leaves room for a burst, and no more is known to be safe."""
+        grown_bytes = min(self.window_bytes + by_bytes, 2 * during.peak_bytes, MAX_WINDOW_BYTES)
+        self.window_bytes = max(self.window_bytes, int(grown_bytes))
+
+    def _back_off(self, ended: Round, now_s: float) -> None:
+        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
+        got_through_bytes = min(ended.peak_bytes, self.window_bytes) * (1 - ended.lost_share)
+        share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
+        self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)
+        self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s

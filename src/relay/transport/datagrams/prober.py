@@ -1,0 +1,48 @@
+"""Whether datagrams get through, and how large. Padded probes ask, so no ICMP is needed (as in RFC 8899)."""
+
+import math
+
+# UDP payloads that fit IPv6's least MTU, common tunnels, PPPoE, Ethernet (IPv6 and IPv4) and jumbo frames.
+SIZES_BYTES = (1200, 1252, 1352, 1392, 1432, 1452, 1472, 8952)
+
+_MIN_PAUSE_S = 0.025
+_MAX_PAUSE_DOWN_S, _MAX_PAUSE_UP_S = 2.0, 60.0
+_DOWN_PAUSE_SHARE = 1 / 32  # Of the outage so far: all that we add to it.
+_FIRST_SEARCH_PAUSE_S = 0.5
+
+
+class Prober:
+    def __init__(self, now_s: float) -> None:
+        self.packet_bytes = 0  # The largest that is known to get through. Zero while none is.
+        self.wake_s = self._changed_s = now_s
+
+    def due(self, now_s: float) -> list[int]:
+        """The sizes of the probes to send now."""
+        if now_s < self.wake_s:
+            return []
+        lasted_s = now_s - self._changed_s
+        if not self.packet_bytes:
+            self.wake_s = now_s + min(max(lasted_s * _DOWN_PAUSE_SHARE, _MIN_PAUSE_S), _MAX_PAUSE_DOWN_S)
+            return [SIZES_BYTES[0]]
+        larger = [size for size in reversed(SIZES_BYTES) if size > self.packet_bytes]
+        pause_s = min(max(lasted_s, _FIRST_SEARCH_PAUSE_S), _MAX_PAUSE_UP_S)
+        self.wake_s = now_s + pause_s if larger else math.inf
+        return larger
+
+    def on_answer(self, probe_bytes: int, now_s: float) -> None:
+        if probe_bytes in SIZES_BYTES:
+            if not self.packet_bytes:
+                # The answer may be to a probe from before the path changed.
+                self.packet_bytes = SIZES_BYTES[0]
+                self.wake_s = self._changed_s = now_s
+            else:
+                self.packet_bytes = max(self.packet_bytes, probe_bytes)
+
+    def on_probed(self, now_s: float) -> None:
+        """The other end's probe has come, so ours may too."""
+        if not self.packet_bytes:
+            self.wake_s = now_s
+
+    def give_up(self, now_s: float) -> None:
+        self.packet_bytes = 0
+        self.wake_s = self._changed_s = now_s
