@@ -3,7 +3,9 @@
 import numpy as np
 
 from experiments.traced.record import Trace
-from relay.speculation.interface import Choices
+from relay.speculation.interface import Ahead, Choices
+
+LEVELS_AHEAD, SPOILED = 0, 0.0  # A sweep may set these.
 
 
 class Played:
@@ -44,12 +46,21 @@ class PlayedHead:
     def __init__(self, traces: list[Trace], which: str, draft_share: float, other_share: float) -> None:
         self.draft_share, self.note_share, self.feedback_share = draft_share, other_share, other_share
         self._choices = list(map(np.concatenate, zip(*(getattr(t, which)[:2] for t in traces), strict=True)))
+        self._rng = np.random.default_rng(0)
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
         self._offsets = [int(start) - len(trace.prompt) for start, trace in zip(starts, traces, strict=False)]
 
     def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]
-        return Choices(*(column.take(indices, axis=0, mode="clip") for column in self._choices))
+        tokens, chances = (column.take(indices, axis=0, mode="clip") for column in self._choices)
+        return Choices(tokens, chances, self._ahead(np.array(indices)) if LEVELS_AHEAD else None)
+
+    def _ahead(self, indices) -> Ahead:
+        """Synthetic: the drafter's own later choices, spoiled at random, and more often where it is unsure."""
+        later = indices[:, None] + np.arange(1, LEVELS_AHEAD + 1)
+        tokens, chances = (column[:, 0].take(later, mode="clip") for column in self._choices)
+        kept = 1 - SPOILED * (1 - 0.9 * chances**3)
+        return Ahead(tokens * (self._rng.random(kept.shape) < kept), chances * kept)
 
     def feedback(self, states):
         return bytes(len(states))

@@ -2,8 +2,8 @@
 
     python -m experiments.traced.sweep TRACES steady,storm:lan,steady:harbourline:1 '' rules.haste=0.2
 
-A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn. An arm is a comma-separated
-list of MODULE.CONSTANT=VALUE in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
+A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn, and `sustained` three
+copies with 300 in flight. An arm is a comma-separated list of MODULE.CONSTANT=VALUE in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
 """
 
 import ast
@@ -22,6 +22,7 @@ from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 from relay.worker.loading import load
 
+_MODULES = {"played": "experiments.traced.backend"}
 RATIOS = ("median", "slowest", "total", "easy", "hot")
 
 
@@ -44,13 +45,18 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         if owner == "rules":
             budget.RULES = budget.RULES._replace(**{constant: ast.literal_eval(value)})
             continue
-        target = shares if owner == "shares" else importlib.import_module(f"relay.{owner}")
+        target = shares if owner == "shares" else importlib.import_module(_MODULES.get(owner, f"relay.{owner}"))
         assert hasattr(target, constant), name
         setattr(target, constant, ast.literal_eval(value))
-    traces, count = read(folder / f"{workload}.npz"), int(streams or 0)
-    traces = (traces * 2)[: 20 if count == 1 else count] if count else traces
+    traces, concurrency = read(folder / f"{workload}.npz"), None
+    if streams == "sustained":
+        traces, concurrency = traces * 3, len(traces)
+    elif streams == "1":
+        traces, concurrency = traces[:20], 1
+    elif streams:
+        traces = (traces * 2)[: int(streams)]
     ring = Ring(traces, load_profile(profile or "harbourline"), Speculation.parse(mode), shares)
-    return ring.run(1 if count == 1 else None).figures()
+    return ring.run(concurrency).figures()
 
 
 def main(folder: Path, cases: list[str], arms: list[str]) -> None:
