@@ -15,7 +15,7 @@ class Played:
     capacity_pages, used_pages = 10**6, 0
 
     def __init__(self, traces: list[Trace]) -> None:
-        self._traces = traces
+        self._traces = {trace.request.seed: trace for trace in traces}
 
     def open(self, limit_slots, keys):
         return 0, 0
@@ -48,7 +48,9 @@ class PlayedHead:
         self._choices = list(map(np.concatenate, zip(*(getattr(t, which)[:2] for t in traces), strict=True)))
         self._rng = np.random.default_rng(0)
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
-        self._offsets = [int(start) - len(trace.prompt) for start, trace in zip(starts, traces, strict=False)]
+        self._offsets = {
+            t.request.seed: int(at) - len(t.prompt) for at, t in zip(starts, traces, strict=False)
+        }
 
     def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]

@@ -110,7 +110,7 @@ class Ring:
 
     def _submit(self, number: int, at_s: float) -> None:
         trace = self._traces[number]
-        sampling = Sampling(number, trace.request.temperature)
+        sampling = Sampling(trace.request.seed, trace.request.temperature)
         job = Job(trace.request.tenant, tuple(trace.prompt), len(trace.output), sampling)
         self.outcome.sent_s[number] = at_s
         self._post(at_s, 0, Submit(1, number, job, ()))

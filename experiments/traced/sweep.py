@@ -45,7 +45,9 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         if owner == "rules":
             budget.RULES = budget.RULES._replace(**{constant: ast.literal_eval(value)})
             continue
-        target = shares if owner == "shares" else importlib.import_module(_MODULES.get(owner, f"relay.{owner}"))
+        target = (
+            shares if owner == "shares" else importlib.import_module(_MODULES.get(owner, f"relay.{owner}"))
+        )
         assert hasattr(target, constant), name
         setattr(target, constant, ast.literal_eval(value))
     traces, concurrency = read(folder / f"{workload}.npz"), None

@@ -53,9 +53,14 @@ def hints_along(tokens: Ints) -> tuple[Ints, Ints]:
     return followers, lengths
 
 
+@inner
+def bucket_of(token: int) -> int:
+    return token % _BUCKETS
+
+
 @kernel
 def append(index: NgramIndex, token: int) -> None:
-    after, bucket = index.length[0] + 1, token % _BUCKETS
+    after, bucket = index.length[0] + 1, bucket_of(token)
     index.text[after - 1], index.length[0] = token, after
     index.previous[after], index.latest[bucket] = index.latest[bucket], after
 
@@ -65,14 +70,14 @@ def longest_match(index: NgramIndex, end: int) -> tuple[int, int]:
     """The position after the longest, and then the latest, earlier match of `text[:end]`, and its length."""
     text, best, source = index.text, 0, 0
     for after in range(end - 1, index.length[0], -1):  # The path is not indexed, and short.
-        matched = _match_length(text, after, end) if best < LONGEST_MATCH else 0
+        matched = match_length(text, after, end) if best < LONGEST_MATCH else 0
         if matched > best:
             best, source = matched, after
-    after = index.latest[text[end - 1] % _BUCKETS]
+    after = index.latest[bucket_of(text[end - 1])]
     for _ in range(_MAX_CANDIDATES):
         if after == 0 or best == LONGEST_MATCH:
             break
-        matched = _match_length(text, after, end) if after < end else 0
+        matched = match_length(text, after, end) if after < end else 0
         if matched > best:
             best, source = matched, after
         after = index.previous[after]
@@ -94,7 +99,7 @@ def _hints_along(index: NgramIndex, tokens: Ints, followers: Ints, lengths: Ints
 
 
 @inner
-def _match_length(text: Ints, after: int, end: int) -> int:
+def match_length(text: Ints, after: int, end: int) -> int:
     matched = 0
     while matched < min(after, LONGEST_MATCH) and text[after - 1 - matched] == text[end - 1 - matched]:
         matched += 1

@@ -15,12 +15,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Ints, Sampling
+from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import inline, inner
 from relay.speculation.interface import CHOICES, MAX_AHEAD
 from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
-from relay.speculation.tree.odds import Odds, chance_of_claim, chance_of_match, observe_claim, observe_match
+from relay.speculation.tree.followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
+from relay.speculation.tree.odds import (
+    Odds,
+    chance_of_claim,
+    chance_of_match,
+    observe_claim,
+    observe_match,
+    prior_of_long_match,
+)
 
 TREE_SLOTS = 512  # From the root to the newest draft. Nodes are reused in a circle.
+LONG_MATCH = 16  # From this length on, a match has no rivals worth looking for.
+_FULL_HEAT = 0.8  # The temperature at which the followers' weights were fitted.
 _SPEED_SPAN_S = 2.0
 _MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
 
@@ -34,6 +45,8 @@ _NODE = np.dtype(
         ("hint", "i4"),  # What the n-gram index says comes next...
         ("source", "i4"),  # ...from this place in its text...
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
+        ("follower", "i4"),  # The likeliest of the tokens that have followed any match...
+        ("prior", "f4"),  # ...and its chance, before `odds` has corrected it.
         ("claim", "f4"),  # The drafter's chance for its first choice. Zero until it has been asked.
         ("children", "i2"),
         ("choices", "i2"),  # How many of the next three there are.
@@ -50,6 +63,8 @@ _STATE = np.dtype(
         ("total", "i8"),
         ("limit_slots", "i8"),
         ("tenant", "i8"),
+        ("seed", "u8"),
+        ("heat", "f8"),  # How much the sampling noise counts, from zero to one.
         ("has_root", "u1"),
         ("root", "i8"),
         ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.
@@ -79,6 +94,7 @@ class Tree(NamedTuple):
     nodes: NDArray[np.void]
     state: Any  # An array of one `_STATE`.
     ngrams: NgramIndex
+    followers: Followers  # Room to work in.
     odds: Odds
 
 
@@ -94,7 +110,8 @@ def make_tree(stream: Stream, odds: Odds) -> Tree:
     state = np.zeros(1, _STATE)
     state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, -math.inf
     state["tenant"] = int.from_bytes(blake2b(stream.tenant.encode(), digest_size=7).digest())
-    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, odds)
+    state["seed"], state["heat"] = stream.sampling.seed, min(stream.sampling.temperature / _FULL_HEAT, 1)
+    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), odds)
 
 
 @inline
@@ -142,10 +159,13 @@ def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
     node.token, node.parent, node.position, node.sent_s = token, parent_slot, parent.position + 1, now_s
     _attach(parent, node)
     goes_on = parent.matched and parent.hint == token
-    if goes_on and parent.source + 1 < tree.ngrams.length[0]:
+    copying = goes_on and parent.source + 1 < tree.ngrams.length[0]
+    if not copying or parent.matched + 1 < LONG_MATCH:
+        _spell_path(tree, node)
+    if copying:
         node.source, node.matched = parent.source + 1, parent.matched + 1
     else:
-        node.source, node.matched = longest_match(tree.ngrams, _spell_path(tree, node))
+        node.source, node.matched = longest_match(tree.ngrams, _end_of_path(tree, node))
         if goes_on:
             node.matched = max(node.matched, parent.matched + 1)  # The index stops counting; we do not.
     _take_hint(tree, node)
@@ -154,30 +174,57 @@ def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
     return node
 
 
+@inline
+def _end_of_path(tree: Tree, node: Node) -> int:
+    return int(tree.ngrams.length[0] + depth(tree, node))
+
+
 @inner
-def _spell_path(tree: Tree, node: Node) -> int:
-    """Write the drafts down to `node` after the index's text. Returns where they end."""
-    length = tree.ngrams.length[0]
-    end: int = length + depth(tree, node)
-    for place in range(end - 1, length - 1, -1):
+def _spell_path(tree: Tree, node: Node) -> None:
+    """Write the drafts down to `node` after the index's text."""
+    for place in range(_end_of_path(tree, node) - 1, tree.ngrams.length[0] - 1, -1):
         tree.ngrams.text[place] = node.token
         node = node_at(tree, node.parent)
-    return end
 
 
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
+    """Give a new node the candidates that its own text suggests."""
     node.claim = node.children = node.choices = node.ahead_chances[0] = 0
     node.hint = tree.ngrams.text[node.source]
-    if node.matched:
-        _add_choice(node, node.hint, chance_of_match(tree.odds, node.matched))
+    if node.matched >= LONG_MATCH:
+        node.follower, node.prior = node.hint, prior_of_long_match(node.matched)
+        _add_choice(node, node.hint, chance_of_match(tree.odds, node.matched, node.prior))
+    elif node.matched:
+        _take_followers(tree, node)
+
+
+@inner
+def _take_followers(tree: Tree, node: Node) -> None:
+    state, followers = tree.state[0], tree.followers
+    key, end = noise_key(state.seed, node.position + 1), _end_of_path(tree, node)
+    count, scale = find_followers(tree.ngrams, end, node.source, key, state.heat, followers), 0.0
+    for rank in range(min(count, CHOICES)):
+        best = followers[0]
+        for place in range(count):
+            best = followers[place] if followers[place].chance > best.chance else best
+        if rank == 0:
+            node.follower, node.prior = best.token, best.chance
+            _add_choice(node, best.token, chance_of_match(tree.odds, node.matched, best.chance))
+            # The others gain little if it is wrong more often than it says: then the text is not copying.
+            scale = min(
+                (1 - node.chances[0]) / max(1 - best.chance, _MIN_DOUBT), node.chances[0] / best.chance
+            )
+        elif best.chance * scale >= _MIN_CHANCE:
+            _add_choice(node, best.token, best.chance * scale)
+        best.chance = 0
 
 
 @inner
 def _inherit_run(parent: Node, node: Node) -> None:
     """The next token of the drafter's run takes the n-gram's place, unless the n-gram is surer."""
     token, chance = parent.ahead_tokens[0], parent.ahead_chances[0]
-    if node.choices and node.chances[0] > chance and node.hint != token:
+    if node.choices and node.chances[0] > chance and node.follower != token:
         return
     node.tokens[0], node.chances[0], node.sent[0], node.choices = token, chance, False, 1
     for level in range(1, MAX_AHEAD):
@@ -301,6 +348,6 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
 @inline
 def _learn(tree: Tree, node: Node, token: int) -> None:
     if node.matched:
-        observe_match(tree.odds, node.matched, node.hint == token)
+        observe_match(tree.odds, node.matched, node.prior, node.follower == token)
     if node.claim:
         observe_claim(tree.odds, node.claim, node.tokens[0] == token)

@@ -42,20 +42,23 @@ class MatchTable:
         return Odds(self._evidence[bisect_right(_HEAT_STEPS, sampling.temperature)], np.zeros(2, _EVIDENCE))
 
 
-_PRIORS = tuple(length / (length + _EVEN_MATCH) for length in _MATCH_STEPS)
+@inline
+def prior_of_long_match(length: int) -> float:
+    return length / (length + _EVEN_MATCH)
 
 
 @inline
-def chance_of_match(odds: Odds, length: int) -> float:
-    kind = _kind_of(length)
-    return max(_correct(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind])), _MIN_CHANCE)
+def chance_of_match(odds: Odds, length: int, prior: float) -> float:
+    """Of the likeliest follower, after a match this long."""
+    on_ring = _correct(odds.by_kind[_kind_of(length)], prior)
+    return max(_correct(odds.by_source[_MATCHES], on_ring), _MIN_CHANCE)
 
 
 @inline
-def observe_match(odds: Odds, length: int, hit: bool) -> None:
-    kind = _kind_of(length)
-    _observe(odds.by_source[_MATCHES], _correct(odds.by_kind[kind], _PRIORS[kind]), hit, _REQUEST_FADE)
-    _observe(odds.by_kind[kind], _PRIORS[kind], hit, _RING_FADE)
+def observe_match(odds: Odds, length: int, prior: float, hit: bool) -> None:
+    kind = odds.by_kind[_kind_of(length)]
+    _observe(odds.by_source[_MATCHES], _correct(kind, prior), hit, _REQUEST_FADE)
+    _observe(kind, prior, hit, _RING_FADE)
 
 
 @inline
