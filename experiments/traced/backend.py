@@ -11,7 +11,7 @@ LEVELS_AHEAD, SPOILED = 0, 0.0  # A sweep may set these.
 class Played:
     """`Layers` that compute nothing."""
 
-    count, width, vocabulary, context = 2, 1, 4096, 8192
+    count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
     capacity_pages, used_pages = 10**6, 0
 
     def __init__(self, traces: list[Trace]) -> None:
@@ -22,6 +22,12 @@ class Played:
 
     def embed(self, tokens):
         return np.zeros((len(tokens), 1), np.float32)
+
+    def encode_rows(self, states):
+        return bytes(len(states) * self.row_bytes)
+
+    def decode_rows(self, encoded):
+        return np.zeros((len(encoded) // self.row_bytes, 1), np.float32)
 
     def run(self, rows, states):
         return states

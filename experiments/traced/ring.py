@@ -19,7 +19,7 @@ from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
 from relay.worker.stage_runner import StageRunner
 
-ROW_BYTES, FEEDBACK_BYTES, WINDOW_BYTES = 512, 256, 40
+FEEDBACK_BYTES, WINDOW_BYTES = 256, 40
 HOP_OVERHEAD_S = 0.0005
 
 
@@ -73,7 +73,7 @@ class Ring:
             StageRunner(loader, speculation, layer, timeless_constraints(toy_checkpoint())) for _ in seats
         ]
         for number, stage in enumerate(self._stages):
-            assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number, False)
+            assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number)
             stage.prepare(assignment.shard)
             stage.assign(assignment, 0)
 
@@ -129,7 +129,7 @@ class Ring:
     def _payload_bytes(self, message) -> int:
         """What the real model's would be."""
         if isinstance(message, Batch):
-            return len(message.states) // 4 * ROW_BYTES
+            return len(message.states)
         return len(message.feedback) * FEEDBACK_BYTES
 
     def _arrival_s(self, index, message, now_s) -> float:
