@@ -64,7 +64,7 @@ class PlayedHead:
         return Choices(tokens, chances, self._ahead(np.array(indices)) if LEVELS_AHEAD else None)
 
     def _ahead(self, indices) -> Ahead:
-        """Synthetic: the drafter's own later choices, spoiled at random, and more often where it is unsure."""
+        """Synthetic: the drafter's own later choices, spoiled at random, more often where it is unsure."""
         later = indices[:, None] + np.arange(1, LEVELS_AHEAD + 1)
         tokens, chances = (column[:, 0].take(later, mode="clip") for column in self._choices)
         kept = 1 - SPOILED * (1 - 0.9 * chances**3)

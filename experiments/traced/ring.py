@@ -19,7 +19,7 @@ from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
 from relay.worker.stage_runner import StageRunner
 
-FEEDBACK_BYTES, WINDOW_BYTES = 256, 40
+FEEDBACK_BYTES, WINDOW_BYTES = 128, 40
 HOP_OVERHEAD_S = 0.0005
 
 

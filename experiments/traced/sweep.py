@@ -3,7 +3,8 @@
     python -m experiments.traced.sweep TRACES steady,storm:lan,steady:harbourline:1 '' rules.haste=0.2
 
 A case is WORKLOAD[:PROFILE[:STREAMS]]; one stream means the first 20 in turn, and `sustained` three
-copies with 300 in flight. An arm is a comma-separated list of MODULE.CONSTANT=VALUE in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
+copies with 300 in flight. An arm is a comma-separated list of MODULE.CONSTANT=VALUE
+in `relay`, `rules.NAME=VALUE`, `shares.NAME=VALUE`, or `mode=fixed:8`.
 """
 
 import ast

@@ -11,7 +11,16 @@ from relay.speculation.tree.forest import Drafts, Forest, Outcome
 from relay.speculation.tree.nodes import Stream
 from relay.speculation.tree.selection import Rules, Terms
 
-TERMS = Terms(price=0.05, room=100, step_s=1.0, mean_speed=1.0, has_drafter=False, now_s=0.0, rules=Rules())
+TERMS = Terms(
+    price=0.05,
+    load_share=1.0,
+    room=100,
+    step_s=1.0,
+    mean_speed=1.0,
+    has_drafter=False,
+    now_s=0.0,
+    rules=Rules(),
+)
 LOOP = (1, 2, 3) * 30
 
 
@@ -92,11 +101,27 @@ def test_a_tenant_with_many_streams_does_not_take_anothers_share():
     assert len(grown(forest, sequence=30, room=40).tokens) >= 5
 
 
+def test_a_slow_stream_gets_drafts_that_fast_ones_have_made_dear():
+    forest = planted(stream(LOOP), stream(LOOP))
+    forest.commit([(0, 1), (1, 1)], now_s=0.0)
+    forest.commit([(0, token) for token in (2, 3, 1) * 14], now_s=9.0)
+    forest.begin_step({0: len(LOOP) + 42, 1: len(LOOP)}, now_s=9.0)
+    forest.grow_best_first(TERMS._replace(price=1.5, mean_speed=10.0, step_s=0.01, now_s=9.0))
+    assert list(forest.drafts()) == [1]
+
+
+def test_each_token_that_has_followed_a_match_is_a_candidate():
+    forest = planted(stream((7, 8, 1, 2, 9, 7, 8, 1, 3, 9, 7, 8, 1)))
+    _, _, tokens, backs = grown(forest)
+    after_the_root = {token for row, token in enumerate(tokens) if backs[row] == row + 1}
+    assert after_the_root == {2, 3}
+
+
 @settings(deadline=None)
 @given(st.lists(st.sampled_from([1, 2, 3]), min_size=2, max_size=40), st.integers(1, 30))
 def test_the_hints_along_a_run_are_as_long_as_those_of_distillation(prompt, room):
     forest = planted(stream(prompt))
-    forest.grow_best_first(TERMS._replace(price=1e-30, room=room))
+    forest.grow_chains(length=room, room=room, now_s=0.0)
     _, lengths = hints_along(np.array([*prompt, *forest.drafts().get(0, Drafts()).tokens], np.int32))
     queries = forest.queries(TERMS, row_cost=-1.0)
     assert queries.hints.lengths.tolist() == lengths[len(prompt) - 1 :].tolist()

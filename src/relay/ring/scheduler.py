@@ -145,11 +145,13 @@ class Scheduler:
             return DraftPlan()
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
-        self.price = min(budget.price(waiting_s, now_s), 1.0)
+        price = budget.price(waiting_s, now_s)
+        self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
         conditions = Conditions(
-            self.price,
+            price,
+            budget.load_price(now_s) / price,
             budget.draft_room(room, room - committed_rows),
             budget.last_step_s,
             budget.step_s / budget.row_s,

@@ -27,7 +27,8 @@ _BLEND = 0.1
 _PRICE_SCALE = 1.4  # A draft also costs the early head's look at it, which `row_s` leaves out.
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98
-_PROMPT_PATIENCE_S = 0.3  # If a prompt must wait this long, no draft is worth its delay.
+_PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
+_PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
 # Drafts may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
 # when the bottleneck is further on: a link has no fixed cost to share.
 _DRAFT_RIDE = 0.6
@@ -93,15 +94,19 @@ class TokenBudget:
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
     def price(self, backlog_s: float, now_s: float) -> float:
-        """The worth at which a draft gains as many tokens as its delay costs all other streams.
+        """The tokens that a draft must be expected to gain. Waiting prompts and queues add to the load's."""
+        queues_s = max(backlog_s - _PROMPT_GRACE_S, 0) + self._excess_queue_s
+        return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
+
+    def load_price(self, now_s: float) -> float:
+        """The tokens that one more row costs all other streams, by delaying them.
 
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
-        Waiting prompts and queues add to it. At one or more, no draft can pay.
         """
         load = min(self.rows.per_s(now_s) * self.row_s, _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        return max(price + (backlog_s + self._excess_queue_s) / _PROMPT_PATIENCE_S, _MIN_PRICE)
+        return max(price, _MIN_PRICE)
 
     def on_step(self, rows: int, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.

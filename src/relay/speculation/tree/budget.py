@@ -25,6 +25,7 @@ class Conditions(NamedTuple):
     """How the ring stands as a step is decided."""
 
     price: float  # The tokens that one more row costs all other streams. At one, no draft can pay.
+    load_share: float  # Of the price: due to other streams, and not to queues.
     room: int  # For drafts.
     step_s: float
     fixed_rows: float  # A step's fixed cost, in rows.
@@ -54,10 +55,12 @@ class DraftBudget:
         self._surplus = 0.0  # What the drafter's recent passes gained, or would have, beyond their cost.
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        price, room, step_s, _, tokens_per_s, now_s = conditions
+        price, load_share, room, step_s, _, tokens_per_s, now_s = conditions
+        terms = Terms(price, load_share, room, step_s, tokens_per_s / len(forest), False, float(now_s), RULES)
+        price = forest.least_price(terms) if price >= _QUERY_PRICE else price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
         has_drafter = may_query and self._surplus > 0
-        terms = Terms(price, room, step_s, tokens_per_s / len(forest), has_drafter, float(now_s), RULES)
+        terms = terms._replace(has_drafter=has_drafter)
         if price < 1 and room > 0:
             forest.grow_best_first(terms)
         return DraftPlan(

@@ -29,7 +29,7 @@ from relay.speculation.tree.nodes import (
 )
 from relay.speculation.tree.odds import MatchTable
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
-from relay.speculation.tree.selection import Terms, grow_best_first, grow_chains
+from relay.speculation.tree.selection import Terms, greatest_favour, grow_best_first, grow_chains
 
 MAX_QUERIES = 4096
 
@@ -119,6 +119,10 @@ class Forest:
                 del self._late_drafts[sequence]
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
+
+    def least_price(self, terms: Terms) -> float:
+        """What a row costs the stream that is favoured most."""
+        return terms.price / greatest_favour(self._trees, terms)
 
     def grow_best_first(self, terms: Terms) -> None:
         grow_best_first(self._trees, terms)

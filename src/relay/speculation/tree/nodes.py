@@ -71,6 +71,7 @@ _STATE = np.dtype(
         ("stop", "i8"),
         ("speed", "f8"),
         ("speed_at_s", "f8"),
+        ("unseen", "f8"),  # The share of the speed's span that was before the first token.
     ],
     align=True,
 )
@@ -108,7 +109,8 @@ def make_tree(stream: Stream, odds: Odds) -> Tree:
     preface = [*prompt_end, *stream.prediction] if stream.prediction else []
     ngrams = index_text([*preface, *stream.text], len(preface) + stream.total)
     state = np.zeros(1, _STATE)
-    state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, -math.inf
+    state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, math.inf
+    state["unseen"] = 1
     state["tenant"] = int.from_bytes(blake2b(stream.tenant.encode(), digest_size=7).digest())
     state["seed"], state["heat"] = stream.sampling.seed, min(stream.sampling.temperature / _FULL_HEAT, 1)
     return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), odds)
@@ -125,10 +127,15 @@ def depth(tree: Tree, node: Node) -> int:
 
 
 @inline
-def speed(tree: Tree, now_s: float) -> float:
-    """In tokens a second."""
+def speed(tree: Tree, mean_speed: float, now_s: float) -> float:
+    """In tokens a second. A stream counts as having had the ring's `mean_speed` until it began."""
     state = tree.state[0]
-    return float(state.speed * math.exp(min(state.speed_at_s - now_s, 0) / _SPEED_SPAN_S))
+    return float((state.speed + state.unseen * mean_speed) * _fade(state, now_s))
+
+
+@inline
+def _fade(state: State, now_s: float) -> float:
+    return math.exp(min(state.speed_at_s - now_s, 0) / _SPEED_SPAN_S)
 
 
 @inline
@@ -329,7 +336,9 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
     Returns whether there was any draft at its position.
     """
     state = tree.state[0]
-    state.speed, state.speed_at_s = speed(tree, now_s) + 1 / _SPEED_SPAN_S, now_s
+    fade = _fade(state, now_s)
+    state.speed, state.unseen = state.speed * fade + 1 / _SPEED_SPAN_S, state.unseen * fade
+    state.speed_at_s = now_s
     append(tree.ngrams, token)
     if not state.has_root:
         return False

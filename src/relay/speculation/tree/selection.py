@@ -34,8 +34,8 @@ class Rules(NamedTuple):
     max_depth: int = 192
     max_in_window: int = 48
     max_choices: int = 4  # After one row.
-    max_favour: float = 2.0
-    haste: float = 0.1  # What leaving a step sooner gains, in tokens.
+    max_favour: float = 8.0
+    haste: float = 0.05  # What leaving a step sooner gains, in tokens.
     lateness: float = 2.0  # The share of its gain that a draft loses for each token's time that it is late.
 
 
@@ -43,6 +43,7 @@ class Terms(NamedTuple):
     """The terms of one step."""
 
     price: float  # The tokens that a draft must be expected to gain.
+    load_share: float  # Of the price: due to other streams, and not to queues.
     room: int
     step_s: float
     mean_speed: float  # Tokens a second, of the ring's streams.
@@ -96,18 +97,37 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
             heaps.append([(0.0, 0, 0, 0) for _ in range(0)])
         heap = heaps[places[state.tenant]]
         revalue(tree)
+        favour = _favour(speed(tree, terms.mean_speed, terms.now_s), terms)
         for slot in range(state.root, state.stop):
-            if node_at(tree, slot).survival * terms.rules.max_favour >= terms.price:
+            if node_at(tree, slot).survival * favour >= terms.price:
                 _offer_after(tree, sequence, slot, terms, heap)
     return heaps
 
 
 @inline
+def _favour(own_speed: float, terms: Terms) -> float:
+    """A token matters more to a slow stream than to a fast one, but no more than to a waiting prompt.
+
+    This holds up the slowest 1% when rows are dear, and keeps predictable streams from taking all drafts.
+    """
+    relative = own_speed / terms.mean_speed if terms.mean_speed else 1.0
+    relative = min(max(relative, 1 / terms.rules.max_favour), 1)
+    return 1 / (terms.load_share * relative + 1 - terms.load_share)
+
+
+@kernel
+def greatest_favour(trees: Trees, terms: Terms) -> float:
+    slowest = terms.mean_speed
+    for tree in trees.values():
+        slowest = min(slowest, speed(tree, terms.mean_speed, terms.now_s))
+    return _favour(slowest, terms)
+
+
+@inline
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
     """The expected gain of a draft after `parent` that is sure to be right if `parent` is."""
-    own_speed = speed(tree, terms.now_s) or terms.mean_speed
-    # A token matters more to a slow stream. This is what holds up the slowest 1% when rows are dear.
-    favour = min(max(terms.mean_speed / own_speed, 1), terms.rules.max_favour) if own_speed else 1.0
+    own_speed = speed(tree, terms.mean_speed, terms.now_s)
+    favour = _favour(own_speed, terms)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     least = terms.step_s * max(own_speed, terms.mean_speed)
     return float(parent.survival * favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
