@@ -6,9 +6,10 @@ breaks.
 
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
+from typing import NamedTuple
 
 from relay.control import wire
 from relay.testbed.profile import Profile
@@ -18,6 +19,15 @@ from relay.testbed.simulator.world import Clock, Process
 LOCAL_DELAY_S = 0.0001
 
 Direction = tuple[str | None, str | None]  # From one name to another. None is everyone.
+
+PACKET_BYTES = 1400
+
+
+class Impairment(NamedTuple):
+    """Of all that one node sends."""
+
+    delay_s: float = 0
+    loss_share: float = 0  # There is no parity here: a frame waits a round trip for each resending.
 
 
 class End:
@@ -92,7 +102,8 @@ class Network:
         self.mischief = Mischief(rng)
         self.ends: dict[int, End] = {}  # Those that are open.
         self.listeners: dict[str, tuple[Process, Callable[[End], None]]] = {}  # By address.
-        self._cuts: list[Direction] = []
+        self.impairments: dict[str, Impairment] = {}  # By name.
+        self._cuts: set[Direction] = set()
         self._free_s: dict[tuple[str, str], float] = defaultdict(float)
         self._numbers = itertools.count()
         self._delays_s = {
@@ -110,7 +121,16 @@ class Network:
             sent_s = max(sent_s, self._free_s[link]) + frame_bytes * 8 / (self.profile.link_mbit_s * 1e6)
             self._free_s[link] = sent_s
             sent_s += self.rng.uniform(0, self.profile.jitter_ms / 1000)
-        return sent_s + self.delay_s(source.site, target.site)
+        delay_s = self.delay_s(source.site, target.site)
+        if impairment := self.impairments.get(source.name):
+            sent_s += impairment.delay_s + 2 * delay_s * self._resendings(frame_bytes, impairment.loss_share)
+        return sent_s + delay_s
+
+    def _resendings(self, frame_bytes: int, loss_share: float) -> int:
+        packets, rounds = frame_bytes // PACKET_BYTES + 1, 0
+        while packets := sum(self.rng.random() < loss_share for _ in range(packets)):
+            rounds += 1
+        return rounds
 
     def connect(self, caller: Process, address: str) -> End | None:
         listener, accept = self.listeners[address]
@@ -126,19 +146,19 @@ class Network:
         return [end for end in self.ends.values() if end.process is process]
 
     def reaches(self, source: Process, target: Process) -> bool:
-        return not self._cuts or not any(
-            sender in (None, source.name) and receiver in (None, target.name)
-            for sender, receiver in self._cuts
+        return not self._cuts or self._cuts.isdisjoint(
+            itertools.product((None, source.name), (None, target.name))
         )
 
     def cut(self, directions: Iterable[Direction]) -> None:
-        self._cuts += directions
+        self._cuts.update(directions)
 
-    def mend(self, directions: Container[Direction]) -> None:
-        self._cuts = [cut for cut in self._cuts if cut not in directions]
+    def mend(self, directions: Iterable[Direction]) -> None:
+        self._cuts = self._cuts.difference(directions)
         for end in self.ends.values():
             end.process.after(0, end.drain)
 
     def heal(self) -> None:
         self.mischief.chance = 0
+        self.impairments.clear()
         self.mend(self._cuts)

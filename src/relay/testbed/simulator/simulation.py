@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import product
 from random import Random
 from typing import Literal
 
@@ -22,7 +23,7 @@ from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd
 from relay.testbed.simulator.gateway import Gateway
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
-from relay.testbed.simulator.network import Network
+from relay.testbed.simulator.network import Direction, Network
 from relay.testbed.simulator.worker import Worker
 from relay.testbed.simulator.world import Clock, SimulationError
 from relay.worker.loading import Loaded, load
@@ -96,6 +97,18 @@ class Simulation:
     def stage(self, stage: int, ring: int = 0) -> str:
         """The name of the worker in a seat."""
         return self.plans[ring].seats[stage].worker.name
+
+    def between_cities(self, source: str | None, target: str | None) -> list[Direction]:
+        """Every path from one city to another. None is every city."""
+        processes = [
+            self.etcd.process,
+            *(self.node(name).process for name in (*self.workers, *self.gateways)),
+        ]
+        return [
+            (a.name, b.name)
+            for a, b in product(processes, repeat=2)
+            if a.site != b.site and source in (None, a.site) and target in (None, b.site)
+        ]
 
     def submit(self, prompt: Sequence[int], max_tokens: int) -> Stream:
         return self.submit_job(Job("tenant", tuple(prompt), max_tokens, Sampling(self.rng.getrandbits(64))))

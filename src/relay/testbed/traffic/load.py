@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from ctypes import c_int64
+from ctypes import c_bool, c_int64
 from dataclasses import dataclass, replace
 from multiprocessing.process import BaseProcess
 from multiprocessing.synchronize import Barrier
@@ -73,6 +73,7 @@ class _Share:
     path: Path
     tokens: c_int64
     started: c_int64
+    winding_down: c_bool  # The one thing that it is told.
 
     def count(self, tokens: int, first: bool) -> None:
         self.tokens.value += tokens
@@ -103,6 +104,11 @@ class Traffic:
     def running(self) -> bool:
         return any(process.is_alive() for process in self._processes)
 
+    def wind_down(self) -> None:
+        """Send no more requests, if the load repeats."""
+        for share in self._shares:
+            share.winding_down.value = True
+
     def records(self) -> list[Record]:
         """Waits for every request to end."""
         for process in self._processes:
@@ -119,7 +125,7 @@ def start_traffic(gateways: Gateways, load: Load) -> Iterator[Traffic]:
     context, model = multiprocessing.get_context("spawn"), gateways.model()
     with tempfile.TemporaryDirectory(prefix="relay-records-") as folder:
         shares = [
-            _Share(share, Path(folder, str(index)), context.RawValue(c_int64), context.RawValue(c_int64))
+            _Share(share, Path(folder, str(index)), *map(context.RawValue, (c_int64, c_int64, c_bool)))
             for index, share in enumerate(load.shares())
         ]
         ready = context.Barrier(len(shares) + 1, timeout=MAX_START_S)
@@ -171,7 +177,7 @@ async def _run_clients(share: _Share, gateways: Gateways, model: str, out: Binar
         if load.concurrency is None:
             await asyncio.gather(*map(send_on_time, load.requests))
         else:
-            queue = _queue(load)
+            queue = itertools.takewhile(lambda _: not share.winding_down.value, _queue(load))
             starts_s = [r.at if load.repeat_for_s else 0 for r in load.requests[: load.concurrency]]
             await asyncio.gather(*(send_in_turn(queue, from_s) for from_s in starts_s))
 

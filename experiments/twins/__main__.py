@@ -1,0 +1,112 @@
+"""Play faults on a cluster that has 300 streams in flight, and print what the streams saw.
+
+    python -m experiments.twins 'kill:*' 'flap:1' [--virtual] [--no-standby] [--workload FILE] [--keep FILE]
+
+In virtual time each drill starts from the same moment of one run. On real processes they follow each other
+on one cluster, and every request must end complete and exact. `--keep` saves the first drill for `plot`.
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+from collections.abc import Sequence
+from contextlib import ExitStack
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+from experiments.twins.drills import all_drills, wait_until
+from experiments.twins.outcome import Arrivals, Played, report
+from experiments.twins.real import RealRig
+from experiments.twins.virtual import VirtualRig, toy_cluster
+from relay.testbed.chaos.findings import examine
+from relay.testbed.local import local_cluster
+from relay.testbed.options import Options
+from relay.testbed.traffic.gateways import Gateways
+from relay.testbed.traffic.load import Load, start_traffic
+from relay.testbed.traffic.oracle import Oracle, prepared_oracle
+from relay.testbed.traffic.promises import Judge
+from relay.testbed.traffic.synthetic import find_workload
+from relay.testbed.traffic.workload import Request
+from relay.testbed.wan.network import packet_cluster
+
+DRILLS = all_drills()
+RAMP_S = 26.0
+AFTERMATH_S = 4.0
+REST_S = 12.0  # Between drills on one cluster, for its twins to even out again.
+
+
+def play(name: str, rig: RealRig | VirtualRig) -> Played:
+    before, began_s = set(rig.stages().values()), rig.now_s
+    note = DRILLS[name].play(rig)
+    rig.wait(AFTERMATH_S)
+    return Played(name, began_s, rig.now_s, len(before - set(rig.stages().values())), note)
+
+
+def tell(played: Played, streams: Sequence[Arrivals], keep: Path | None) -> None:
+    print(report(played, DRILLS[played.name], streams), flush=True)
+    if keep:
+        keep.write_text(json.dumps([[at_s - played.began_s for at_s, _ in each] for each in streams]))
+
+
+def in_virtual_time(
+    names: list[str], requests: list[Request], oracle: Oracle, ask: argparse.Namespace
+) -> None:
+    rig = VirtualRig(toy_cluster(standby=ask.standby, spares=ask.spares), requests)
+    rig.wait(RAMP_S)
+
+    def branch(name: str) -> None:
+        played = play(name, rig)
+        tell(played, rig.streams(oracle), ask.keep if name == names[0] else None)
+
+    for first in range(0, len(names), ask.jobs):
+        context = multiprocessing.get_context("fork")
+        branches = [context.Process(target=branch, args=(name,)) for name in names[first : first + ask.jobs]]
+        for each in branches:
+            each.start()
+        for each in branches:
+            each.join()
+
+
+def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: argparse.Namespace) -> None:
+    options = Options(standby=ask.standby, spares=ask.spares, threads=ask.threads, state_dir=ask.state_dir)
+    with ExitStack() as stack:
+        if any(DRILLS[name].needs_packets for name in names):
+            cluster, wan = stack.enter_context(packet_cluster(options))
+        else:
+            cluster, wan = stack.enter_context(local_cluster(options)), None
+        rig, load = RealRig(cluster, wan), Load(requests, len(requests), repeat_for_s=float("inf"))
+        traffic = stack.enter_context(start_traffic(Gateways((cluster.url,)), load))
+        rig.wait(RAMP_S - REST_S)
+        history = []
+        for name in names:
+            wait_until(rig, rig.is_whole)
+            rig.wait(REST_S)
+            history.append(play(name, rig))
+        traffic.wind_down()
+        records = traffic.records()
+    for played in history:
+        tell(played, [record.arrivals for record in records], ask.keep if played is history[0] else None)
+    print(*examine(records, oracle.expected, Judge()).lines(), f"load {os.getloadavg()[0]:.0f}", sep="\n")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("drills", nargs="+", help=f"patterns for: {', '.join(DRILLS)}")
+    parser.add_argument("--virtual", action="store_true")
+    parser.add_argument("--standby", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--spares", type=int, default=1)
+    parser.add_argument("--workload", default="steady")
+    parser.add_argument("--streams", type=int)
+    parser.add_argument("--jobs", type=int, default=3, help="drills at once, in virtual time")
+    parser.add_argument("--threads", type=int)
+    parser.add_argument("--state-dir", type=Path)
+    parser.add_argument("--keep", type=Path)
+    ask = parser.parse_args()
+    names = [name for pattern in ask.drills for name in DRILLS if fnmatchcase(name, pattern)]
+    requests = find_workload(ask.workload, 0, ask.streams, None)
+    (in_virtual_time if ask.virtual else for_real)(names, requests, prepared_oracle(None, requests), ask)
+
+
+if __name__ == "__main__":
+    main()
