@@ -18,6 +18,7 @@ from pathlib import Path
 from experiments.twins.drills import all_drills, wait_until
 from experiments.twins.outcome import Arrivals, Played, report
 from experiments.twins.real import RealRig
+from experiments.twins.rival import Duplicating
 from experiments.twins.virtual import VirtualRig, toy_cluster
 from relay.testbed.chaos.findings import examine
 from relay.testbed.local import local_cluster
@@ -52,7 +53,8 @@ def tell(played: Played, streams: Sequence[Arrivals], keep: Path | None) -> None
 def in_virtual_time(
     names: list[str], requests: list[Request], oracle: Oracle, ask: argparse.Namespace
 ) -> None:
-    rig = VirtualRig(toy_cluster(standby=ask.standby, spares=ask.spares), requests)
+    sim = toy_cluster(Duplicating) if ask.rival else toy_cluster(standby=ask.standby, spares=ask.spares)
+    rig = VirtualRig(sim, requests)
     rig.wait(RAMP_S)
 
     def branch(name: str) -> None:
@@ -94,6 +96,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("drills", nargs="+", help=f"patterns for: {', '.join(DRILLS)}")
     parser.add_argument("--virtual", action="store_true")
+    parser.add_argument("--rival", action="store_true", help="send every batch to both twins instead")
     parser.add_argument("--standby", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--spares", type=int, default=1)
     parser.add_argument("--workload", default="steady")

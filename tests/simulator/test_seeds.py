@@ -29,6 +29,11 @@ PLANTED_BUGS = {
         "max(window.start - 1, track.sealed_slots)",
     ),
     "resume off by one": ("ring/sequence.py", "*submit.committed]", "*submit.committed[1:]]"),
+    "a double commit between racing placements": (
+        "gateway/record.py",
+        "slice(len(self.tokens) - commit.offset,",
+        "slice(0 if len(self.placements) > 1 else len(self.tokens) - commit.offset,",
+    ),
     "a dropped ending": ("ring/cache.py", "            self._roster = roster\n", ""),
 }
 

@@ -6,7 +6,7 @@ from functools import partial
 
 from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.simulator.etcd import ETCD
-from relay.testbed.simulator.network import Direction
+from relay.testbed.simulator.network import Direction, Impairment
 from relay.testbed.simulator.simulation import Simulation
 from relay.testbed.simulator.world import Action
 
@@ -59,6 +59,38 @@ def pause(sim: Simulation) -> str:
     process = sim.node(_victim(sim)).process
     process.pause()
     return f"pause {process.name} {_later(sim, process.resume)}"
+
+
+def stutter(sim: Simulation) -> str:
+    process, period_s = sim.node(_victim(sim)).process, sim.rng.choice([0.1, 0.4, 1])
+    periods = sim.rng.randint(1, round(MAX_S / period_s))
+    for period in range(periods):
+        sim.clock.after(period * period_s, process.pause)
+        sim.clock.after((period + 0.75) * period_s, process.resume)
+    return f"pause {process.name} for three quarters of {period_s} s, {periods} times"
+
+
+def impair(sim: Simulation) -> str:
+    name, impairments = _victim(sim), sim.network.impairments
+    impairments[name] = sim.rng.choice([Impairment(delay_s=0.3), Impairment(loss_share=0.2)])
+    return f"give {name} {impairments[name]} {_later(sim, partial(impairments.pop, name, None))}"
+
+
+def flap(sim: Simulation) -> str:
+    here, there = sim.rng.sample(sim.profile.sites, 2)
+    link = [*sim.between_cities(here, there), *sim.between_cities(there, here)]
+    for start_s in (0, 4, 8):
+        sim.clock.after(start_s, partial(sim.network.cut, link))
+        sim.clock.after(start_s + 1, partial(sim.network.mend, link))
+    return f"cut {here} from {there} for 1 s in every 4"
+
+
+def cut_cities(sim: Simulation) -> str:
+    """One from the rest, or each from every other."""
+    site = sim.rng.choice([None, sim.rng.choice(sim.profile.sites)])
+    paths = [*sim.between_cities(site, None), *sim.between_cities(None, site)]
+    sim.network.cut(paths)
+    return f"cut off {site or 'every city'} {_later(sim, partial(sim.network.mend, paths))}"
 
 
 def stall(sim: Simulation) -> str:
@@ -165,6 +197,7 @@ def cancel(sim: Simulation) -> str:
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),
     *(hang, glitch, mismatch),
+    *(stutter, impair, flap, cut_cities),
     *(isolate, cut_link, deafen, reset_links, cut_from_etcd, stop_etcd),
 )
 

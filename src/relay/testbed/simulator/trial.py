@@ -24,6 +24,7 @@ from relay.worker.loading import Loaded
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
+RACED_STREAMS = 4
 PROVOKING_S = 120.0
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
@@ -53,6 +54,7 @@ class Trial:
         sim = self.sim
         self._provoke_rejects()
         self._provoke_recovery()
+        self._provoke_race()
         self._inject_faults()
         self._say("heal")
         heal(sim)
@@ -60,6 +62,8 @@ class Trial:
         self._submit()
         sim.finish(FINISHING_S)
         self._check_streams(healed_s)
+        if any(gateway.dispatcher.placements.disagreements for gateway in sim.every_gateway):
+            raise SimulationError("two placements of one request gave different tokens")
         sim.run_until(lambda: sim.is_whole, "every ring to be whole", SETTLING_S)
         sim.run_until(
             lambda: not any(w.used_pages for w in sim.workers.values()), "every page to be free", FREEING_S
@@ -154,6 +158,25 @@ class Trial:
                     sim.restart(name)
 
         self._provoke("recovery", lambda seen: seen.recoveries, crash_under_a_stream)
+
+    def _provoke_race(self) -> None:
+        """A stage wakes while its streams are on the twin too, and its ring is about to be left."""
+        sim = self.sim
+        if not sim.standby:
+            return
+        sim.run_until(lambda: sim.is_whole, "the twins to be whole", SETTLING_S)
+        streams = [self._submit() for _ in range(RACED_STREAMS)]
+        sim.run_until(lambda: any(stream.tokens for stream in streams), "a first token")
+        name = sim.stage(self._rng.randrange(sim.stages), self._rng.choice(list(sim.plans)))
+        self._say(f"drain {name}, pause it for a moment, and start it again")
+        sim.drain(name)
+        process = sim.workers[name].process
+        process.pause()
+        sim.run_for(self._rng.uniform(0.3, 1.2))
+        process.resume()
+        sim.run_for(1)
+        sim.crash(name)
+        sim.restart(name)
 
     def _inject_faults(self) -> None:
         """A run draws from only some kinds of fault, so that each kind also gets to come thick and fast."""

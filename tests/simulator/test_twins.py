@@ -1,0 +1,200 @@
+"""What a second ring buys, one fault at a time, in virtual time."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from relay.gateway.dispatch import Dispatcher
+from relay.ring.speculation import Speculation
+from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.network import Impairment
+from tests.simulator.test_stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
+
+TRIP_S = 0.2
+
+
+def busy_twins(streams: int = 8, max_tokens: int = 60, **settings) -> Simulation:
+    """With speculation off, so that a stream gets a token a trip, and lasts."""
+    sim = Simulation(standby=True, speculation=Speculation("off"), **settings)
+    sim.run_for(6)
+    for first in range(streams):
+        sim.submit([first, *range(1, 40)], max_tokens)
+    sim.run_until(lambda: all(len(stream.tokens) >= 5 for stream in sim.streams))
+    assert all(placed(sim))
+    return sim
+
+
+def gateway(sim: Simulation) -> Dispatcher:
+    return sim.gateways["gateway-0"].dispatcher
+
+
+def placed(sim: Simulation) -> list[int]:
+    return [len(ring.placements) for _, ring in sorted(gateway(sim).health.rings.items())]
+
+
+def generations(sim: Simulation) -> list[int]:
+    return [plan.generation for plan in sim.plans.values()]
+
+
+def cities(sim: Simulation) -> list[tuple[str, ...]]:
+    return [tuple(seat.worker.site for seat in plan.seats) for plan in sim.plans.values()]
+
+
+def hang(sim: Simulation, name: str) -> None:
+    sim.workers[name].engine.stall(1000)
+
+
+def mute(sim: Simulation, name: str) -> None:
+    sim.network.cut([(name, None)])
+
+
+def deafen(sim: Simulation, name: str) -> None:
+    sim.network.cut([(None, name)])
+
+
+@pytest.mark.parametrize("fault", [Simulation.crash, pause, hang, isolate, mute, deafen])
+@pytest.mark.parametrize("stage", [0, 2])
+def test_a_lost_stage_costs_under_a_second_even_without_etcd(stage, fault):
+    sim = busy_twins(max_tokens=20)
+    sim.etcd.stop()
+    fault(sim, name := sim.stage(stage))
+    sim.finish()
+
+    sim.crash(name)
+    sim.restart(name)
+    sim.network.heal()
+    sim.etcd.start()
+    assert_unnoticed(sim, longest_gap_s=0.8)
+
+
+@pytest.mark.parametrize("hop", range(4))
+def test_a_link_that_flaps_between_two_cities_replaces_nothing(hop):
+    sim = busy_twins()
+    before, ends = generations(sim), (CITIES[hop], CITIES[(hop + 1) % 4])
+    link = [*sim.between_cities(*ends), *sim.between_cities(*reversed(ends))]
+    for _ in range(4):
+        sim.network.cut(link)
+        sim.run_for(1)
+        sim.network.mend(link)
+        sim.run_for(3)
+    assert_unnoticed(sim, longest_gap_s=1.5)
+    assert generations(sim) == before
+
+
+@pytest.mark.parametrize("outage_s", [1, 3, 8])
+def test_an_outage_replaces_nothing_and_races_each_stream_once_at_most(outage_s):
+    sim = busy_twins(max_tokens=30)
+    before = generations(sim)
+    sim.network.cut(sim.between_cities(None, None))
+    sim.run_for(outage_s)
+    sim.network.heal()
+    assert_unnoticed(sim, longest_gap_s=outage_s + 1.5)
+    assert generations(sim) == before
+    assert gateway(sim).recoveries <= len(sim.streams)
+
+
+def test_a_flood_of_prompts_starts_no_race():
+    sim = busy_twins(profile=load_profile("saturated"), capacity_pages=8000)
+    for first in range(60):
+        sim.submit([first % 50, first // 50, *[1] * 400], max_tokens=3)
+    assert_exact_and_freed(sim)
+    assert not gateway(sim).recoveries
+
+
+@pytest.mark.parametrize("standby", [False, True])
+def test_honest_steps_of_many_seconds_are_neither_an_outage_nor_a_reason_to_race(standby):
+    slow = replace(load_profile(DEFAULT_PROFILE), layer_step_ms=1000, layer_row_us=100_000)
+    sim = Simulation(standby=standby, profile=slow, speculation=Speculation("off"))
+    before = generations(sim)
+    sim.submit(range(1, 20), max_tokens=20)
+    sim.run_for(20)
+    for first in range(4):
+        sim.submit([first, *[1] * 400], max_tokens=3)
+
+    sim.run_until(lambda: all(stream.ended() for stream in sim.streams) or not sim.is_whole, limit_s=2000)
+
+    assert sim.is_whole
+    assert max(b - a for a, b in pairwise(sim.streams[0].arrivals_s)) > 10
+    assert_unnoticed(sim, longest_gap_s=200)
+    assert (generations(sim), set(gateway(sim).admissions)) == (before, {"start"})
+
+
+def stutter(sim: Simulation, name: str) -> None:
+    process = sim.workers[name].process
+    for period in range(100):
+        sim.clock.after(0.4 * period, process.pause)
+        sim.clock.after(0.4 * period + 0.3, process.resume)
+
+
+def delay(sim: Simulation, name: str) -> None:
+    sim.network.impairments[name] = Impairment(delay_s=0.3)
+
+
+@pytest.mark.parametrize("limp", [stutter, delay])
+@pytest.mark.parametrize("stage", range(4))
+def test_a_limping_stage_loses_its_streams_and_then_its_place(stage, limp):
+    sim = busy_twins(max_tokens=80)
+    others = {seat.worker for plan in sim.plans.values() for seat in plan.seats} - {
+        sim.plans[0].seats[stage].worker
+    }
+    limp(sim, name := sim.stage(stage))
+
+    sim.run_for(4)
+    assert placed(sim) == [0, len(sim.streams)]
+    sim.run_until(lambda: sim.stage(stage) != name, limit_s=10)
+
+    assert_unnoticed(sim, longest_gap_s=1.2)
+    assert others < {seat.worker for plan in sim.plans.values() for seat in plan.seats}
+
+
+def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
+    sim = Simulation(speculation=Speculation("off"))
+    sim.submit(range(1, 40), max_tokens=60)
+    sim.run_for(3)
+    delay(sim, name := sim.stage(2))
+    sim.run_until(lambda: sim.stage(2) != name, limit_s=10)
+    assert_unnoticed(sim, longest_gap_s=2)
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+def test_restarting_every_worker_in_turn_costs_a_stream_little_more_than_a_trip(spares):
+    sim = busy_twins(streams=6, max_tokens=440, spares=spares)
+    for name in [seat.worker.name for plan in sim.plans.values() for seat in plan.seats]:
+        sim.drain(name)
+        sim.run_until(lambda name=name: not sim.workers[name].process.alive)
+        sim.restart(name)
+        sim.run_for(1)
+        sim.run_until(lambda: sim.is_whole)
+    assert not any(stream.ended() for stream in sim.streams)
+    assert_unnoticed(sim, longest_gap_s=2 * TRIP_S)
+    assert not gateway(sim).recoveries
+
+
+def test_a_mended_ring_takes_its_share_back_from_pages_that_it_was_sent():
+    sim = busy_twins(streams=30, max_tokens=100)
+    sim.crash(sim.stage(2))
+    sim.run_for(2)
+    assert placed(sim) == [0, 30]
+    sim.run_until(lambda: placed(sim)[1] < 22, limit_s=12)
+    assert_unnoticed(sim, longest_gap_s=0.8)
+    assert not any(status.tally.rebuilds for status in sim.statuses)
+
+
+@pytest.mark.parametrize("spares", [0, 1])
+@pytest.mark.parametrize("city", CITIES[1:])
+def test_a_lost_city_is_one_event_and_its_stages_go_home(city, spares):
+    sim = busy_twins(streams=6, max_tokens=400, spares=spares)
+    paths = [*sim.between_cities(city, None), *sim.between_cities(None, city)]
+    before = max(generations(sim))
+    sim.network.cut(paths)
+    sim.run_for(15)
+    assert all(city not in ring for ring in cities(sim))
+    assert max(generations(sim)) <= before + 2
+
+    sim.network.mend(paths)
+    sim.run_until(lambda: cities(sim) == [CITIES, CITIES], limit_s=60)
+
+    assert not any(stream.ended() for stream in sim.streams)
+    assert_unnoticed(sim, longest_gap_s=3)
