@@ -58,7 +58,8 @@ def in_virtual_time(
     rig.wait(RAMP_S)
 
     def branch(name: str) -> None:
-        played = play(name, rig)
+        before, played = rig.counts(), play(name, rig)
+        played = played._replace(note=f"{played.note or ''} {dict(rig.counts() - before)}".strip())
         tell(played, rig.streams(oracle), ask.keep if name == names[0] else None)
 
     for first in range(0, len(names), ask.jobs):

@@ -42,7 +42,8 @@ def report(played: Played, drill: Drill, streams: Sequence[Arrivals]) -> str:
     parts = [
         f"{played.name:20} {'MISS' if missed else 'ok  '} longest gap {longest_s:5.2f} s",
         f"{played.replaced} replaced",
-        f"tokens/s before {median(before):.1f}, after {median(after):.1f} (lower quartile {after[len(after) // 4]:.1f})",
+        f"tokens/s before {median(before):.1f}, after {median(after):.1f}",
+        f"its lower quartile {after[len(after) // 4]:.1f}",
     ]
     if stalled := [b - began_s for a, b in worst if b - a > STALL_S]:
         parts.append(f"{len(stalled)} stalled, back {min(stalled):.1f} to {max(stalled):.1f} s in")

@@ -1,4 +1,4 @@
-"""The drills on real processes, with HTTP clients. On real packets if a drill needs them, which takes root."""
+"""The drills on real processes, with HTTP clients. On real packets, as root, if a drill needs them."""
 
 import time
 

@@ -1,6 +1,7 @@
 """The drills in virtual time: the production gateway, planner and stages, on the toy with its drafter."""
 
 import itertools
+from collections import Counter
 from collections.abc import Sequence
 
 from experiments.twins.outcome import Arrivals
@@ -37,6 +38,11 @@ class VirtualRig:
     @property
     def now_s(self) -> float:
         return self.sim.clock.now_s
+
+    def counts(self) -> Counter[str]:
+        """Placements by their purpose, and how often a stage lacked rows that the first stage had."""
+        rebuilds = Counter(rebuilds=sum(status.tally.rebuilds for status in self.sim.statuses))
+        return sum((gateway.dispatcher.admissions for gateway in self.sim.every_gateway), rebuilds)
 
     def streams(self, oracle: Oracle) -> list[Arrivals]:
         """Checks them too, as far as they have come."""

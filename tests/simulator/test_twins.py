@@ -1,9 +1,9 @@
 """What a second ring buys, one fault at a time, in virtual time."""
 
-from dataclasses import replace
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from relay.gateway.dispatch import Dispatcher
 from relay.ring.speculation import Speculation
@@ -187,11 +187,12 @@ def test_a_mended_ring_takes_its_share_back_from_pages_that_it_was_sent():
 def test_a_lost_city_is_one_event_and_its_stages_go_home(city, spares):
     sim = busy_twins(streams=6, max_tokens=400, spares=spares)
     paths = [*sim.between_cities(city, None), *sim.between_cities(None, city)]
-    before = max(generations(sim))
     sim.network.cut(paths)
-    sim.run_for(15)
+    sim.run_for(1.5)
+    mended = generations(sim)
     assert all(city not in ring for ring in cities(sim))
-    assert max(generations(sim)) <= before + 2
+    sim.run_for(15)
+    assert generations(sim) == mended
 
     sim.network.mend(paths)
     sim.run_until(lambda: cities(sim) == [CITIES, CITIES], limit_s=60)

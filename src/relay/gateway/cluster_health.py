@@ -8,7 +8,8 @@ from relay.gateway.reachability import Reachability
 from relay.gateway.ring_health import RingHealth
 
 AFTERMATH_S = 4.0
-CLEARLY_LATE_S = 0.02
+LIMPING_LATE_S, STILL_LATE_S = 0.05, 0.01  # Beyond twice its twin's lateness, for a stage to be limping.
+CLEARLY_LATE_S = 0.02  # Beyond twice the other stages', for it to be the cause of a limp.
 
 
 class ClusterHealth:
@@ -91,7 +92,18 @@ class ClusterHealth:
             ring.limping.excuse(elapsed_s)
         else:
             timings = twin.limping.timings if twin and twin.route == ring.route else None
-            ring.limping.judge(timings, bool(twin) and ring.is_stalled(now_s), elapsed_s, now_s)
+            ring.limping.judge(timings, bool(twin) and self._lags_twin(ring, now_s), elapsed_s, now_s)
+
+    def _lags_twin(self, ring: RingHealth, now_s: float) -> bool:
+        """Pings catch a stage that keeps pausing, which batches may fall into step with."""
+        lateness_s = self.reachability.lateness_s
+        for stage, seat in enumerate(ring.plan.seats):
+            # A stage that was found slow has lost its streams, so only pings can show that it still is.
+            margin_s = STILL_LATE_S if stage == ring.limping.slow_stage else LIMPING_LATE_S
+            twin = seat.twin if seat.twin and seat.twin.site == seat.worker.site else None
+            if twin and lateness_s(seat.worker) > 2 * lateness_s(twin) + margin_s:
+                return True
+        return ring.is_stalled(now_s)
 
     def _culprit(self, ring: RingHealth) -> Peer | None:
         """The stage that computes slowly, or else the one that alone is late to answer our pings."""

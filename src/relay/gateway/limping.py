@@ -21,7 +21,8 @@ RELAPSE_S = 120.0
 _BUSY_SHARE = 0.05  # A stage that is less busy than this has nothing new to say of its cost.
 _BLEND = 0.3  # For each status.
 _PAST_BLEND = 0.005
-_SETTLING_STATUSES = 10
+_FIRST_STATUSES = 5  # Their batches waited for links to open and layers to load.
+_SETTLING_STATUSES = 15
 
 
 class Timings(NamedTuple):
@@ -53,24 +54,27 @@ class Limping:
         return self._symptoms_s >= LOSES_PLACE_S or (self._has_relapsed and self.loses_streams(now_s))
 
     def on_status(self, status: RingStatus, plan: Plan) -> None:
-        if not status.closed or len(status.loads) != len(plan.seats):
+        """Call when it tells of a new batch."""
+        if len(status.loads) != len(plan.seats):
             return
         latest = _timings(status, plan)
+        self._statuses += 1
+        if self._statuses <= _FIRST_STATUSES:
+            return
         self.timings = self.timings.towards(latest, _BLEND) if self.timings else latest
         self._busy = [load.busy_share > _BUSY_SHARE for load in status.loads]
-        self._statuses += 1
         if self._statuses <= _SETTLING_STATUSES or self._past is None:
             self._past = self.timings
         elif not self._symptoms_s:
             self._past = self._past.towards(self.timings, _PAST_BLEND)
 
-    def judge(self, twin: Timings | None, has_stalled: bool, elapsed_s: float, now_s: float) -> None:
-        """`twin` is given if it takes the same route. `has_stalled` is true if only this ring lately has."""
+    def judge(self, twin: Timings | None, lags_twin: bool, elapsed_s: float, now_s: float) -> None:
+        """`twin` is given if it takes the same route. `lags_twin` is a symptom that the caller has seen."""
         if self.timings is None or (usual := twin or self._past) is None:
             return
         slow_links = self.timings.links_s > SLOW_LINKS_RATIO * usual.links_s + SLOW_LINKS_S
         slow_stage = self._find_slow_stage(self.timings, usual)
-        if not (slow_links or has_stalled or slow_stage is not None):
+        if not (slow_links or lags_twin or slow_stage is not None):
             self.excuse(elapsed_s)
             return
         self._symptoms_s = min(self._symptoms_s + elapsed_s, LOSES_PLACE_S + LOSES_STREAMS_S)
@@ -102,4 +106,4 @@ def _timings(status: RingStatus, plan: Plan) -> Timings:
         ratio(load.cost.step_s, max(load.cost.row_s, load.link_row_s), seat.cost.of(TYPICAL_STEP_ROWS))
         for load, seat in zip(status.loads, plan.seats, strict=True)
     )
-    return Timings(max(status.trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))
+    return Timings(max(status.latest_trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))

@@ -39,7 +39,8 @@ class Reachability:
 
     def lateness_s(self, worker: Peer) -> float:
         """How much longer its echoes have lately taken than the quickest from its city."""
-        return self._contacts[worker].round_trip_s - self._least_s.get(worker.site, 0)
+        contact = self._contacts.get(worker)
+        return max(contact.round_trip_s - self._least_s.get(worker.site, 0), 0) if contact else 0
 
     def watch(self, workers: Iterable[Peer], now_s: float) -> None:
         self._contacts = {peer: self._contacts.get(peer) or _Contact(now_s) for peer in workers}

@@ -124,10 +124,10 @@ class RingHealth:
             return
         if status.answered > (self.status.answered if self.status else 0):
             self.answered_s, self._closed_s = now_s, min(self._closed_s, now_s)
+            self.limping.on_status(status, self.plan)
         self.status, self._unreported = status, []
         self._status_age.hear(now_s)
         self.holds_pages |= status.closed and not self._unanswered
-        self.limping.on_status(status, self.plan)
 
     def on_link_lost(self) -> None:
         if self.status:

@@ -134,6 +134,7 @@ class FirstStage:
             capacity_pages=self._capacity_pages,
             price=scheduler.price,
             trip_s=budget.trip_s,
+            latest_trip_s=budget.latest_trip_s,
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
             loads=budget.loads,

@@ -258,6 +258,7 @@ class RingStatus(Struct, frozen=True, tag=True):
     capacity_pages: Count = 0
     price: float = 0  # The tokens that a draft must be expected to gain, to be sent.
     trip_s: Seconds = 0
+    latest_trip_s: Seconds = 0  # Of the batch that brought `loads`.
     answered: Id = 0  # The serial of the latest batch to have come back.
     longest_step_s: Seconds = 0  # That a healthy stage may take. Gateways' patience is a multiple of it.
     loads: tuple[Load, ...] = ()

@@ -39,7 +39,7 @@ _RATE_SPAN_S = 1.0
 class TokenBudget:
     def __init__(self, costs: list[Cost], now_s: float) -> None:
         self.serial = self.answered = 0
-        self.trip_s = 0.0
+        self.trip_s = self.latest_trip_s = 0.0
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)
         self.step_s = median_low(cost.step_s for cost in costs)
@@ -129,7 +129,7 @@ class TokenBudget:
         while self._sent and self._sent[0][0] <= serial:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
-                trip_s = max(now_s - sent_s, _MIN_ROW_S)
+                trip_s = self.latest_trip_s = max(now_s - sent_s, _MIN_ROW_S)
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:
             self._learn(loads)

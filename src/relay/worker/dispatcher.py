@@ -24,6 +24,7 @@ from relay.worker.watchdog import Task, Watchdog
 # Far below what costs a link its connection.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
 MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
+DRY_S = 2.0  # Long enough for every gateway to have heard that the ring is draining.
 CONFIRM_WITHIN_S = 1.0
 
 
@@ -76,6 +77,7 @@ class Dispatcher:
         self._post, self._occupant = post, occupant
         self._watchdog = Watchdog(occupant.soundness)
         self._shard: Shard | None = None
+        self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._hearsay_version, self._hearsay_s = 0, 0.0  # ...and the highest from a peer, with when.
 
@@ -141,6 +143,13 @@ class Dispatcher:
         self._shell.callers.beat(now_s)
         self._pace_mirror()
         return self._post.sentry.tick(now_s)
+
+    def can_leave(self, now_s: float) -> bool:
+        """Call often, once draining. True when our seat has gone to another, or the ring has run dry."""
+        ours = self._post.assignment
+        if self._needed_s is None or (ours and not (ours.plan.draining and self._occupant.idle)):
+            self._needed_s = now_s
+        return ours is None or now_s - self._needed_s >= DRY_S
 
     def perform(self, effects: list[Effect]) -> None:
         for effect in effects:

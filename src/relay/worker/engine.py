@@ -40,10 +40,6 @@ class Engine:
         threading.Thread(target=self._work, name="engine", daemon=True).start()
         await self._crashed
 
-    @property
-    def idle(self) -> bool:
-        return self._occupant.idle
-
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def take_seat() -> None:
             self.task = Task(next(self._numbers), is_loading=True)

@@ -43,7 +43,6 @@ from relay.worker.warm import warm
 from relay.worker.watchdog import UnfitError
 
 DRAIN_LIMIT_S = 600.0
-_DRY_S = 2.0  # Long enough for every gateway to have heard that the ring is draining.
 _YOUNG_OBJECTS = 20_000  # A step makes thousands. Collected sooner, they are walked again and again.
 # The longest that a frame waits for the engine's Python, and the other way round.
 _SWITCH_INTERVAL_S = 0.0005
@@ -182,11 +181,11 @@ class Worker:
         """Keep working until the planner has given our seat to another, or the ring has run dry."""
         log.info("draining")
         self._publish(draining=True)
-        deadline_s, idle_s = time.monotonic() + DRAIN_LIMIT_S, 0.0
-        while (ours := self._post.assignment) and idle_s < _DRY_S and time.monotonic() < deadline_s:
+        deadline_s = time.monotonic() + DRAIN_LIMIT_S
+        while (now_s := time.monotonic()) < deadline_s:
+            if self._switchboard.can_leave(now_s):
+                return
             await asyncio.sleep(BEAT_S)
-            idle = ours.plan.draining and self.engine.idle
-            idle_s = idle_s + BEAT_S if idle else 0
 
     async def _beat(self) -> None:
         non_finite_steps = 0

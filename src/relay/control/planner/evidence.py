@@ -39,6 +39,7 @@ class Evidence:
         self._outage = Outage()
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
+        self._generations = Stopwatch[int]()
         self._standing = Stopwatch[_Accusation]()
         self._believed_s: dict[_Accusation, float] = {}  # When each last was.
         self._blamed: set[Peer] = set()
@@ -51,6 +52,7 @@ class Evidence:
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
         self._lit_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
+        self._generations.observe((plan.generation for plan in view.plans.values()), now_s)
         excused = self._outage.is_on(view, seen.unheard_s, now_s)
         silent = [] if excused else [p for p in view.plans.values() if p.generation not in seen.answering]
         self._absent.observe((s.worker for p in silent for s in p.seats if not self.member(s.worker)), now_s)
@@ -103,6 +105,9 @@ class Evidence:
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
+
+    def age_s(self, plan: Plan) -> float:
+        return self._generations.seconds.get(plan.generation, 0)
 
     def _culprit(self, plan: Plan, stage: int) -> Peer | None:
         """Who is to blame, if this stage has gone unheard by those whom it sends to."""

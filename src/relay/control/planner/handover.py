@@ -9,6 +9,7 @@ from relay.control.planner.draft import Draft
 from relay.control.planner.repair import is_broken, replacement, seating
 
 MOVING_S = 20.0  # Streams that are still on a draining ring after this are placed again, with a gap.
+MIRRORED_AFTER_S = 12.0
 HOME_AFTER_S = 10.0  # A worker in a city that has come back must stay this long, to be given a stage.
 
 
@@ -22,10 +23,34 @@ def hand_over(draft: Draft, ring: int, draining_for_s: float) -> bool:
         return _has_draining_worker(draft, draft.plans[ring])
     if twin.draining and (not plan.draining or twin.ring < ring):
         return False
+    if _regroup(draft, plan, twin):
+        return False
     wanted, is_covered = _reseated(draft, plan, may_go_home=True), twin.generation in seen.answering
     if plan.draining and is_covered and (is_idle or draining_for_s >= MOVING_S):
         draft.put(plan := wanted)
     return (plan.draining or is_covered) and (wanted != plan or _has_draining_worker(draft, plan))
+
+
+def _regroup(draft: Draft, plan: Plan, twin: Plan) -> bool:
+    """With no spares, each twin may hold the worker that the other needs, and neither can go home alone.
+
+    So this ring takes its twin's workers for its displaced stages, and the twin is formed afresh. They have
+    those stages' pages, so the streams pause only for as long as it takes to place them again.
+    """
+    seats, evidence = (*plan.seats, *twin.seats), draft.evidence
+    pairs = enumerate(zip(plan.seats, twin.seats, strict=True))
+    wanted = {stage: other.worker for stage, (seat, other) in pairs if seat.worker.site != seat.home}
+    would_fit = sorted(seat.worker.site for seat in seats) == sorted(seat.home for seat in seats)
+    if not (wanted and would_fit and {plan.generation, twin.generation} <= evidence.seen.answering):
+        return False
+    members = {stage: member for stage, peer in wanted.items() if (member := evidence.member(peer))}
+    able = (stage for stage, member in members.items() if _is_at_home(draft, member, plan.seats[stage]))
+    if len(list(able)) < len(wanted) or evidence.age_s(twin) < MIRRORED_AFTER_S:
+        return False
+    draft.dissolve(twin.ring)
+    for stage, member in members.items():
+        draft.put(seating(draft, draft.plans[plan.ring], stage, member))
+    return True
 
 
 def _has_draining_worker(draft: Draft, plan: Plan) -> bool:

@@ -60,8 +60,8 @@ class Planner:
         plans = (draft.plans[ring] for ring in draft.rings)
         self._draining.observe((p.generation for p in plans if p.draining or p.ring not in wanted), now_s)
         for ring in draft.rings:
-            if draft.is_full:
-                return
+            if draft.is_full or not draft.plans[ring].seats:  # Its twin may just have dissolved it.
+                continue
             draining_for_s = self._draining.seconds.get(draft.plans[ring].generation, 0)
             if ring in wanted:
                 draining = hand_over(draft, ring, draining_for_s)

@@ -152,7 +152,7 @@ class Simulation:
             (self.start_worker if name in self.workers else self.start_gateway)(name, process.site)
 
     def drain(self, name: str) -> None:
-        """As SIGTERM does: the worker exits once it has no seat."""
+        """As SIGTERM does: the worker exits once it is not needed."""
         worker = self.workers[name]
 
         def exit_if_drained() -> None:

@@ -41,7 +41,7 @@ class Worker:
 
     @property
     def has_drained(self) -> bool:
-        return self.session.member.draining and self.post.assignment is None
+        return self.session.member.draining and self._switchboard.can_leave(self._clock.now_s)
 
     @property
     def used_pages(self) -> int:

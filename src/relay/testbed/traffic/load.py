@@ -15,6 +15,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from ctypes import c_bool, c_int64
 from dataclasses import dataclass, replace
+from functools import partial
 from multiprocessing.process import BaseProcess
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
@@ -123,9 +124,10 @@ class Traffic:
 def start_traffic(gateways: Gateways, load: Load) -> Iterator[Traffic]:
     """Enters at the load's time zero."""
     context, model = multiprocessing.get_context("spawn"), gateways.model()
+    counter = partial(context.RawValue, c_int64)
     with tempfile.TemporaryDirectory(prefix="relay-records-") as folder:
         shares = [
-            _Share(share, Path(folder, str(index)), *map(context.RawValue, (c_int64, c_int64, c_bool)))
+            _Share(share, Path(folder, str(index)), counter(), counter(), context.RawValue(c_bool))
             for index, share in enumerate(load.shares())
         ]
         ready = context.Barrier(len(shares) + 1, timeout=MAX_START_S)
