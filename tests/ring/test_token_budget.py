@@ -8,14 +8,14 @@ COST = Cost(0.005, 0.001)
 
 def test_one_long_step_does_not_freeze_a_ring_whose_trips_take_no_time():
     """As in a ring of one, when its process has been paused."""
-    pace = TokenBudget([COST], now_s=0)
+    pace = TokenBudget([COST], row_bytes=512, now_s=0)
     pace.on_answer(pace.on_send(began_s=6), (Load(COST, held_s=6),), now_s=6)
     pace.on_step(rows=16, now_s=6)
     assert pace.room(step_rows=16, now_s=7) == 16
 
 
 def test_no_draft_leaves_until_rows_have_measured_the_links():
-    pace = TokenBudget([COST] * 2, now_s=0)
+    pace = TokenBudget([COST] * 2, row_bytes=512, now_s=0)
     pace.on_answer(pace.on_send(began_s=0), (Load(COST), Load(COST)), now_s=0.2)
     assert pace.draft_room(room=100, left=100) == 0
     pace.on_answer(pace.on_send(began_s=0.2), (Load(COST), Load(COST, busy_share=0.1)), now_s=0.4)

@@ -80,9 +80,12 @@ def test_an_ended_sequence_does_not_come_back_to_life(stage):
 
 def test_a_roster_makes_good_a_lost_ending(stage):
     stage.cache.take_roster(Roster(next_sequence=9, live=frozenset({8})))
-    assert stage.cache.layers.used_pages == stage.cache.reserved_pages == 0
+    assert stage.cache.layers.used_pages == stage.cache.held_pages == 0
 
 
 def test_a_sequence_that_does_not_fit_is_a_gap_and_not_an_exhausted_cache(stage):
-    assert not stage.runs(Window(8, epoch=1, start=0, tokens=(1,), given=4, rollback=(), opening=OPENING))
+    assert stage.runs(Window(7, epoch=1, start=4, tokens=(1,) * 60, given=64))  # Four pages of the six.
+    assert not stage.runs(
+        Window(8, epoch=1, start=0, tokens=(1,) * 33, given=33, rollback=(), opening=OPENING)
+    )
     assert stage.gaps == [Gap(8, epoch=1, held=0)]

@@ -6,7 +6,7 @@ from relay.ring.waiting_queue import WaitingQueue
 
 def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
     """Of a step of 100 rows, when 200 streams have a token waiting."""
-    backlog = WaitingQueue()
+    backlog = WaitingQueue(row_bytes=512)
     for number, prompt in enumerate([(1,)] * 200 + [(1,) * 500]):
         submit = Submit(1, number, Job("tenant", prompt, 50, Sampling(0)), committed if number == 200 else ())
         sequence = Sequence(number, 0, submit, Tally(), now_s=0)

@@ -1,8 +1,12 @@
 """No stream waits for ever, and none is failed for waiting its turn."""
 
 import pytest
+from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
 from relay.gateway.interface import Reason
+from relay.ring.messages import Job, Verdicts
+from relay.testbed.profile import Profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.faults import HANG_S
 from relay.testbed.simulator.models import toy_checkpoint
@@ -45,3 +49,40 @@ def test_a_request_larger_than_any_ring_is_refused_for_good():
     stream = sim.submit([1] * 400, max_tokens=10)
     sim.run_until(lambda: stream.failures)
     assert stream.failures[0][1] == Reason.TOO_LARGE
+
+
+def test_a_request_that_a_healthy_ring_never_answers_ends_with_an_error():
+    sim = Simulation(stall_s=5)
+    first_stage = sim.workers[sim.stage(0)].occupant
+    receive = first_stage.receive
+
+    def lose_the_first_sequences_verdicts(message, source, now_s):
+        if isinstance(message, Verdicts):
+            message = replace(message, verdicts=tuple(each for each in message.verdicts if each.sequence))
+        return receive(message, source, now_s)
+
+    first_stage.receive = lose_the_first_sequences_verdicts
+    starved, served = sim.submit(PROMPT, max_tokens=5), sim.submit(PROMPT, max_tokens=100)
+    sim.run_until(lambda: starved.failures, limit_s=6)
+
+    assert starved.failures[0][1] == Reason.STALLED
+    assert sim.is_whole and served.tokens and not served.failures
+
+
+def slow_profile(step_ms: float, row_us: float) -> Profile:
+    return Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=step_ms, layer_row_us=row_us)
+
+
+def test_a_long_wait_in_the_queue_is_not_a_stall():
+    sim = Simulation(stall_s=3, profile=slow_profile(step_ms=5, row_us=2000))
+    streams = [sim.submit([first, *[1] * 400], max_tokens=2) for first in range(20)]
+    assert_exact_without_failure(sim)
+    assert max(stream.arrivals_s[0] - stream.sent_s for stream in streams) > 4 * sim.stall_s
+
+
+def test_steps_of_many_seconds_are_not_a_stall():
+    sim = Simulation(stall_s=10, profile=slow_profile(step_ms=8000, row_us=1000))
+    plans, stream = sim.plans, sim.submit_job(Job("a", tuple(PROMPT), 3, Sampling(1), speculate=False))
+    assert_exact_without_failure(sim)
+    assert stream.arrivals_s[1] - stream.arrivals_s[0] > 3 * sim.stall_s
+    assert sim.plans == plans

@@ -36,7 +36,7 @@ class Candidate(NamedTuple):
         return self.round_trip_s + (self.status.waiting_rows + rows) * row_s
 
     def has_room(self, job: Job) -> bool:
-        pages = (len(job.prompt) + job.max_tokens) // PAGE_SLOTS + 1
+        pages = len(job.prompt) // PAGE_SLOTS + 1
         return self.status.reserved_pages + (self.unreported + 1) * pages <= self.status.capacity_pages
 
 

@@ -19,6 +19,10 @@ class Silence:
     def hear(self, now_s: float) -> None:
         self.seconds, self._counted_s = 0, now_s
 
+    def skip(self, now_s: float) -> None:
+        """In place of a tick, when the time since the last one is not to count."""
+        self._counted_s = now_s
+
     def tick(self, now_s: float) -> float:
         self.seconds += min(max(now_s - self._counted_s, 0), _LONGEST_TICK_S)
         self._counted_s = now_s

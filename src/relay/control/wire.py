@@ -13,6 +13,7 @@ from relay.ring.messages import (
     Commits,
     Pages,
     ProtocolError,
+    Queued,
     RingStatus,
     Seconds,
     Submit,
@@ -42,7 +43,7 @@ class Ping(Struct, frozen=True, tag=True):
 
 
 ToStage = Batch | Verdicts | Pages | Submit | Cancel
-ToGateway = Admission | Commits | RingStatus
+ToGateway = Admission | Commits | Queued | RingStatus
 Message = Hello | Beat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

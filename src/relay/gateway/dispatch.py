@@ -12,16 +12,15 @@ from relay.control import wire
 from relay.control.plan import Peer, Plan, View
 from relay.control.plan_checks import flaw
 from relay.control.router import Router
-from relay.control.silence import Silence
 from relay.gateway.cluster_health import ClusterHealth
+from relay.gateway.deadline import ADMISSION_LIMIT_S, Deadline
 from relay.gateway.interface import Reason
 from relay.gateway.placements import Effect, Placements, Send, Wake
 from relay.gateway.racing import moves, races_from
 from relay.gateway.record import Placement, Purpose, Record
 from relay.gateway.ring_health import RingHealth
-from relay.ring.messages import Admission, Commits, Job, ProtocolError, RingStatus
+from relay.ring.messages import Admission, Commits, Job, ProtocolError, Queued, RingStatus
 
-ADMISSION_LIMIT_S = 10.0
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
@@ -36,7 +35,8 @@ class Dispatcher:
         self._stall_s = stall_s
         self._versions: dict[int, int] = {}
         self._router = Router()
-        self._crowded_until_s = 0.0  # While a recovering stream waits for room, no new request may take it.
+        # By tenant. While a recovering stream waits for room, its tenant's new requests may not take it.
+        self._crowded_until_s: dict[str, float] = {}
 
     @property
     def ready(self) -> bool:
@@ -47,8 +47,8 @@ class Dispatcher:
         return self.admissions["recover"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        record = Record(job, list(committed), Silence(now_s))
-        if len(self.placements.records) >= MAX_RECORDS or now_s < self._crowded_until_s:
+        record = Record(job, list(committed), Deadline(now_s))
+        if len(self.placements.records) >= MAX_RECORDS or now_s < self._crowded_until_s.get(job.tenant, 0):
             return record, self.fail(record, Reason.FULL)
         self.placements.add(record)
         return record, self._place(record, now_s)
@@ -109,6 +109,9 @@ class Dispatcher:
             case Admission() if placement := ring.placements.get(message.ticket):
                 ring.on_answer(message)
                 effects = self._on_admission(placement, message, now_s)
+            case Queued():
+                for placement in filter(None, map(ring.placements.get, message.tickets)):
+                    placement.record.deadline.on_queued(ring.patience_s, now_s)
             case RingStatus():
                 ring.on_status(message, now_s)
                 effects = self._place_waiting(now_s)
@@ -138,7 +141,7 @@ class Dispatcher:
             return effects + self.fail(record, Reason.TOO_LARGE)
         record.full_rings.add(placement.ring)
         if (status := self._rings[placement.ring].status) and status.sequences:
-            record.unserved.hear(now_s)  # Waiting behind streams that are being served is not a stall.
+            record.deadline.on_queued(RETRY_S + self._rings[placement.ring].patience_s, now_s)
         return effects + self._place(record, now_s)
 
     def _run_again(self, record: Record, now_s: float) -> list[Effect]:
@@ -164,14 +167,16 @@ class Dispatcher:
                 effects += self.placements.withdraw_from(ring)
         for record, ring in moves(self.health, now_s):
             effects += self.placements.place(record, ring, "move", now_s)
+        patiences_s = {number: ring.patience_s for number, ring in self._rings.items()}
         for record in list(self.placements.records):
-            effects += self._check_deadline(record, now_s)
+            effects += self._check_deadline(record, patiences_s, now_s)
         return effects + self._place_waiting(now_s)
 
-    def _check_deadline(self, record: Record, now_s: float) -> list[Effect]:
-        if any(self._rings[each.ring].serves(each.ticket) for each in record.placements):
-            record.unserved.hear(now_s)
-        elif record.unserved.tick(now_s) > (self._stall_s if record.admitted else ADMISSION_LIMIT_S):
+    def _check_deadline(self, record: Record, patiences_s: dict[int, float], now_s: float) -> list[Effect]:
+        patience_s = max((patiences_s[each.ring] for each in record.placements), default=0)
+        if record.deadline.has_passed(
+            self._stall_s if record.admitted else ADMISSION_LIMIT_S, patience_s, now_s
+        ):
             return self.fail(record, Reason.STALLED if record.admitted else Reason.UNAVAILABLE)
         return []
 
@@ -197,7 +202,8 @@ class Dispatcher:
             return self.fail(record, Reason.FULL if record.full_rings else Reason.UNAVAILABLE)
         if record.full_rings:
             record.retry_s, record.full_rings = now_s + RETRY_S, set()
-            self._crowded_until_s = now_s + 2 * RETRY_S
+            crowded = {tenant: at_s for tenant, at_s in self._crowded_until_s.items() if at_s > now_s}
+            self._crowded_until_s = crowded | {record.job.tenant: now_s + 2 * RETRY_S}
         return []
 
     def _choose(self, record: Record, usable: list[RingHealth]) -> RingHealth:

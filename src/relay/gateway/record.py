@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from relay.backend.interface import Logprobs
-from relay.control.silence import Silence
+from relay.gateway.deadline import Deadline
 from relay.gateway.interface import Reason
 from relay.ring.messages import Commit, Job, TraceEvent
 
@@ -30,7 +30,7 @@ class Placement:
 class Record:
     job: Job
     tokens: list[int]  # Committed.
-    unserved: Silence  # Time since a working ring last held it. Waiting in its queue does not count.
+    deadline: Deadline
     logprobs: list[Logprobs] = field(default_factory=list)  # These two, until the reader takes them.
     trace: list[TraceEvent] = field(default_factory=list)
     admitted: bool = False  # Once it has been, it may stall but is never refused.
@@ -58,5 +58,6 @@ class Record:
         if tokens := commit.tokens[fresh]:
             self.tokens += tokens
             self.advanced_s, self.spoilings = now_s, 0
+            self.deadline.on_token(now_s)
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

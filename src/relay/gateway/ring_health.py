@@ -106,9 +106,6 @@ class RingHealth:
         shaky = now_s - self.stalled_s < SHAKY_S
         return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams(now_s), shaky
 
-    def serves(self, ticket: int) -> bool:
-        return self.working and ticket not in self._unanswered
-
     def tick(self, now_s: float) -> None:
         self._status_age.tick(now_s)
         self._down.tick(now_s)

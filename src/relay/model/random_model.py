@@ -21,9 +21,18 @@ CHARACTERS = " \nabcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 
 
 def write_random_checkpoint(
-    folder: Path, seed: int = 0, layers: int = 4, width: int = 32, vocabulary: int = 64, context: int = 2048
+    folder: Path,
+    seed: int = 0,
+    layers: int = 4,
+    width: int = 32,
+    vocabulary: int = 64,
+    context: int = 2048,
+    **others: int,
 ) -> Path:
-    """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character."""
+    """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character.
+
+    `others` are fields of its `config.json`.
+    """
     fields = {
         "model_type": "llama",
         "num_hidden_layers": layers,
@@ -34,6 +43,7 @@ def write_random_checkpoint(
         "vocab_size": vocabulary,
         "max_position_embeddings": context,
         "eos_token_id": 0,
+        **others,
     }
     shapes = {
         LLAMA.hugging_face_name(name): shape for name, shape in read_config(fields, (0,)).shapes.items()

@@ -1,6 +1,6 @@
 """A stage's sequences in one generation: admits windows, runs their rows, and frees what has ended.
 
-What must always hold: a sequence that has ended never gets a track again, and the tracks' limits
+What must always hold: a sequence that has ended never gets a track again, and the tracks' pages
 add up to no more than the layers' capacity.
 """
 
@@ -77,20 +77,27 @@ class Cache:
     def __init__(self, layers: Layers, soundness: Soundness | None = None) -> None:
         self.layers, self.soundness = layers, soundness or Soundness()
         self.tracks: dict[int, Track] = {}
-        self.reserved_pages = 0
+        self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
         self._roster = Roster(0, frozenset())
         self._ended: set[int] = set()  # Those that the roster does not yet account for.
         self._sealed: list[bytes] = []
 
-    def has_room(self, limit_slots: int, capacity_pages: int) -> bool:
-        fits = self.reserved_pages + pages_for(limit_slots) <= min(capacity_pages, self.layers.capacity_pages)
-        return fits and len(self.tracks) < MAX_SEQUENCES
+    def _has_room(self, pages: int) -> bool:
+        """The first stage sees to it that there is, unless an ending has been lost on its way here."""
+        return self.held_pages + pages <= self.layers.capacity_pages
+
+    def _reach(self, track: Track, slots: int) -> bool:
+        if (more := pages_for(slots) - track.pages) > 0:
+            if not self._has_room(more):
+                return False
+            track.pages, self.held_pages = track.pages + more, self.held_pages + more
+        return True
 
     def open(self, sequence: int, epoch: int, limit_slots: int, keys: Sequence[bytes]) -> Track:
         handle, held = self.layers.open(limit_slots, keys[: limit_slots // PAGE_SLOTS])
-        self.reserved_pages += pages_for(limit_slots)
         track = self.tracks[sequence] = Track(handle, limit_slots, epoch, held, held, fence_epoch=epoch)
+        track.pages, self.held_pages = held // PAGE_SLOTS, self.held_pages + held // PAGE_SLOTS
         return track
 
     def admit(self, window: Window, gaps: list[Gap]) -> Track | None:
@@ -98,7 +105,10 @@ class Cache:
         track = self.tracks.get(window.sequence)
         if track is None:
             return self._admit_first(window, gaps)
-        match track.fit(window):
+        fit = track.fit(window)
+        if fit in (Fit.NEXT, Fit.ROLLBACK) and not self._reach(track, window.start + len(window.tokens)):
+            fit = Fit.GAP
+        match fit:
             case Fit.STALE:
                 self._count_fenced(window)
                 return None
@@ -116,7 +126,7 @@ class Cache:
         if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if not window.opening or not self.has_room(window.opening.limit_slots, self.layers.capacity_pages):
+        if not window.opening or len(self.tracks) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts an epoch behind, so that the opening window is a rollback like any other.
@@ -167,7 +177,7 @@ class Cache:
     def _free(self, sequence: int) -> None:
         if track := self.tracks.pop(sequence, None):
             self.layers.close(track.handle)
-            self.reserved_pages -= pages_for(track.limit_slots)
+            self.held_pages -= track.pages
 
     def close(self) -> None:
         """The generation is over. Committed pages stay in the prefix cache, for the next one."""

@@ -12,7 +12,17 @@ from relay.ring.cache import Cache, Ran
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.gauge import Gauge
 from relay.ring.machine import Announce, Effect, Forward, GatewayId, Reply, Step
-from relay.ring.messages import MAX_SECONDS, Batch, Cost, ProtocolError, RingStatus, Submit, Verdicts, Window
+from relay.ring.messages import (
+    MAX_SECONDS,
+    Batch,
+    Cost,
+    ProtocolError,
+    Queued,
+    RingStatus,
+    Submit,
+    Verdicts,
+    Window,
+)
 from relay.ring.model_runner import ModelRunner
 from relay.ring.scheduler import Scheduler
 from relay.ring.speculation import Speculation
@@ -20,6 +30,7 @@ from relay.speculation.interface import Drafter
 
 TICK_S = 0.1
 ROSTER_S = 0.5
+QUEUED_S = 0.5  # A gateway is told this often which of its requests have waited at least this long.
 
 
 class _Running(NamedTuple):
@@ -42,14 +53,13 @@ class FirstStage:
         now_s: float,
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
-        self._capacity_pages = capacity_pages
         policy = speculation.policy(drafter, cache.layers.count)
         self._scheduler = Scheduler(cache, costs, capacity_pages, policy, constraints, now_s)
         self._runner = ModelRunner(cache, drafter if policy else None)
         self._gauge = Gauge(costs[0])
         self._running: _Running | None = None
         self._sent_s = self._roster_s = now_s - ROSTER_S
-        self._tick_s = now_s
+        self._tick_s = self._stepped_s = self._reported_s = now_s
         self._retry_s = math.inf
 
     @property
@@ -89,6 +99,7 @@ class FirstStage:
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running
         (began_s, ran, windows), self._running = self._running, None
+        self._stepped_s = now_s
         self._gauge.observe_step(ran, began_s, began_s, now_s)
         return [self._send(windows, self._cache.layers.encode_rows(ran.outputs), began_s, now_s)]
 
@@ -116,10 +127,20 @@ class FirstStage:
             return []
         self._tick_s = now_s + TICK_S
         self._scheduler.rebuild_lost(now_s)
+        self._scheduler.restart_preempted(now_s)
         effects: list[Effect] = [Announce(self._status(now_s))]
+        if now_s - self._reported_s >= QUEUED_S and self._stepped_s > self._reported_s:
+            self._reported_s = now_s
+            effects += self._report_queued(now_s)
         if not self._running and now_s - self._sent_s >= TICK_S / 2:
             effects.append(self._send((), b"", now_s, now_s))
         return effects
+
+    def _report_queued(self, now_s: float) -> list[Reply]:
+        tickets: dict[GatewayId, list[int]] = {}
+        for sequence in (*self._scheduler.queue.waiting_since(now_s - QUEUED_S), *self._scheduler.preempted):
+            tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
+        return [Reply(gateway, Queued(tuple(each))) for gateway, each in tickets.items()]
 
     def _status(self, now_s: float) -> RingStatus:
         scheduler, budget = self._scheduler, self._scheduler.budget
@@ -127,11 +148,11 @@ class FirstStage:
             self._ring,
             self._generation,
             closed=budget.answered > 0 and budget.flowing(now_s),
-            sequences=len(scheduler),
-            waiting_prompts=scheduler.queue.prompts,
+            sequences=len(scheduler) + len(scheduler.preempted),
+            waiting_prompts=scheduler.queue.prompts + len(scheduler.preempted),
             waiting_rows=scheduler.queue.rows,
-            reserved_pages=self._cache.reserved_pages,
-            capacity_pages=self._capacity_pages,
+            reserved_pages=scheduler.kv.granted_pages,
+            capacity_pages=scheduler.kv.capacity_pages,
             price=scheduler.price,
             trip_s=budget.trip_s,
             latest_trip_s=budget.latest_trip_s,

@@ -8,6 +8,7 @@ from relay.ring.cache import Cache
 from relay.ring.checks import check_batch
 from relay.ring.gauge import Gauge
 from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts, Window
+from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
 from relay.ring.track import Track
 
 MAX_QUEUED_BYTES = 256 * 2**20  # Past either of these a batch is dropped, which the head sees as a gap.
@@ -23,6 +24,7 @@ class Taken:
     admitted: list[tuple[Track, Window, int]] = field(default_factory=list)  # With its first row in `states`.
     gaps: list[Gap] = field(default_factory=list)
     rows: int = 0
+    size: int = 0  # In bytes.
 
     def states(self, layers: Layers) -> Floats:
         return layers.decode_rows(b"".join(batch.states for batch in self.batches))
@@ -35,7 +37,7 @@ class Taken:
 class Intake:
     def __init__(self, generation: int, cache: Cache, gauge: Gauge) -> None:
         self._generation, self._cache, self._gauge = generation, cache, gauge
-        self._queue: deque[tuple[Batch, int, float]] = deque()
+        self._queue: deque[tuple[Batch, int, float, int]] = deque()
         self._queued_bytes = 0
 
     def put(self, batch: Batch | Verdicts, now_s: float) -> None:
@@ -54,8 +56,8 @@ class Intake:
         if batch.roster:
             self._cache.take_roster(batch.roster)
         if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
-            self._queue.append((batch, rows, now_s))
-            self._queued_bytes += len(batch.states)
+            self._queue.append((batch, rows, now_s, size := message_bytes(batch)))
+            self._queued_bytes += size
 
     def take(self) -> Taken | None:
         """Admit the first batch, and those behind it that fit in one step."""
@@ -63,8 +65,9 @@ class Intake:
             return None
         taken = Taken(arrived_s=self._queue[0][2])
         while self._queue and (not taken.batches or self._can_merge(taken, *self._queue[0][:2])):
-            batch, _, _ = self._queue.popleft()
-            self._queued_bytes -= len(batch.states)
+            batch, _, _, size = self._queue.popleft()
+            self._queued_bytes -= size
+            taken.size += size
             taken.batches.append(batch)
             taken.gaps += batch.gaps
             for window in batch.windows:
@@ -75,7 +78,7 @@ class Intake:
 
     @staticmethod
     def _can_merge(taken: Taken, batch: Batch, rows: int) -> bool:
-        if taken.rows + rows > batch.step_rows:
+        if taken.rows + rows > batch.step_rows or taken.size > MAX_STEP_BYTES:
             return False
         # A rollback moves and cuts slots, so the rows before it must have been run.
         waiting = {window.sequence for _, window, _ in taken.admitted}

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple, Protocol
 
-from relay.ring.messages import Admission, Batch, Commits, Pages, RingStatus, Verdicts
+from relay.ring.messages import Admission, Batch, Commits, Pages, Queued, RingStatus, Verdicts
 
 GatewayId = int  # One connection from a gateway. The shell numbers them, and never reuses a number.
 
@@ -19,7 +19,7 @@ class ToTwin(NamedTuple):
 
 class Reply(NamedTuple):
     gateway: GatewayId
-    message: Admission | Commits
+    message: Admission | Commits | Queued
 
 
 class Announce(NamedTuple):

@@ -230,6 +230,12 @@ class Commits(Struct, frozen=True, tag=True):
     commits: tuple[Commit, ...]
 
 
+class Queued(Struct, frozen=True, tag=True):
+    """These requests are waiting their turn, for rows or for pages, and others have just been served."""
+
+    tickets: tuple[Id, ...]
+
+
 class Tally(Struct):
     """A head's running totals since its generation began."""
 
@@ -242,6 +248,7 @@ class Tally(Struct):
     rejects: Id = 0
     abandoned_rows: Id = 0  # In flight when their epoch ended.
     rebuilds: Id = 0  # Epochs opened by a gap or an overdue verdict.
+    preemptions: Id = 0
     spoiled: Id = 0  # Sequences ended by a non-finite value.
 
 

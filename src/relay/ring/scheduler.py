@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.cache import Cache, pages_for
+from relay.ring.kv_budget import KvBudget, Preempted
 from relay.ring.machine import GatewayId, Reply
 from relay.ring.messages import (
     Admission,
@@ -58,11 +59,17 @@ class Scheduler:
         now_s: float,
     ) -> None:
         """With no `policy`, speculation is off."""
-        self.budget, self.queue, self.tally = TokenBudget(costs, now_s), WaitingQueue(), Tally()
+        row_bytes = cache.layers.row_bytes
+        self.budget, self.queue, self.tally = (
+            TokenBudget(costs, row_bytes, now_s),
+            WaitingQueue(row_bytes),
+            Tally(),
+        )
         self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
         self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
-        self._cache, self._capacity_pages = cache, capacity_pages
+        self.kv, self.preempted = KvBudget(capacity_pages), Preempted()
+        self._cache = cache
         self._policy, self._forest = policy, Forest(constraints)
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
@@ -85,31 +92,60 @@ class Scheduler:
         if (gateway, submit.ticket) in self._by_ticket:
             raise ProtocolError("a ticket was used twice")
         sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
-        if pages_for(sequence.limit_slots) > self._capacity_pages:
+        if pages_for(sequence.total) > self.kv.capacity_pages:
             return Admission(submit.ticket, "too_large")
-        if not self._cache.has_room(sequence.limit_slots, self._capacity_pages):
+        if self.preempted.bars(submit.job.tenant) or not self._start(sequence, now_s):
             return Admission(submit.ticket, "full")
-        self._next_sequence += 1
-        self._sequences[sequence.number] = self._by_ticket[gateway, submit.ticket] = sequence
+        return Admission(submit.ticket, "admitted")
+
+    def _start(self, sequence: Sequence, now_s: float) -> bool:
+        """Give it the next number and its first pages, if it has a right to them."""
+        if (victims := self.kv.make_room(sequence)) is None:
+            return False
+        for victim in victims:
+            self._preempt(victim)
+        sequence.number, self._next_sequence = self._next_sequence, self._next_sequence + 1
+        self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
         held = self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys()).held
-        sequence.rebuild(max(held - RESUME_MARGIN_SLOTS, 0) if submit.committed else held)
+        sequence.rebuild(max(held - RESUME_MARGIN_SLOTS, 0) if sequence.has_begun else held)
         self.tally.prompt_rows += len(sequence.text)
         self.tally.cached_rows += held
         self.queue.add(sequence, now_s)
-        if self._policy and submit.job.speculate:
+        if self._policy and sequence.job.speculate:
             self._forest.add(sequence.number, _stream(sequence))
-        return Admission(submit.ticket, "admitted")
+        self._grow(sequence)
+        return True
+
+    def _grow(self, sequence: Sequence) -> None:
+        """Keep its grant ahead of its text, at the cost of whoever holds the most. That may be itself."""
+        while sequence.number in self._sequences and not self.kv.grow(sequence):
+            self._preempt(self.kv.victim())
+        self._forest.limit(sequence.number, self.kv.slots_of(sequence))
+
+    def _preempt(self, sequence: Sequence) -> None:
+        self._end(sequence)
+        self._by_ticket[sequence.gateway, sequence.ticket] = successor = sequence.successor()
+        self.preempted.add(successor)
+        self.tally.preemptions += 1
+
+    def restart_preempted(self, now_s: float) -> None:
+        for sequence in self.preempted.next_of_each(self.kv.held_by):
+            if self._start(sequence, now_s):
+                self.preempted.remove(sequence)
 
     def cancel(self, gateway: GatewayId, ticket: int) -> None:
-        if sequence := self._by_ticket.get((gateway, ticket)):
+        if (sequence := self._by_ticket.get((gateway, ticket))) and sequence in self.preempted:
+            self.preempted.remove(self._by_ticket.pop((gateway, ticket)))
+        elif sequence:
             self._end(sequence)
 
     def drop_gateway(self, gateway: GatewayId) -> None:
-        for sequence in [sequence for sequence in self._sequences.values() if sequence.gateway == gateway]:
-            self._end(sequence)
+        for ticket in [ticket for owner, ticket in self._by_ticket if owner == gateway]:
+            self.cancel(gateway, ticket)
 
     def _end(self, sequence: Sequence) -> None:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
+        self.kv.release(sequence)
         self.queue.discard(sequence)
         self._forest.remove(sequence.number)
         self._cache.end(sequence.number)
@@ -205,6 +241,8 @@ class Scheduler:
             commit = sequence.commit(own, verdict.logprobs[fresh], islice(outcomes, len(own)), now_s)
             commits[sequence.gateway].append(commit)
             self._after_commit(sequence, verdict, now_s)
+        for sequence, _, _ in news:
+            self._grow(sequence)
         return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
 
     def _news(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:

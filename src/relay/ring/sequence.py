@@ -13,6 +13,7 @@ from relay.backend.interface import PAGE_SLOTS, Logprobs
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.machine import GatewayId
 from relay.ring.messages import Commit, Opening, Submit, Tally, Tokens, TraceEvent, Window
+from relay.ring.sizes import opening_bytes
 from relay.speculation.tree.forest import Drafts, Outcome
 
 _KEY_BYTES = 16
@@ -32,6 +33,7 @@ class Sequence:
         self.epoch = 0
         self.slots = 0  # Handed out in this epoch.
         self.last_serial = 0  # Of the batch that took the latest window.
+        self.was_preempted = False
         self._has_root = False
         self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
@@ -44,8 +46,8 @@ class Sequence:
 
     @property
     def has_begun(self) -> bool:
-        """Its client has had a token."""
-        return len(self.text) > len(self.job.prompt)
+        """Its client has had a token, and it is not to blame for the wait since."""
+        return len(self.text) > len(self.job.prompt) and not self.was_preempted
 
     @property
     def finished(self) -> bool:
@@ -56,6 +58,19 @@ class Sequence:
         """Committed rows that are waiting to go."""
         return 0 if self._has_root else len(self.text) - self.slots
 
+    @property
+    def reach(self) -> int:
+        """The slots up to its last committed token, which branches may have put past its position."""
+        return max(len(self.text), self._moved[-1] + 1 if self._moved else 0)
+
+    @property
+    def opening_bytes(self) -> int:
+        """What its next window will carry besides rows."""
+        if not self._opening_due:
+            return 0
+        text_tokens = len(self.text) if self.job.sampling.reads_history else 0
+        return opening_bytes(self.job.sampling, text_tokens, len(self.text) // PAGE_SLOTS)
+
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
         straight = self._given if self._moved else len(self.text)
@@ -64,6 +79,13 @@ class Sequence:
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
             self._keys.append(_key(b"page", before + tokens.tobytes()))
         return self._keys
+
+    def successor(self) -> "Sequence":
+        """To take its place after preemption. It is numbered when it starts."""
+        submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]))
+        successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
+        successor.was_preempted = True
+        return successor
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that assumes only that stages hold the first `held` committed rows."""

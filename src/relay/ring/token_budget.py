@@ -11,6 +11,7 @@ from statistics import median_low
 
 from relay.ring.messages import Cost, Load
 from relay.ring.meter import Rate
+from relay.ring.sizes import MAX_STEP_BYTES
 
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
@@ -37,7 +38,8 @@ _RATE_SPAN_S = 1.0
 
 
 class TokenBudget:
-    def __init__(self, costs: list[Cost], now_s: float) -> None:
+    def __init__(self, costs: list[Cost], row_bytes: int, now_s: float) -> None:
+        self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
         self.serial = self.answered = 0
         self.trip_s = self.latest_trip_s = 0.0
         self.loads: tuple[Load, ...] = ()
@@ -74,7 +76,7 @@ class TokenBudget:
         step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
         wanted_s = waiting_rows * self.row_s / _BACKLOG_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
-        return min(max(round(budget_s / self.row_s), _MIN_STEP_ROWS), MAX_STEP_ROWS)
+        return min(max(round(budget_s / self.row_s), _MIN_STEP_ROWS), self._max_step_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:
         """A step's rows, less what the slowest stage or link has yet to get through."""

@@ -28,6 +28,7 @@ class Track:
     length: int = 0
     given: int = 0
     keys: list[bytes] = field(default_factory=list)
+    pages: int = 0  # That its rows have ever reached.
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.ring.soundness`.
     # The newest rollback to have arrived, which may still be waiting its turn.
     fence_epoch: int = 0

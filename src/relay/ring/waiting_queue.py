@@ -19,7 +19,8 @@ _TOKEN_SHARE_IN_RECOVERY = 0.1
 
 
 class WaitingQueue:
-    def __init__(self) -> None:
+    def __init__(self, row_bytes: int) -> None:
+        self._row_bytes = row_bytes  # An opening takes the room of as many rows as it has the bytes of.
         self._tokens: dict[Sequence, None] = {}
         self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
         # Entries of sequences that have left `_prompts` are dropped as they surface.
@@ -37,10 +38,14 @@ class WaitingQueue:
         """Of any prompt."""
         return now_s - next(iter(self._prompts.values()), now_s)
 
+    def waiting_since(self, since_s: float) -> list[Sequence]:
+        """The prompts that came no later than this."""
+        return [sequence for sequence, added_s in self._prompts.items() if added_s <= since_s]
+
     def add(self, sequence: Sequence, now_s: float) -> None:
         if sequence in self._prompts:
             return
-        if sequence.unsent == 1:
+        if sequence.unsent == 1 and sequence.opening_bytes < self._row_bytes:
             self._tokens[sequence] = None
             return
         self._tokens.pop(sequence, None)
@@ -66,7 +71,7 @@ class WaitingQueue:
             sequence = turn[0][2]
             if sequence in self._prompts:
                 taken[sequence] = min(sequence.unsent, room)
-                room -= taken[sequence]
+                room -= taken[sequence] + sequence.opening_bytes // self._row_bytes
             if sequence not in self._prompts or taken[sequence] == sequence.unsent:
                 self._prompts.pop(sequence, None)
                 heapq.heappop(turn)

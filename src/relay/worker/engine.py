@@ -8,13 +8,15 @@ import time
 from collections.abc import Callable
 
 from relay.control.wire import ToStage
-from relay.ring.machine import Effect, GatewayId
-from relay.ring.messages import ProtocolError
+from relay.ring.machine import Effect, GatewayId, Reply
+from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
+from relay.ring.sizes import message_bytes
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
-MAX_WAITING = 65536  # Past this, a peer that sends more loses its connection.
+# Past this, what is bulky is turned away: the ring mends a lost batch, and a gateway has an answer to `full`.
+MAX_WAITING_BYTES = 256 * 2**20
 _LONGEST_WAIT_S = 1.0
 _MAX_BETWEEN_STEPS = 512
 
@@ -32,6 +34,7 @@ class Engine:
         self._loop = asyncio.get_running_loop()
         self._inbox: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._crashed: asyncio.Future[None] = self._loop.create_future()
+        self._delivered_bytes = self._taken_bytes = 0  # Each is written by one thread.
         self._numbers = itertools.count()
         self.task: Task | None = None
 
@@ -49,18 +52,23 @@ class Engine:
         self._inbox.put(take_seat)
 
     def deliver(self, message: ToStage, source: GatewayId) -> None:
-        arrived_s = time.monotonic()
+        arrived_s, size = time.monotonic(), message_bytes(message)
 
         def receive() -> None:
+            self._taken_bytes += size
             try:
                 self._emit(self._occupant.receive(message, source, arrived_s))
             except ProtocolError as error:
                 self._loop.call_soon_threadsafe(self._reject, source, str(error))
 
-        if self._inbox.qsize() < MAX_WAITING:
+        waiting_bytes = self._delivered_bytes - self._taken_bytes
+        if waiting_bytes < (2 if isinstance(message, Cancel) else 1) * MAX_WAITING_BYTES:
+            self._delivered_bytes += size
             self._inbox.put(receive)
-        else:
-            self._reject(source, "too many messages are waiting")
+        elif isinstance(message, Submit):
+            self._perform([Reply(source, Admission(message.ticket, "full"))])
+        elif isinstance(message, Cancel):
+            self._reject(source, "too many messages are waiting")  # Which cancels all that it had.
 
     def disconnect(self, source: GatewayId) -> None:
         self._inbox.put(lambda: self._occupant.disconnect(source))

@@ -21,6 +21,7 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     "vllm:spec_decode_num_accepted_tokens": ("Drafts accepted.", lambda ring: ring.tally.accepted),
     "vllm:prefix_cache_queries": ("Prompt rows asked for.", lambda ring: ring.tally.prompt_rows),
     "vllm:prefix_cache_hits": ("Prompt rows found in the prefix cache.", lambda ring: ring.tally.cached_rows),
+    "vllm:num_preemptions": ("Sequences that gave up their KV cache.", lambda ring: ring.tally.preemptions),
     "relay:committed_tokens": ("Tokens verified, for all gateways.", lambda ring: ring.tally.committed),
     "relay:rejects": ("Wrong drafts that ended an epoch.", lambda ring: ring.tally.rejects),
     "relay:abandoned_rows": (
@@ -49,7 +50,7 @@ _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
     ),
     "vllm:num_requests_waiting": ("Requests whose prompt is waiting.", lambda ring: ring.waiting_prompts),
     "vllm:kv_cache_usage_perc": (
-        "Share of the cache reserved.",
+        "Share of the KV cache granted to sequences.",
         lambda ring: ring.reserved_pages / max(ring.capacity_pages, 1),
     ),
     "relay:ring_up": ("Whether batches are coming back round.", lambda ring: ring.closed),

@@ -59,6 +59,7 @@ class Forest:
     def __init__(self, constraints: Constraints | None = None) -> None:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
+        self._limits: dict[int, Table] = {}  # Views of the trees' own.
         self._guides: dict[int, Guide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
@@ -76,7 +77,7 @@ class Forest:
         if self._trees is None:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
-        self._samplings[sequence] = stream.sampling
+        self._samplings[sequence], self._limits[sequence] = stream.sampling, tree.state["limit_slots"]
         if (grammar := stream.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, stream.tenant, grammar, stream.prompt_length)
@@ -87,6 +88,12 @@ class Forest:
             _remove(self._trees, sequence)
             self._late_drafts.pop(sequence, None)
             self._guides.pop(sequence, None)
+            del self._limits[sequence]
+
+    def limit(self, sequence: int, slots: int) -> None:
+        """Its drafts must stay below this slot."""
+        if sequence in self:
+            self._limits[sequence][0] = slots
 
     def uproot(self, sequence: int) -> None:
         """Its rows in flight have been given up."""

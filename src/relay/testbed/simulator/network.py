@@ -15,6 +15,7 @@ from relay.control import wire
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.mischief import Mischief
 from relay.testbed.simulator.world import Clock, Process
+from relay.transport.frames import header
 
 LOCAL_DELAY_S = 0.0001
 
@@ -49,6 +50,7 @@ class End:
         if not self.is_open:
             return
         frame, network = wire.encode(message), self._network
+        header(frame)  # It raises if a real link would not take so long a frame.
         arrival_s = network.arrival_s(self.process, self.other.process, len(frame))
         in_turn, strays, held_s = network.mischief.fate(self.process.name, message, frame)
         if in_turn:

@@ -1,0 +1,35 @@
+"""How many bytes a message takes, near enough, without encoding it. Queues and frames are bounded by these.
+
+Counting rows is not enough: a row is 512 bytes for the toy and 32 times that for a 70B model, and a
+window of one row may bring a long prompt's page keys, its text and a grammar.
+"""
+
+from relay.backend.interface import Sampling
+from relay.ring.messages import Batch, Pages, Submit
+
+# Of a step's committed rows. Drafts may add 60% and one more opening a few megabytes; a frame takes 32 MiB.
+MAX_STEP_BYTES = 8 * 2**20
+
+_TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15
+_BOXED_TOKEN_BYTES = 40  # In a Python tuple.
+_MESSAGE_BYTES = 512
+
+
+def opening_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
+    settings = _BIAS_BYTES * len(sampling.logit_bias) + _TOKEN_BYTES * len(sampling.stop_tokens)
+    grammar = len(sampling.grammar.encode()) if sampling.grammar else 0
+    return settings + grammar + _TOKEN_BYTES * text_tokens + _KEY_BYTES * keys
+
+
+def message_bytes(message: object) -> int:
+    match message:
+        case Batch():
+            openings = ((w.opening, len(w.keys)) for w in message.windows if w.opening)
+            extra = sum(opening_bytes(each.sampling, len(each.text), keys) for each, keys in openings)
+            return _MESSAGE_BYTES + len(message.states) + extra
+        case Pages():
+            return _MESSAGE_BYTES + len(message.contents)
+        case Submit(job=job):
+            tokens = len(job.prompt) + len(job.prediction) + len(message.committed)
+            return _MESSAGE_BYTES + _BOXED_TOKEN_BYTES * tokens + opening_bytes(job.sampling, 0, 0)
+    return _MESSAGE_BYTES
