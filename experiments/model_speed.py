@@ -72,7 +72,7 @@ def main():
     real = len(sys.argv) > 1
     warm()
     checkpoint = open_checkpoint(Path(sys.argv[1]) if real else None)
-    model = LayerRange(checkpoint, range(8 if real else 2), 10_000 if real else 1_100_000, extra_planes=1)
+    model = LayerRange(checkpoint, range(8 if real else 2), 10_000 if real else 1_100_000, for_drafter=True)
     for shape in REAL_STEPS if real else TOY_STEPS:
         time_step(model, *shape)
     for count in (1, 30) if real else (300,):

@@ -1,8 +1,8 @@
-"""What is a pair of heads worth on a ring? The real model and heads, in virtual time.
+"""What is a drafter worth on a ring? The real model and drafter, in virtual time.
 
-    python -m experiments.drafters.on_a_ring [--heads FILE] [--profile NAME] [--streams N] [--lone]
+    python -m experiments.drafters.on_a_ring [--drafter FILE] [--profile NAME] [--streams N] [--lone]
 
-Recorded traces assume that the head drafts after every true row and gets all its feedback. Here it
+Recorded traces assume that the drafter drafts after every true row and gets all its feedback. Here it
 gets only what the ring gives it. The workload is the `steady` that is made for tuning.
 """
 
@@ -15,9 +15,9 @@ from experiments.traced.record import SEED, Trace
 from experiments.traced.ring import Ring
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
+from relay.model.drafter import read_drafter
 from relay.ring.messages import Batch, Job, Submit
 from relay.ring.speculation import Speculation
-from relay.speculation.heads import load_heads
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.synthetic import find_workload
 from relay.worker.loading import load
@@ -28,16 +28,16 @@ CAPACITY_PAGES = 50_000
 class RealRing(Ring):
     """Its traces have blank outputs, which only say how long the answers are."""
 
-    def __init__(self, traces: list[Trace], profile, heads: Path | None) -> None:
+    def __init__(self, traces: list[Trace], profile, drafter: Path | None) -> None:
         checkpoint = open_checkpoint()
-        self._load = partial(load, checkpoint, load_heads(checkpoint, heads))
+        self._load = partial(load, checkpoint, read_drafter(checkpoint, drafter))
         super().__init__(traces, profile, Speculation(), None)
 
     def _loader(self, shares):
         return lambda layers, _: self._load(layers, CAPACITY_PAGES)
 
     def _submit(self, number: int, at_s: float) -> None:
-        request, prompt, output, _, _ = self._traces[number]
+        request, prompt, output, _ = self._traces[number]
         sampling = Sampling(request.seed, request.temperature, request.top_p)
         self.outcome.sent_s[number] = at_s
         self._post(at_s, 0, Submit(1, number, Job(request.tenant, tuple(prompt), len(output), sampling), ()))
@@ -51,14 +51,14 @@ class RealRing(Ring):
 
 
 def main(
-    heads: Path | None = None, profile: str = "harbourline", streams: int = 300, lone: bool = False
+    drafter: Path | None = None, profile: str = "harbourline", streams: int = 300, lone: bool = False
 ) -> None:
     tokenizer = open_checkpoint().tokenizer()
     traces = [
-        Trace(request, tokenizer.encode(request.prompt).ids, [0] * request.max_tokens, None, None)
+        Trace(request, tokenizer.encode(request.prompt).ids, [0] * request.max_tokens, None)
         for request in find_workload("steady", SEED, streams, None)
     ]
-    figures = RealRing(traces, load_profile(profile), heads).run(1 if lone else None).figures()
+    figures = RealRing(traces, load_profile(profile), drafter).run(1 if lone else None).figures()
     print(*(f"{name} {value:.4g}" for name, value in figures.items()), sep="  ")
 
 

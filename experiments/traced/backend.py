@@ -46,12 +46,14 @@ class Played:
     rewind = seal = close
 
 
-class PlayedHead:
-    """An `Drafter` or a `LateHead`, charged as the real one is."""
+class PlayedDrafter:
+    """A `Drafter`, charged as the real one is."""
 
-    def __init__(self, traces: list[Trace], which: str, draft_share: float, other_share: float) -> None:
-        self.draft_share, self.note_share, self.feedback_share = draft_share, other_share, other_share
-        self._choices = list(map(np.concatenate, zip(*(getattr(t, which)[:2] for t in traces), strict=True)))
+    description = "played back"
+
+    def __init__(self, traces: list[Trace], draft_share: float, note_share: float) -> None:
+        self.draft_share, self.note_share = draft_share, note_share
+        self._choices = list(map(np.concatenate, zip(*(t.choices[:2] for t in traces), strict=True)))
         self._rng = np.random.default_rng(0)
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
         self._offsets = {
@@ -69,9 +71,6 @@ class PlayedHead:
         tokens, chances = (column[:, 0].take(later, mode="clip") for column in self._choices)
         kept = 1 - SPOILED * (1 - 0.9 * chances**3)
         return Ahead(tokens * (self._rng.random(kept.shape) < kept), chances * kept)
-
-    def feedback(self, states):
-        return bytes(len(states))
 
     def note(self, *_):
         pass

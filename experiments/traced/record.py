@@ -1,4 +1,4 @@
-"""Record what the model and its drafters say along each request's true path.
+"""Record what the model and its drafter say along each request's true path.
 
 python -m experiments.traced.record OUT.npz WORKLOAD [STREAMS]
 """
@@ -13,10 +13,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from relay.backend.drafter.feedback import encode_feedback
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
-from relay.speculation.heads import load_heads
+from relay.model.drafter import read_drafter
 from relay.speculation.interface import Choices, Hints
 from relay.speculation.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
@@ -32,16 +33,15 @@ class Trace(NamedTuple):
     request: Request
     prompt: list[int]
     output: list[int]
-    early: Choices
-    late: Choices
+    choices: Choices
 
 
 @functools.cache
 def _parts():
     checkpoint = open_checkpoint()
-    heads, config = load_heads(checkpoint), checkpoint.config
-    ranges = range(heads.early_layers), range(heads.early_layers, config.layers)
-    first, rest = (load(checkpoint, heads, layers, config.context // 8) for layers in ranges)
+    file, config = read_drafter(checkpoint), checkpoint.config
+    ranges = range(cut := file.label.shape.first_layers), range(cut, config.layers)
+    first, rest = (load(checkpoint, file, layers, config.context // 8) for layers in ranges)
     return checkpoint.tokenizer(), whole_model(checkpoint), first, rest
 
 
@@ -55,31 +55,27 @@ def _record(request: Request) -> dict[str, np.ndarray]:
     rows = Rows(np.full_like(slots, ours), slots, np.ones_like(slots))
     states = first.layers.run(rows, first.layers.embed(text))
     finals = rest.layers.run(rows._replace(sequences=np.full_like(slots, theirs)), states)
-    first.early_head.note(rows, text, states)
+    first.drafter.note(rows, text, states)
     followers, lengths = hints_along(text)
-    early, fed = [], 0
+    drafts, fed = [], 0
     for last in range(len(prompt) - 1, len(text) - 1):
         one = slice(last, last + 1)
         hints, draws = Hints(followers[one], lengths[one]), [Draw(sampling, last + 1)]
-        early.append(
-            first.early_head.draft(Rows(*(c[one] for c in rows)), text[one], states[one], hints, draws)
+        drafts.append(
+            first.drafter.draft(Rows(*(c[one] for c in rows)), text[one], states[one], hints, draws)
         )
-        if early[-1].tokens[0, 0] != text[last + 1] or last - fed > 16:  # Feedback comes with the correction.
+        if (
+            drafts[-1].tokens[0, 0] != text[last + 1] or last - fed > 16
+        ):  # Feedback comes with the correction.
             new = slice(fed, last + 1)
-            first.early_head.absorb(rows.sequences[new], slots[new], rest.late_head.feedback(finals[new]))
+            first.drafter.absorb(rows.sequences[new], slots[new], encode_feedback(finals[new]))
             fed = last + 1
-    positions = np.arange(len(prompt), len(text))
-    late = rest.late_head.draft(
-        finals[positions - 2], text[positions - 1], [Draw(sampling, int(p)) for p in positions]
-    )
     for part, sequence in ((first, ours), (rest, theirs)):
         part.layers.close(sequence)
     return {
         "text": text,
-        "early_tokens": np.concatenate([each.tokens for each in early]),
-        "early_chances": np.concatenate([each.chances for each in early]),
-        "late_tokens": late.tokens,
-        "late_chances": late.chances,
+        "tokens": np.concatenate([each.tokens for each in drafts]),
+        "chances": np.concatenate([each.chances for each in drafts]),
     }
 
 
@@ -99,11 +95,8 @@ def read(path: Path) -> list[Trace]:
     file, traces = np.load(path), []
     for number, request in enumerate(msgspec.json.decode(file["requests"].tobytes(), type=list[Request])):
         text, split = file[f"{number}.text"].tolist(), -request.max_tokens
-        early, late = (
-            Choices(file[f"{number}.{head}_tokens"], file[f"{number}.{head}_chances"])
-            for head in ("early", "late")
-        )
-        traces.append(Trace(request, text[:split], text[split:], early, late))
+        choices = Choices(file[f"{number}.tokens"], file[f"{number}.chances"])
+        traces.append(Trace(request, text[:split], text[split:], choices))
     return traces
 
 

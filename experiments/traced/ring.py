@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from experiments.traced.backend import Played, PlayedHead
+from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace
 from relay.backend.interface import Sampling
 from relay.control.plan import Peer, Plan, Seat
@@ -25,10 +25,8 @@ HOP_OVERHEAD_S = 0.0005
 
 @dataclass
 class Shares:
-    early_draft: float
-    early_note: float
-    late_draft: float
-    late_feedback: float
+    draft: float
+    note: float
 
 
 @dataclass
@@ -78,10 +76,8 @@ class Ring:
             stage.assign(assignment, 0)
 
     def _loader(self, shares: Shares):
-        traces = self._traces
-        early = shares.early_draft and PlayedHead(traces, "early", shares.early_draft, shares.early_note)
-        late = PlayedHead(traces, "late", shares.late_draft, shares.late_feedback)
-        loaded = Loaded(Played(traces), early or None, late)
+        drafter = PlayedDrafter(self._traces, shares.draft, shares.note) if shares.draft else None
+        loaded = Loaded(Played(self._traces), drafter)
         return lambda *_: loaded
 
     def run(self, concurrency: int | None = None) -> Outcome:
@@ -130,7 +126,7 @@ class Ring:
         """What the real model's would be."""
         if isinstance(message, Batch):
             return len(message.states)
-        return len(message.feedback) * FEEDBACK_BYTES
+        return len(message.verified) * FEEDBACK_BYTES
 
     def _arrival_s(self, index, message, now_s) -> float:
         windows = message.windows if isinstance(message, Batch) else message.verdicts

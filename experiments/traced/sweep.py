@@ -17,11 +17,10 @@ from pathlib import Path
 from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
 from relay.model.checkpoint import open_checkpoint
+from relay.model.drafter import read_drafter
 from relay.ring.speculation import Speculation
-from relay.speculation.heads import load_heads
 from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
-from relay.worker.loading import load
 
 _MODULES = {"played": "experiments.traced.backend"}
 RATIOS = ("median", "slowest", "total", "easy", "hot")
@@ -29,10 +28,8 @@ RATIOS = ("median", "slowest", "total", "easy", "hot")
 
 def shipped_shares() -> Shares:
     checkpoint = open_checkpoint()
-    heads = load_heads(checkpoint)
-    early = load(checkpoint, heads, range(2), 1).early_head
-    late = load(checkpoint, heads, range(6, 8), 1).late_head
-    return Shares(early.draft_share, early.note_share, late.draft_share, late.feedback_share)
+    note, draft = read_drafter(checkpoint).label.shape.shares(checkpoint.config)
+    return Shares(draft, note)
 
 
 def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:

@@ -8,12 +8,12 @@ from relay.speculation.interface import CHOICES, Choices
 
 
 def hit_rate(traces: list[Trace]) -> float:
-    """Of the early head's first choice."""
-    return float(np.concatenate([trace.early.tokens[:, 0] == trace.output for trace in traces]).mean())
+    """Of the drafter's first choice."""
+    return float(np.concatenate([trace.choices.tokens[:, 0] == trace.output for trace in traces]).mean())
 
 
 def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
-    """The same lengths and times. Each position has one draft, right at `rate`, which both heads make.
+    """The same lengths and times. Each position has one draft, right at `rate`.
 
     No token occurs twice in a request, so the n-gram index has nothing to add.
     """
@@ -25,23 +25,23 @@ def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
         tokens[:, 0] = text[split:] * (rng.random(len(tokens)) < rate)
         choices = Choices(tokens, np.zeros(tokens.shape, np.float32))
         choices.chances[:, 0] = rate
-        made.append(Trace(trace.request, text[:split].tolist(), text[split:].tolist(), choices, choices))
+        made.append(Trace(trace.request, text[:split].tolist(), text[split:].tolist(), choices))
     return made
 
 
 def shifted(traces: list[Trace], change: float) -> list[Trace]:
-    """Raise or lower the early head's hit rate, by mending misses or spoiling hits at random.
+    """Raise or lower the drafter's hit rate, by mending misses or spoiling hits at random.
 
     Its chances move with it, so it stays as well calibrated as it was.
     """
     rng, rate = np.random.default_rng(0), hit_rate(traces)
     if change > 0:
-        return [trace._replace(early=_mend(trace, change / (1 - rate), rng)) for trace in traces]
-    return [trace._replace(early=_spoil(trace, -change / rate, rng)) for trace in traces]
+        return [trace._replace(choices=_mend(trace, change / (1 - rate), rng)) for trace in traces]
+    return [trace._replace(choices=_spoil(trace, -change / rate, rng)) for trace in traces]
 
 
 def _mend(trace: Trace, share: float, rng: np.random.Generator) -> Choices:
-    tokens, chances = trace.early.tokens.copy(), trace.early.chances * (1 - share)
+    tokens, chances = trace.choices.tokens.copy(), trace.choices.chances * (1 - share)
     mended, truth = rng.random(len(tokens)) < share, np.array(trace.output)
     tokens[mended] = np.where(tokens == truth[:, None], tokens[:, :1], tokens)[mended]
     tokens[mended, 0] = truth[mended]
@@ -50,7 +50,7 @@ def _mend(trace: Trace, share: float, rng: np.random.Generator) -> Choices:
 
 
 def _spoil(trace: Trace, share: float, rng: np.random.Generator) -> Choices:
-    tokens, chances = trace.early.tokens.copy(), trace.early.chances.copy()
+    tokens, chances = trace.choices.tokens.copy(), trace.choices.chances.copy()
     tokens[rng.random(len(tokens)) < share, 0] = 0  # End-of-text, which is hardly ever right.
     chances[:, 0] *= 1 - share
     return Choices(tokens, chances)

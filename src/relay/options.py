@@ -24,7 +24,7 @@ MostRings = Annotated[
     int | None, Option(min=1, help="The most rings to form.", show_default="all that leave a spare a site")
 ]
 Processes = Annotated[int | None, Option(min=1, show_default="one for each core")]
-Heads = Annotated[Path | None, Option(help="Drafters from `relay distill`.", show_default="the model's")]
+Drafter = Annotated[Path | None, Option(help="A file from `relay distill`.", show_default="the model's")]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
 ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
@@ -36,7 +36,7 @@ class ServingOptions:
     """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
 
     speculation: Speculation = "adaptive"
-    heads: Heads = None
+    drafter: Drafter = None
     standby: Standby = False
     tcp_only: Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")] = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60

@@ -8,7 +8,7 @@ from experiments.traced.ring import Shares
 from experiments.traced.synthetic import coin_flips
 from relay.testbed.traffic.workload import Request
 
-SHARES = Shares(0.7, 0.1, 0.2, 0.2)
+SHARES = Shares(0.7, 0.1)
 
 
 def traces(streams: int, rate: float) -> list[Trace]:

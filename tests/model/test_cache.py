@@ -6,6 +6,7 @@ import pytest
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange, kernel_rows
 from relay.backend.pages import PagePool
+from relay.model.drafter import slot_words
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 TOKENS = some_tokens(60)
@@ -114,18 +115,15 @@ def test_an_import_keeps_what_fits_and_refuses_a_wrong_size(tiny):
     assert cached(standby, KEYS) == KEYS[:2]
 
 
-def test_an_extra_plane_moves_and_travels_with_its_slots(tiny):
-    primary, standby = with_pages(tiny, 4, extra_planes=1), with_pages(tiny, 4, extra_planes=1)
+def test_a_drafters_memory_moves_and_travels_with_its_slots(tiny):
+    primary, standby = with_pages(tiny, 4, for_drafter=True), with_pages(tiny, 4, for_drafter=True)
     sequence, _ = primary.open(32, [])
     rows = kernel_rows(rows_of(*((sequence, slot, 1) for slot in range(15)), (sequence, 20, 6)))
     primary.run(rows, primary.embed(np.zeros(16, np.int32)))
-    notes, slots = (
-        np.random.default_rng(0).random((16, 2, tiny.config.key_width), np.float32),
-        primary.cache.slots,
-    )
-    for slot, (key, value) in zip(rows.slots, notes, strict=True):
-        values, keys = slots.planes[slots.tables[sequence, slot // PAGE_SLOTS], 0, 0]
-        keys[slot % PAGE_SLOTS :: PAGE_SLOTS], values.reshape(PAGE_SLOTS, -1)[slot % PAGE_SLOTS] = key, value
+    slots, rng = primary.cache.slots, np.random.default_rng(0)
+    keys, values = (rng.random((16, words), np.float32) for words in slot_words(tiny.config))
+    places = slots.tables[sequence, rows.slots // PAGE_SLOTS], rows.slots % PAGE_SLOTS
+    slots.drafter_keys[places[0], :, places[1]], slots.drafter_values[places] = keys, values
 
     primary.rewind(sequence, 16, [20])
     primary.seal(sequence, 0, [b"a"])
@@ -133,9 +131,8 @@ def test_an_extra_plane_moves_and_travels_with_its_slots(tiny):
 
     sequence, _ = standby.open(32, [b"a"])
     slots = standby.cache.slots
-    values, keys = slots.planes[slots.tables[sequence, 0], 0].swapaxes(0, 1)
-    found = [keys.reshape(-1, PAGE_SLOTS).T, *(head.reshape(PAGE_SLOTS, -1) for head in values)]
-    assert same_bits(np.hstack(found), notes.reshape(16, -1))
+    assert same_bits(slots.drafter_keys[slots.tables[sequence, 0]].T.copy(), keys)
+    assert same_bits(slots.drafter_values[slots.tables[sequence, 0]], values)
 
 
 def test_poison_shows_a_read_of_a_dropped_slot(tiny):

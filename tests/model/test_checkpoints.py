@@ -19,9 +19,9 @@ from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.drafter import default_path, read_drafter
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
-from relay.speculation.heads import default_path, load_heads
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
@@ -157,9 +157,9 @@ def test_one_gguf_files_drafters_do_not_stop_its_neighbour_from_loading(toy, tmp
         write_gguf(tmp_path / f"{name}.gguf", random_model(name))
     llama, qwen2 = (open_checkpoint(tmp_path / f"{name}.gguf") for name in ("llama", "qwen2"))
 
-    load_heads(toy).save(llama, default_path(llama))
+    read_drafter(toy).save(default_path(llama))
 
-    assert load_heads(llama) is not None and load_heads(qwen2) is None
+    assert read_drafter(toy, default_path(llama)) is not None and read_drafter(qwen2) is None
 
 
 @pytest.mark.parametrize("split", ["gpt-2", "qwen2"])

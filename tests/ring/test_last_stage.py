@@ -35,7 +35,7 @@ def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tai
         0, 1, 0, text[:first], len(PROMPT), rollback=(), opening=Opening(64, sampling, len(PROMPT), PROMPT)
     )
     caught_up = Window(0, 1, first, text[first:second], given=second)
-    tail = LastStage(1, Cache(layers), Cost(0, 0), None, timeless_constraints(tiny_checkpoint()))
+    tail = LastStage(1, Cache(layers), Cost(0, 0), timeless_constraints(tiny_checkpoint()))
 
     tokens = answers(tail, layers.embed, [rebuilt, caught_up])
     for slot in range(second, len(text) - 1):

@@ -34,9 +34,11 @@ def test_a_stage_that_beats_but_does_not_compute_is_replaced(stages, stage):
 
 def test_drafters_that_do_not_match_cost_only_speed():
     def lengthen_feedback(_, loaded: Loaded) -> Loaded:
-        if late := loaded.late_head:
-            feedback = late.feedback
-            late.feedback = lambda states: feedback(states) + bytes(len(states))
+        if drafter := loaded.drafter:
+            absorb = drafter.absorb
+            drafter.absorb = lambda sequences, slots, feedback: absorb(
+                sequences, slots, feedback + bytes(len(slots))
+            )
         return loaded
 
     sim = Simulation(checkpoint=toy_checkpoint(), after_loading=lengthen_feedback)

@@ -1,4 +1,4 @@
-"""Distilling: its hand-written gradient is the loss's, and the command makes heads that serve."""
+"""Distilling: its hand-written gradient is the loss's, and the command makes a drafter that serves."""
 
 from pathlib import Path
 
@@ -11,12 +11,11 @@ from relay.backend.layers import LayerRange
 from relay.cli import app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.drafter import WEIGHT_LIMIT, read_drafter
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.distill.recipe import choose_shape
-from relay.speculation.distill.teacher import LESSON_VOCABULARY
-from relay.speculation.heads import load_heads
-from relay.speculation.shape import WEIGHT_LIMIT
+from relay.speculation.distilled import DistilledDrafter
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 
@@ -67,41 +66,38 @@ def test_a_corpus_without_text_is_refused(tmp_path: Path) -> None:
         read_corpus([tmp_path])
 
 
-def test_the_shipped_heads_are_not_overwritten_by_default() -> None:
+def test_the_shipped_drafter_is_not_overwritten_by_default() -> None:
     with pytest.raises(UserError, match="--out"):
         CliRunner().invoke(app, ["distill"], catch_exceptions=False)
 
 
-def test_a_model_too_small_for_heads_is_refused(tmp_path: Path) -> None:
+def test_a_model_too_small_for_a_drafter_is_refused(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="too small"):
-        choose_shape(open_checkpoint(write_random_checkpoint(tmp_path)).config, early_layers=1)
+        choose_shape(open_checkpoint(write_random_checkpoint(tmp_path)).config, first_layers=1)
 
 
-def test_the_shipped_heads_have_the_shape_that_the_recipe_gives() -> None:
+def test_the_shipped_drafter_has_the_shape_that_the_recipe_gives() -> None:
     toy = open_checkpoint()
-    assert load_heads(toy).shape == choose_shape(toy.config, early_layers=2)
+    assert read_drafter(toy).label.shape == choose_shape(toy.config, first_layers=2)
 
 
-def test_distill_leaves_trained_heads_where_a_worker_finds_them(tmp_path: Path) -> None:
-    folder = write_random_checkpoint(
-        tmp_path / "model", layers=7, vocabulary=LESSON_VOCABULARY + 4, context=1024
-    )
+def test_distill_leaves_a_trained_drafter_where_a_worker_finds_it(tmp_path: Path) -> None:
+    folder = write_random_checkpoint(tmp_path / "model", layers=20, width=128, vocabulary=4100, context=1024)
     (tmp_path / "corpus.txt").write_text(CORPUS)
     options = {
         "model": folder,
         "corpus": tmp_path / "corpus.txt",
         "minutes": 0.01,
         "stages": 3,
-        "processes": 1,
+        "cores": 1,
     }
 
     result = CliRunner().invoke(app, ["distill", *(f"--{name}={value}" for name, value in options.items())])
 
     assert result.exit_code == 0, result.exception
     checkpoint = open_checkpoint(folder)
-    heads = load_heads(checkpoint)
-    assert heads.early_layers == 3
-    assert heads.weights <= WEIGHT_LIMIT * checkpoint.config.weights
-    assert all(np.isfinite(tensor).all() for tensor in heads.tensors.values())
-    assert heads.tensors["early.mlps.0.down.weight"].any(), "it starts at zero"
-    heads.early(LayerRange(checkpoint, range(3), 64, extra_planes=heads.planes))
+    file = read_drafter(checkpoint)
+    assert file.label.shape.first_layers == 7
+    assert sum(tensor.size for tensor in file.tensors.values()) <= WEIGHT_LIMIT * checkpoint.config.weights
+    assert file.tensors["block0.down"].any(), "it starts at zero"
+    DistilledDrafter(file, LayerRange(checkpoint, range(7), 64, for_drafter=True))

@@ -13,8 +13,8 @@ from relay.control.joining.messages import Charter, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
 from relay.model.checkpoint import Checkpoint
+from relay.model.drafter import default_path
 from relay.options import ServingOptions
-from relay.speculation.heads import default_path
 from relay.terminal import Terminal
 
 
@@ -27,7 +27,7 @@ def write_charter(
     tensors: dict[Path, list[tuple[int, int]]] = defaultdict(list)
     for path, start, stop in checkpoint.extents(range(checkpoint.config.layers)):
         tensors[path].append((start, stop))
-    drafter = ("heads", roots["heads"]) if serving.heads else ("model", default_path(checkpoint))
+    drafter = ("drafter", roots["drafter"]) if serving.drafter else ("model", default_path(checkpoint))
 
     def named(root: str, path: Path) -> str:
         return f"{root}/{path.relative_to(roots[root].parent)}"

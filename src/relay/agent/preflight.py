@@ -7,10 +7,10 @@ from pathlib import Path
 
 from relay.errors import UserError
 from relay.gateway.keys import read_keys
-from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
+from relay.model.drafter import read_drafter
 from relay.options import ApiOptions, ServingOptions
 from relay.ring.speculation import Speculation
-from relay.speculation.heads import default_path
 from relay.terminal import Terminal
 
 
@@ -40,15 +40,22 @@ def check_serving(
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
-    if (
-        stages > 1
-        and speculation.mode == "adaptive"
-        and not (serving.heads or default_path(checkpoint).exists())
-    ):
-        tell(
-            f"{checkpoint.name} has no drafter, so only text that repeats will be sped up. "
-            f"To fit one: relay distill --model {checkpoint.path} --minutes 10"
+    if stages > 1 and speculation.mode == "adaptive":
+        tell(_about_the_drafter(checkpoint, serving.drafter))
+
+
+def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:
+    command = f"relay distill --model {checkpoint.path} --minutes"
+    try:
+        drafter, why = read_drafter(checkpoint, path), f"{checkpoint.name} has no drafter"
+    except CheckpointError as error:
+        drafter, why = None, str(error)
+    if drafter is None:
+        return (
+            f"{why}, so only text that repeats will be sped up. To fit one, even while serving: {command} 20"
         )
+    better = "" if checkpoint.path == TOY else f" For a better one: {command} {4 * drafter.label.minutes:.0f}"
+    return f"Drafter: {drafter.label.describe()}.{better}"
 
 
 def check_api(api: ApiOptions) -> None:

@@ -5,6 +5,7 @@ import math
 from relay.backend.formats import PANEL, panel_bytes
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, Config
+from relay.model.drafter import slot_words
 
 # Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
 MAX_FLOAT32_WIDTH = 128
@@ -32,10 +33,10 @@ def page_heads(config: Config, layer_count: int) -> int:
     return layer_count * config.key_heads | is_16_bit(config)
 
 
-def slot_bytes(config: Config, layer_count: int, extra_planes: int = 0) -> int:
+def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> int:
     """What one cached row takes in a range of layers: keys, values, its output and its place in the tree."""
     kv_bytes = page_heads(config, layer_count) * 2 * config.head_width * number_bytes(config)
-    return kv_bytes + row_bytes(config) + 4 * (2 + extra_planes * 2 * config.key_width)
+    return kv_bytes + row_bytes(config) + 4 * (2 + for_drafter * sum(slot_words(config)))
 
 
 def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:

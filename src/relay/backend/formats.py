@@ -1,7 +1,7 @@
 """GGUF's quantized types, taken apart into one form, and laid out again as the kernels read them.
 
 In every type a weight is `scale * (level - offset) + minimum`, with a small unsigned level. Blocks of 32
-weights share a scale and a minimum. Nothing here is rounded: packing only moves bits.
+weights share a scale and a minimum. Packing rounds nothing: it only moves bits.
 """
 
 from collections.abc import Callable
@@ -146,6 +146,14 @@ def to_floats(kind: str, raw: Bytes) -> Floats:
     else:
         weights = weights.reshape(*both.shape, -1) * both[..., None]
     return weights.reshape(len(raw), -1)
+
+
+def to_q8_0(floats: Floats) -> Bytes:
+    """For a drafter's readout, which unlike the model may be rounded."""
+    blocks = floats.reshape(len(floats), -1, BLOCK)
+    units = np.abs(blocks).max(axis=2, keepdims=True) / 127 + np.float32(1e-12)
+    parts = units.astype(np.float16).view(np.uint8), np.rint(blocks / units).astype(np.int8).view(np.uint8)
+    return np.concatenate(parts, axis=2).reshape(len(floats), -1)
 
 
 def panel_bytes(kind: str, inputs: int) -> int:

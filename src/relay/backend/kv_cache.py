@@ -4,6 +4,7 @@ A sequence takes pages as its rows reach them, and keeps them until it closes. A
 only once it has been written.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -17,6 +18,7 @@ from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
 from relay.backend.memory import reserve
 from relay.backend.pages import PagePool
 from relay.model.config import Config
+from relay.model.drafter import slot_words
 
 POISON = 0xFF  # Repeated, it is a NaN in every type.
 # Pages kept only for the prefix cache make the process grow up to the larger of these, and no further.
@@ -31,31 +33,46 @@ class _Sequence:
 
 
 class PagedCache:
-    def __init__(self, config: Config, layers: int, planes: int, capacity_slots: int, poison: bool) -> None:
+    def __init__(
+        self, config: Config, layers: int, for_drafter: bool, capacity_slots: int, poison: bool
+    ) -> None:
         """With `poison`, whatever must not be read again is filled with NaN."""
         pages = capacity_slots // PAGE_SLOTS
-        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, planes))
+        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, for_drafter))
         self.pool = PagePool(pages, thrifty_from=max(int(IDLE_SHARE * pages), affordable))
         part = PAGE_SLOTS * config.head_width
+        key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
             kv=reserve((pages, page_heads(config, layers), 2, part * number_bytes(config)), np.uint8),
             outputs=reserve((pages, PAGE_SLOTS, row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
-            planes=reserve((pages, planes, config.key_heads, 2, part), np.float32),
+            drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
+            drafter_values=reserve((pages, PAGE_SLOTS, value_words), np.float32),
             lags=reserve((pages, PAGE_SLOTS), np.int32),
             backs=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
         )
-        # What travels with a page, each as `[page, bytes]`.
-        self._contents: list[Bytes] = [
-            part.view(np.uint8).reshape(pages, -1 if pages else 0)
-            for part in (self.slots.kv, self.slots.outputs, self.slots.planes)
-        ]
         self.furthest_slot = 0  # No sequence has ever held one beyond it.
         self._poison = poison
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
         self._held_slots: Ints = np.zeros(1, np.int32)  # By sequence, so that a step is checked at once.
+
+    @property
+    def _contents(self) -> list[Bytes]:
+        """What travels with a page, each as `[page, bytes]`."""
+        parts = self.slots.kv, self.slots.outputs, self.slots.drafter_keys, self.slots.drafter_values
+        return [
+            part.view(np.uint8).reshape(len(part), math.prod(part.shape[1:]) * part.itemsize)
+            for part in parts
+        ]
+
+    def forget_drafter_memory(self) -> None:
+        """What one drafter wrote would mislead the next."""
+        keys, values = (
+            reserve(x.shape, np.float32) for x in (self.slots.drafter_keys, self.slots.drafter_values)
+        )
+        self.slots = self.slots._replace(drafter_keys=keys, drafter_values=values)
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         sequence = self._closed.pop() if self._closed else len(self._open)
@@ -102,11 +119,13 @@ class PagedCache:
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         found = [(key, page) for key in keys if (page := self.pool.find(key)) is not None]
-        parts = (part[page].data for _, page in found for part in self._contents)
+        contents = self._contents
+        parts = (part[page].data for _, page in found for part in contents)
         return [key for key, _ in found], b"".join(parts)
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
-        *edges, page_bytes = np.cumsum([part.shape[1] for part in self._contents]).tolist()
+        parts = self._contents
+        *edges, page_bytes = np.cumsum([part.shape[1] for part in parts]).tolist()
         if len(contents) != len(keys) * page_bytes:
             raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {page_bytes}")
         pages = np.frombuffer(contents, np.uint8).reshape(-1, page_bytes)
@@ -116,7 +135,7 @@ class PagedCache:
                 held += cached
             elif self.pool.used < self.pool.capacity:
                 page = self.pool.take()
-                for part, piece in zip(self._contents, np.split(imported, edges), strict=True):
+                for part, piece in zip(parts, np.split(imported, edges), strict=True):
                     part[page] = piece
                 self.slots.lags[page] = 0
                 self.pool.name(page, key)
@@ -152,11 +171,10 @@ class PagedCache:
     def _spoil_from(self, sequence: int, slot: int) -> None:
         index, offset = divmod(slot, PAGE_SLOTS)
         for page in self._open[sequence].pages[index:]:
-            planes = self.slots.planes[page].view(np.uint8)
-            by_head = planes.reshape(-1, *planes.shape[2:])
-            for heads, size in ((self.slots.kv[page], self.slots.number_bytes), (by_head, 4)):
-                width = heads.shape[2] // (PAGE_SLOTS * size)
-                heads[:, VALUES, offset * width * size :] = POISON
-                heads[:, KEYS].reshape(-1, width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+            heads, size = self.slots.kv[page], self.slots.number_bytes
+            width = heads.shape[2] // (PAGE_SLOTS * size)
+            heads[:, VALUES, offset * width * size :] = POISON
+            heads[:, KEYS].reshape(-1, width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+            self.slots.drafter_keys[page, :, offset:] = self.slots.drafter_values[page, offset:] = np.nan
             self.slots.outputs[page, offset:] = POISON
             offset = 0

@@ -27,7 +27,7 @@ MAX_ROWS_AT_ONCE = 512  # This bounds a step's scratch memory. More would be no 
 class LayerRange:
     """See `Layers` for what each method promises.
 
-    The cache's `extra_planes` are for a drafter to write and attend over.
+    If it is `for_drafter`, each slot of its KV cache has room for a drafter's memory too.
     """
 
     def __init__(
@@ -36,18 +36,18 @@ class LayerRange:
         layers: range,
         capacity_slots: int,
         *,
-        extra_planes: int = 0,
+        for_drafter: bool = False,
         poison: bool = False,
         processor: Processor = NATIVE,
     ) -> None:
         config = checkpoint.config
         assert 0 <= layers.start < layers.stop <= config.layers and layers.step == 1, layers
-        self.checkpoint, self.layers = checkpoint, layers
+        self.checkpoint, self.layers, self.for_drafter = checkpoint, layers, for_drafter
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
         self.weights, self._matrices = load_weights(checkpoint, layers, processor)
-        self.cache = PagedCache(config, len(layers), extra_planes, capacity_slots, poison)
+        self.cache = PagedCache(config, len(layers), for_drafter, capacity_slots, poison)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor = processor
         # The ends of the model need these, and must not wait for the disk in their first step.

@@ -35,7 +35,7 @@ def bench(
     gateways: Annotated[int, Option(min=1, help="Of each cluster.")] = 1,
     standby: options.Standby = False,
     model: options.Model = None,
-    heads: options.Heads = None,
+    drafter: options.Drafter = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
     packets: Annotated[
@@ -68,7 +68,7 @@ def bench(
             )
         target, profile, speculation = Gateways.at(url, api_key, api_keys), ["url"], ["served"]
     else:
-        target = Options(model=model, heads=heads, rings=rings, gateways=gateways, standby=standby)
+        target = Options(model=model, drafter=drafter, rings=rings, gateways=gateways, standby=standby)
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     oracle = prepared_oracle(model, [r for load in loads.values() for r in load.requests], reference)
     out = out or Path("results", time.strftime("bench-%Y%m%d-%H%M%S"))

@@ -44,7 +44,7 @@ def chaos(
     rings: options.Rings = 1,
     standby: options.Standby = False,
     model: options.Model = None,
-    heads: options.Heads = None,
+    drafter: options.Drafter = None,
     reference: load_options.Reference = None,
     out: load_options.Out = None,
 ) -> None:
@@ -76,7 +76,7 @@ def chaos(
         profile=profile,
         speculation=speculation,
         model=model,
-        heads=heads,
+        drafter=drafter,
         rings=rings,
         standby=standby,
         stages=STAGES,

@@ -1,10 +1,11 @@
-"""`relay distill`: fit drafters to a model."""
+"""`relay distill`: fit a drafter to a model."""
 
 import importlib.util
-import math
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,51 +16,68 @@ from relay.errors import UserError
 
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint
-    from relay.speculation.distill.recipe import Fit, Job
+
+LINE_EVERY_S = 30.0  # Where there is no terminal to draw a bar on.
 
 
 def distill(
     model: options.Model = None,
-    out: Annotated[Path | None, typer.Option(help="By default beside the model, where workers look.")] = None,
-    minutes: Annotated[float, typer.Option(min=0.01, help="About how long to take.")] = 60,
+    minutes: Annotated[float, typer.Option(min=0.01, help="About how long to take.")] = 20,
     stages: Annotated[int, typer.Option(min=2, help="How many stages the model will be split into.")] = 4,
     corpus: Annotated[
         list[Path] | None,
-        typer.Option(exists=True, help="Text to take prompts from. By default, Python code."),
+        typer.Option(
+            exists=True, help="Files or folders of your own to learn from.", show_default="Python's code"
+        ),
     ] = None,
-    resume: Annotated[Path | None, typer.Option(help="Heads to train further, on fresh samples.")] = None,
-    processes: options.Processes = None,
+    out: Annotated[Path | None, typer.Option(help="By default beside the model, where workers look.")] = None,
+    cores: Annotated[int | None, typer.Option(min=1, show_default="all")] = None,
 ) -> None:
-    """Fit drafters to a model, on text that it writes itself. Needs gigabytes of temporary files."""
+    """Fit a drafter to a model. A cluster that serves the model takes it up at once.
+
+    The model runs split into stages, so no process holds all of it. Its samples take gigabytes in TMPDIR.
+    """
     if model is None and out is None:
-        raise UserError(
-            "give --model; or --out, to fit heads to the toy without replacing those it ships with"
-        )
+        raise UserError("give --model; or --out, to fit a drafter to the toy without replacing its own")
     if importlib.util.find_spec("torch") is None:
         raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
+    end_s = time.monotonic() + 60 * minutes
 
-    from relay.backend.cores import cores
+    from relay.backend.cores import cores as all_cores
     from relay.model.checkpoint import open_checkpoint
-    from relay.speculation.distill.corpus import read_corpus
-    from relay.speculation.distill.recipe import Job, choose_shape
-    from relay.speculation.heads import default_path, load_heads
+    from relay.model.drafter import default_path
+    from relay.speculation.distill import recipe
+    from relay.speculation.distill.corpus import Prompts, read_corpus
+    from relay.worker.warm import warm
 
-    checkpoint = open_checkpoint(model)
-    config, out = checkpoint.config, out or default_path(checkpoint)
-    if stages > config.layers:
-        raise UserError(f"{config.layers} layers cannot fill {stages} stages")
-    _check_writable(out)
-    resumed = load_heads(checkpoint, resume) if resume else None
-    shape = resumed.shape if resumed else choose_shape(config, early_layers=math.ceil(config.layers / stages))
-    with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder:
-        job = Job(checkpoint.path, shape, Path(folder), 60 * minutes, processes or cores(), resumed)
-        fit = _run(job, read_corpus(corpus or []), _chat_turn(checkpoint))
-    fit.heads.save(checkpoint, out)
-    typer.echo(
-        f"{out}: {fit.heads.weights:,} weights, {fit.heads.weights / config.weights:.1%} of the model's"
+    checkpoint, cores = open_checkpoint(model), cores or all_cores()
+    config, out, split = (
+        checkpoint.config,
+        out or default_path(checkpoint),
+        _default_split(checkpoint, stages),
     )
-    typer.echo(
-        f"hit rate on held-out samples: early head {fit.early_hit_rate:.2f}, late {fit.late_hit_rate:.2f}"
+    _check_writable(out)
+    shape = recipe.choose_shape(config, first_layers=len(split[0]))
+    prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), _chat_turn(checkpoint))
+    warm()  # Or each process would compile the kernels for itself.
+    with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
+        job = recipe.Job(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
+        drafter = recipe.distill(job, recipe.local_teachers(checkpoint, split, cores), prompts, report)
+    drafter.save(out)
+    weights = shape.weights(config)
+    typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
+    typer.echo(f"After {shape.first_layers} layers, its held-out hit rate is {drafter.label.hit_rate:.3f}.")
+
+
+def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
+    from relay.control.planner.footprint import footprint_of
+    from relay.control.planner.settings import Settings
+    from relay.control.planner.sizing import default_split
+
+    if stages > (layers := checkpoint.config.layers):
+        raise UserError(f"{layers} layers cannot fill {stages} stages")
+    return default_split(
+        Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint_of(checkpoint))
     )
 
 
@@ -85,20 +103,23 @@ def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     return template.render([Message(role="user", content=REQUEST)], add_generation_prompt=True)
 
 
-def _run(job: "Job", corpus: str, chat: str | None) -> "Fit":
+@contextmanager
+def _progress(end_s: float) -> Iterator[Callable[[str], None]]:
     from rich.console import Console
-    from rich.progress import BarColumn, Progress, TimeElapsedColumn
+    from rich.progress import BarColumn, Progress
 
-    from relay.speculation.distill import recipe
-
-    with Progress(
-        "{task.description}", BarColumn(), TimeElapsedColumn(), console=Console(stderr=True)
-    ) as bar:
-        task, started_s = bar.add_task("starting", total=job.seconds), time.monotonic()
+    console, began_s = Console(stderr=True, highlight=False), time.monotonic()
+    line_s = began_s + LINE_EVERY_S
+    with Progress(BarColumn(), "{task.description}", console=console, disable=not console.is_terminal) as bar:
+        task = bar.add_task("starting", total=max(end_s - began_s, 1))
 
         def report(news: str) -> None:
-            bar.update(
-                task, description=news, completed=min(time.monotonic() - started_s, 0.99 * job.seconds)
-            )
+            nonlocal line_s
+            now_s = time.monotonic()
+            line = f"{max(end_s - now_s, 0) / 60:.1f} minutes left: {news}"
+            bar.update(task, description=line, completed=now_s - began_s)
+            if bar.disable and now_s >= line_s:
+                line_s = now_s + LINE_EVERY_S
+                console.out(line)
 
-        return recipe.distill(job, corpus, chat, report)
+        yield report

@@ -53,6 +53,7 @@ def gateway(
         rings=rings,
         standby=serving.standby,
         sites=tuple(filter(None, sites.split(","))),
+        drafter=serving.drafter,
         stall_s=serving.stall_s,
         suspect_after_s=serving.suspect_after_s,
     )

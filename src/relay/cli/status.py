@@ -41,6 +41,8 @@ def status(
     console.print(f"[bold]{cluster.model}[/] is {readiness}. Streams recovered here: {cluster.recoveries}.")
     if cluster.problem:
         console.print(f"Why: {cluster.problem}", markup=False)
+    for drafter in sorted({ring.report["drafter"] for ring in cluster.rings if ring.report}):
+        console.print(f"Drafter: {drafter}.", markup=False)
     console.print(_ring_table(cluster), _node_table(cluster))
 
 

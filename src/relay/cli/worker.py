@@ -52,7 +52,7 @@ def worker(
         datagrams=not serving.tcp_only,
         model=model,
         replica=replica,
-        heads=serving.heads,
+        drafter=serving.drafter,
         speculation=mode,
         layer_cost=Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),

@@ -28,6 +28,7 @@ from relay.gateway.interface import Problem, Progress, Reason, StreamError
 from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
 from relay.model.checkpoint import Checkpoint
+from relay.model.drafter import fitted_layers
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, RingStatus
 from relay.transport.tls import Credentials
@@ -50,6 +51,7 @@ class GatewaySettings:
     sites: tuple[str, ...]
     stall_s: float
     suspect_after_s: float
+    drafter: Path | None = None
 
 
 class Reader:
@@ -231,4 +233,5 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         standby=settings.standby,
         sites=settings.sites,
         footprint=footprint_of(checkpoint),
+        first_stage_layers=fitted_layers(checkpoint, settings.drafter),
     )

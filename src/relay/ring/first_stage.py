@@ -53,9 +53,9 @@ class FirstStage:
         now_s: float,
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
-        policy = speculation.policy(drafter, cache.layers.count)
-        self._scheduler = Scheduler(cache, costs, capacity_pages, policy, constraints, now_s)
-        self._runner = ModelRunner(cache, drafter if policy else None)
+        self._speculation = speculation
+        self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
+        self.use_drafter(drafter)
         self._gauge = Gauge(costs[0])
         self._running: _Running | None = None
         self._sent_s = self._roster_s = now_s - ROSTER_S
@@ -65,6 +65,12 @@ class FirstStage:
     @property
     def wake_s(self) -> float:
         return min(self._tick_s, self._retry_s)
+
+    def use_drafter(self, drafter: Drafter | None) -> None:
+        """From the next step on. Drafts in flight stay, whoever made them."""
+        self._scheduler.policy = self._speculation.policy(drafter, self._cache.layers.count)
+        self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
+        self._drafter_description = self._speculation.describe(drafter)
 
     def submit(self, gateway: GatewayId, submit: Submit, now_s: float) -> list[Effect]:
         check_submit(submit, self._cache.layers)
@@ -160,4 +166,5 @@ class FirstStage:
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
             loads=budget.loads,
             tally=copy(scheduler.tally),
+            drafter=self._drafter_description,
         )

@@ -4,18 +4,15 @@ from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken
 from relay.ring.later_stage import LaterStage
-from relay.ring.machine import Effect, Forward, Step
+from relay.ring.machine import Effect, Forward, Step, Work
 from relay.ring.messages import Cost
 from relay.ring.verifier import Judgement, Verifier
-from relay.speculation.interface import LateHead
 
 
 class LastStage(LaterStage):
-    def __init__(
-        self, generation: int, cache: Cache, cost: Cost, late_head: LateHead | None, constraints: Constraints
-    ) -> None:
+    def __init__(self, generation: int, cache: Cache, cost: Cost, constraints: Constraints) -> None:
         super().__init__(generation, cache, cost)
-        self._judge = Verifier(cache, late_head, constraints)
+        self._judge = Verifier(cache, constraints)
         self._running: tuple[Taken, Judgement, Ran, float] | None = None
 
     def step(self, now_s: float) -> Step | None:
@@ -34,7 +31,7 @@ class LastStage(LaterStage):
         ran = self._cache.run(rows, taken.states(layers)[sources])
         judgement = self._judge.judge(ran.outputs)
         self._running = taken, judgement, ran, now_s
-        return Step(judgement.work.plus(layers.count, len(ran.computed)))
+        return Step(Work().plus(layers.count, len(ran.computed)))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running

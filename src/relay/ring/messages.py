@@ -132,11 +132,11 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):
-    """Slots that the tail found to be on the true path."""
+    """A row on the true path, whose final state is in the feedback."""
 
     sequence: Id
     epoch: Count
-    slots: Tokens
+    slot: Count
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -270,3 +270,4 @@ class RingStatus(Struct, frozen=True, tag=True):
     longest_step_s: Seconds = 0  # That a healthy stage may take. Gateways' patience is a multiple of it.
     loads: tuple[Load, ...] = ()
     tally: Tally = field(default_factory=Tally)
+    drafter: Annotated[str, Meta(max_length=500)] = ""  # Where its drafts come from, for people.

@@ -67,21 +67,14 @@ class ModelRunner:
         Feedback names slots, which mean nothing once their epoch is over. Pages that were found in the
         prefix cache got their feedback from the sequence that wrote them.
         """
-        handles: list[int] = []
-        slots: list[int] = []
-        kept: list[int] = []
-        count = 0
-        for verified in verdicts.verified:
-            track = self._cache.tracks.get(verified.sequence)
-            if track and track.epoch == verified.epoch:
-                for index, slot in enumerate(verified.slots, count):
-                    if track.found_slots <= slot < track.length:
-                        handles.append(track.handle)
-                        slots.append(slot)
-                        kept.append(index)
-            count += len(verified.slots)
+        tracks, kept = self._cache.tracks, []
+        for index, verified in enumerate(verdicts.verified):
+            track = tracks.get(verified.sequence)
+            if track and track.epoch == verified.epoch and track.found_slots <= verified.slot < track.length:
+                kept.append((index, track.handle, verified.slot))
         if not kept or not self._drafter:
             return
-        with suppress(ValueError):  # The last stage has another drafter, which may cost speed and no more.
-            feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(count, -1)[kept].tobytes()
-            self._drafter.absorb(np.array(handles, np.int32), np.array(slots, np.int32), feedback)
+        indices, handles, slots = np.array(kept, np.int32).T
+        with suppress(ValueError):  # Feedback that makes no sense may cost speed, and no more.
+            feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(len(verdicts.verified), -1)
+            self._drafter.absorb(handles, slots, feedback[indices].tobytes())

@@ -70,7 +70,7 @@ class Scheduler:
         self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
         self.kv, self.preempted = KvBudget(capacity_pages), Preempted()
         self._cache = cache
-        self._policy, self._forest = policy, Forest(constraints)
+        self.policy, self._forest = policy, Forest(constraints)
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
@@ -111,7 +111,7 @@ class Scheduler:
         self.tally.prompt_rows += len(sequence.text)
         self.tally.cached_rows += held
         self.queue.add(sequence, now_s)
-        if self._policy and sequence.job.speculate:
+        if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _stream(sequence))
         self._grow(sequence)
         return True
@@ -177,7 +177,7 @@ class Scheduler:
     def _plan_drafts(
         self, roots: dict[int, int], room: int, committed_rows: int, waiting_rows: int, now_s: float
     ) -> DraftPlan:
-        if not self._policy:
+        if not self.policy:
             return DraftPlan()
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
@@ -195,7 +195,7 @@ class Scheduler:
             now_s,
         )
         self._forest.begin_step(roots, now_s)
-        return self._policy.plan(self._forest, conditions)
+        return self.policy.plan(self._forest, conditions)
 
     def _cut_window(self, sequence: Sequence, committed: int, drafting: DraftPlan, now_s: float) -> Window:
         sequence.last_serial = self.budget.serial + 1

@@ -10,7 +10,7 @@ from relay.ring.verifier import Verifier
 
 class Solo:
     def __init__(self, head: FirstStage, cache: Cache, constraints: Constraints) -> None:
-        self._head, self._cache, self._judge = head, cache, Verifier(cache, None, constraints)
+        self._head, self._cache, self._judge = head, cache, Verifier(cache, constraints)
 
     @property
     def wake_s(self) -> float:

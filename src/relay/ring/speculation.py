@@ -7,6 +7,7 @@ from relay.speculation.interface import Drafter
 from relay.speculation.tree.budget import DraftBudget, DraftPolicy, FixedDepth
 
 MAX_FIXED_DEPTH = 64
+NO_DRAFTER = "n-grams only. For twice the speed, run `relay distill --model MODEL --minutes 20`"
 
 
 class Speculation(NamedTuple):
@@ -20,6 +21,11 @@ class Speculation(NamedTuple):
         if self.mode == "off":
             return None
         return DraftBudget(drafter.draft_share / layers if drafter else None)
+
+    def describe(self, drafter: Drafter | None) -> str:
+        if self.mode != "adaptive":
+            return "none, as speculation is off" if self.mode == "off" else "n-grams, at a fixed depth"
+        return drafter.description if drafter else NO_DRAFTER
 
     @classmethod
     def parse(cls, text: str) -> "Speculation":

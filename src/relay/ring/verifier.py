@@ -8,17 +8,12 @@ from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import numpy as np
-
 from relay.backend.constraint import Constraint, Constraints
+from relay.backend.drafter.feedback import encode_feedback
 from relay.backend.grammar import GrammarError
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.ring.cache import Cache
-from relay.ring.machine import Work
 from relay.ring.messages import Batch, Gap, Load, Opening, Tokens, Verdict, Verdicts, Verified, Window
-from relay.speculation.interface import LateHead
-
-LATE_DRAFTS = 2
 
 
 @dataclass(slots=True, eq=False)
@@ -48,11 +43,10 @@ class Judgement(NamedTuple):
     feedback: bytes
     spoiled: tuple[int, ...]
     too_costly: tuple[int, ...]
-    work: Work
 
     def message(self, batch: Batch, gaps: tuple[Gap, ...], loads: tuple[Load, ...]) -> Verdicts:
         """In answer to `batch`, and to any that were merged with it."""
-        verdicts, verified, feedback, spoiled, too_costly, _ = self
+        verdicts, verified, feedback, spoiled, too_costly = self
         return Verdicts(
             batch.generation, batch.serial, verdicts, verified, feedback, gaps, loads, spoiled, too_costly
         )
@@ -61,9 +55,9 @@ class Judgement(NamedTuple):
 class Verifier:
     """For each step: `sift` every window, run the rows that it names, then `judge` their outputs."""
 
-    def __init__(self, cache: Cache, late_head: LateHead | None, constraints: Constraints) -> None:
+    def __init__(self, cache: Cache, constraints: Constraints) -> None:
         self._constraints = constraints
-        self._layers, self._soundness, self._late_head = cache.layers, cache.soundness, late_head
+        self._layers, self._soundness = cache.layers, cache.soundness
         self._cases: dict[int, _Case] = {}
         self._begin_step()
 
@@ -72,7 +66,7 @@ class Verifier:
         self._too_costly: list[int] = []
         self._rows: list[_Row] = []  # Those to sample at.
         self._draws: list[Draw] = []
-        self._fed: list[tuple[Window, range, range]] = []  # Slots known to be true, and their indices.
+        self._fed: list[_Row] = []  # True rows whose final states go back to the drafter.
 
     def keep_only(self, sequences: Container[int]) -> None:
         self._cases = {sequence: case for sequence, case in self._cases.items() if sequence in sequences}
@@ -103,8 +97,6 @@ class Verifier:
         case.awaited = None
         if case.opening.sampling.reads_history:
             case.text[window.start : stop] = window.tokens[:count]
-        if window.wants_feedback:
-            self._fed.append((window, range(window.start, stop), range(self._count, self._count + count)))
         self._count += count
         if stop == window.given:
             del case.text[stop:]
@@ -163,14 +155,11 @@ class Verifier:
                 spoiled |= {self._rows[number].window.sequence for number in error.rows}
                 self._drop(spoiled)
         runs = self._accept(tokens)
-        drafts = self._draft_after([run[-1] for run in runs], states, tokens)
-        verdicts = tuple(self._verdict(run, tokens, logprobs, drafts.get(run[-1], ())) for run in runs)
-        verified, feedback, work = self._feed_back(outputs)
-        if self._late_head:
-            work = work.plus(self._late_head.draft_share, len(drafts))
+        verdicts = tuple(self._verdict(run, tokens, logprobs) for run in runs)
+        verified, feedback = self._feed_back(outputs)
         too_costly = tuple(self._too_costly)
         self._begin_step()
-        return Judgement(verdicts, verified, feedback, tuple(spoiled), too_costly, work)
+        return Judgement(verdicts, verified, feedback, tuple(spoiled), too_costly)
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._soundness.sample(self._layers, states, self._draws) if self._rows else ([], [])
@@ -179,7 +168,6 @@ class Verifier:
         """Sample none of these sequences' rows."""
         kept = [number for number, row in enumerate(self._rows) if row.window.sequence not in sequences]
         self._rows, self._draws = [self._rows[n] for n in kept], [self._draws[n] for n in kept]
-        self._fed = [each for each in self._fed if each[0].sequence not in sequences]
         for sequence in sequences:
             self._cases[sequence].open_rows.clear()
 
@@ -199,51 +187,18 @@ class Verifier:
             case.awaited, case.position = (row.slot, token), draw.position
             if case.text:
                 case.text[draw.position :] = [token]
-            if row.claim and row.window.wants_feedback:
-                self._fed.append(
-                    (row.window, range(row.slot, row.slot + 1), range(row.output, row.output + 1))
-                )
+            if row.window.wants_feedback:
+                self._fed.append(row)
         return runs
 
-    def _verdict(
-        self,
-        run: list[int],
-        tokens: list[int],
-        logprobs: list[Logprobs | None],
-        drafts: tuple[tuple[int, float], ...],
-    ) -> Verdict:
+    def _verdict(self, run: list[int], tokens: list[int], logprobs: list[Logprobs | None]) -> Verdict:
         return Verdict(
             self._rows[run[0]].window.sequence,
             self._draws[run[0]].position,
             tuple([tokens[number] for number in run]),
             tuple([found for number in run if (found := logprobs[number])]),
-            drafts,
         )
 
-    def _draft_after(
-        self, numbers: list[int], states: Floats, tokens: list[int]
-    ) -> dict[int, tuple[tuple[int, float], ...]]:
-        numbers = [number for number in numbers if self._rows[number].window.wants_draft]
-        if not self._late_head or not numbers:
-            return {}
-        draws = [Draw(self._draws[n].sampling, self._draws[n].position + 1) for n in numbers]
-        choices = self._late_head.draft(
-            states[numbers], np.array([tokens[n] for n in numbers], np.int32), draws
-        )
-        chances = np.nan_to_num(choices.chances[:, :LATE_DRAFTS]).clip(0, 1).tolist()
-        return {
-            number: tuple(zip(drafted, chance, strict=True))
-            for number, drafted, chance in zip(
-                numbers, choices.tokens[:, :LATE_DRAFTS].tolist(), chances, strict=True
-            )
-        }
-
-    def _feed_back(self, outputs: Floats) -> tuple[tuple[Verified, ...], bytes, Work]:
-        if not self._late_head or not self._fed:
-            return (), b"", Work()
-        verified = tuple(
-            Verified(window.sequence, window.epoch, tuple(slots)) for window, slots, _ in self._fed
-        )
-        indices = [index for _, _, indices in self._fed for index in indices]
-        feedback = self._late_head.feedback(outputs[indices])
-        return verified, feedback, Work().plus(self._late_head.feedback_share, len(indices))
+    def _feed_back(self, outputs: Floats) -> tuple[tuple[Verified, ...], bytes]:
+        verified = tuple(Verified(row.window.sequence, row.window.epoch, row.slot) for row in self._fed)
+        return verified, encode_feedback(outputs[[row.output for row in self._fed]]) if verified else b""

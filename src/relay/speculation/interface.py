@@ -1,7 +1,7 @@
 """All that the ring knows of the drafters.
 
 Nothing here can change an answer: a bad draft costs a row, and that is all. Drafts use the
-request's own sampling noise, so a head that knew the model's logits would never miss.
+request's own sampling noise, so a drafter that knew the model's logits would never miss.
 """
 
 from collections.abc import Sequence
@@ -11,7 +11,6 @@ from relay.backend.interface import Draw, Floats, Ints, Rows
 
 CHOICES = 4
 MAX_AHEAD = 3
-MAX_PLANES = 2  # That the early head adds to its stage's cache: its memory's, and one for hindsight.
 
 
 class Hints(NamedTuple):
@@ -40,6 +39,10 @@ class Drafter(Protocol):
     """Drafts the token after a row from the first stage's output. Its memory lives in the stage's pages."""
 
     @property
+    def description(self) -> str:
+        """For `relay status`."""
+
+    @property
     def note_share(self) -> float:
         """The share of one layer's weights that `note` runs."""
 
@@ -54,25 +57,7 @@ class Drafter(Protocol):
         """Instead of `note`, at no cost: later drafts do without these rows."""
 
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        """Add the tail's feedback to the memory of these slots. Raises ValueError if the size is wrong."""
+        """Learn from the last stage's feedback on these slots. Raises ValueError if the size is wrong."""
 
     def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
         """Draft after some of the rows just noted."""
-
-
-class LateHead(Protocol):
-    """Works on the last stage's output."""
-
-    @property
-    def feedback_share(self) -> float:
-        """The share of one layer's weights that `feedback` runs."""
-
-    @property
-    def draft_share(self) -> float:
-        """The share of one layer's weights that `draft` runs."""
-
-    def feedback(self, states: Floats) -> bytes:
-        """What the early head should learn from these verified rows: the same number of bytes for each."""
-
-    def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
-        """Draft the token after the one just drawn from each state."""

@@ -6,12 +6,15 @@ import queue
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 
 from relay.control.wire import ToStage
+from relay.model.drafter import DrafterFile
 from relay.ring.machine import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.worker.assignment import Assignment, Shard
+from relay.worker.loading import Loaded, drafter_for
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
@@ -50,6 +53,19 @@ class Engine:
             self._occupant.assign(assignment, time.monotonic())
 
         self._inbox.put(take_seat)
+
+    async def change_drafter(self, file: DrafterFile) -> None:
+        """The drafter is built in another thread, so that no step waits for it."""
+        asked = Future[Loaded | None]()
+        self._inbox.put(lambda: asked.set_result(self._occupant.loaded))  # After any load that is under way.
+        loaded = await asyncio.shield(asyncio.wrap_future(asked))
+        if loaded and (drafter := await asyncio.to_thread(drafter_for, loaded.layers, file)):
+
+            def change() -> None:
+                drafter.forget()
+                self._occupant.change_drafter(Loaded(loaded.layers, drafter))
+
+            self._inbox.put(change)
 
     def deliver(self, message: ToStage, source: GatewayId) -> None:
         arrived_s, size = time.monotonic(), message_bytes(message)

@@ -1,4 +1,4 @@
-"""Loads what a seat needs: its layers, and the drafter that belongs at its end of the model."""
+"""Loads what a seat needs: its layers, and on the first stage the drafter."""
 
 import time
 from typing import NamedTuple
@@ -9,9 +9,10 @@ from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
 from relay.model.checkpoint import Checkpoint
+from relay.model.drafter import DrafterFile
 from relay.ring.messages import Cost
-from relay.speculation.heads import Heads
-from relay.speculation.interface import Drafter, LateHead
+from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.interface import Drafter
 
 _TIMED_ROWS = 128
 _TIMINGS = 5
@@ -19,21 +20,30 @@ _TIMINGS = 5
 
 class Loaded(NamedTuple):
     layers: Layers
-    early_head: Drafter | None = None
-    late_head: LateHead | None = None
+    drafter: Drafter | None = None
 
 
 def load(
-    checkpoint: Checkpoint, heads: Heads | None, layers: range, capacity_pages: int, *, poison: bool = False
+    checkpoint: Checkpoint,
+    file: DrafterFile | None,
+    layers: range,
+    capacity_pages: int,
+    *,
+    drafting: bool = True,
+    poison: bool = False,
 ) -> Loaded:
-    last = layers.stop == checkpoint.config.layers
-    late = heads if last and layers.start > 0 else None  # A ring of one has no trips to save.
-    # The early head reads the output of the layers that it was fitted to, and is of no use after others.
-    early = heads if heads and not last and layers == range(heads.early_layers) else None
-    planes = early.planes if early else 0
-    checkpoint.supply(checkpoint.extents(layers, ends=bool(early or late)))
-    loaded = LayerRange(checkpoint, layers, capacity_pages * PAGE_SLOTS, extra_planes=planes, poison=poison)
-    return Loaded(loaded, early.early(loaded) if early else None, late.late(loaded) if late else None)
+    """If `drafting`, a first stage keeps room for a drafter even without a `file`, since one may yet come."""
+    for_drafter = drafting and layers.start == 0 and layers.stop < checkpoint.config.layers
+    checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
+    loaded = LayerRange(
+        checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, poison=poison
+    )
+    return Loaded(loaded, drafter_for(loaded, file) if file else None)
+
+
+def drafter_for(layers: Layers, file: DrafterFile) -> DistilledDrafter | None:
+    """None if these layers are not a first stage that drafts. It leaves them alone, so any thread may ask."""
+    return DistilledDrafter(file, layers) if isinstance(layers, LayerRange) and layers.for_drafter else None
 
 
 def time_one_layer(checkpoint: Checkpoint) -> Cost:

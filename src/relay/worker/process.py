@@ -8,7 +8,6 @@ import signal
 import sys
 import time
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -29,14 +28,14 @@ from relay.errors import UserError
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.ring.messages import Cost
 from relay.ring.speculation import Speculation
-from relay.speculation.heads import load_heads
 from relay.transport.connection import listen
 from relay.transport.tls import Credentials
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Caller, Callers
 from relay.worker.dispatcher import Dispatcher
+from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
-from relay.worker.loading import load, time_one_layer
+from relay.worker.loading import Loaded, load, time_one_layer
 from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
 from relay.worker.warm import warm
@@ -63,7 +62,7 @@ class WorkerSettings:
     datagrams: bool
     model: Path | None
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
-    heads: Path | None
+    drafter: Path | None
     speculation: Speculation
     layer_cost: Cost  # The least that a layer takes, to stand in for a larger model.
     threads: int
@@ -78,7 +77,7 @@ async def serve(settings: WorkerSettings) -> None:
     checkpoint = (
         open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
     )
-    heads = None if settings.speculation.mode == "off" else load_heads(checkpoint, settings.heads)
+    watch = DrafterWatch(checkpoint, settings.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.layer_cost
     member = Member(
@@ -90,12 +89,18 @@ async def serve(settings: WorkerSettings) -> None:
         memory_bytes=settings.memory_bytes,
     )
     constraints = Constraints(grammars_of(checkpoint), Clocks(time.monotonic, time.thread_time))
-    occupant = StageRunner(partial(load, checkpoint, heads), settings.speculation, least, constraints)
+
+    def load_layers(layers: range, capacity_pages: int) -> Loaded:
+        return load(
+            checkpoint, watch.file, layers, capacity_pages, drafting=settings.speculation.mode == "adaptive"
+        )
+
+    occupant = StageRunner(load_layers, settings.speculation, least, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
     try:
-        await Worker(settings, credentials, member, occupant, checkpoint.config).run()
+        await Worker(settings, credentials, member, occupant, checkpoint.config).run(watch)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
@@ -137,7 +142,7 @@ class Worker:
         )
         self._stopping = asyncio.Event()
 
-    async def run(self) -> None:
+    async def run(self, watch: DrafterWatch) -> None:
         settings = self._settings
         try:
             server = await listen(
@@ -167,6 +172,7 @@ class Worker:
                 self._membership.run(),
                 self._beat(),
                 surveying,
+                watch.run(self.engine.change_drafter),
                 self._credentials.keep_fresh(),
             )
             tasks = [group.create_task(chore) for chore in chores]

@@ -66,6 +66,13 @@ class StageRunner:
         assert self._cache
         self._mirror = Mirror(self._cache, assignment.seat.layers, now_s) if assignment.seat.twin else None
 
+    def change_drafter(self, loaded: Loaded) -> None:
+        """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
+        if self.loaded and self.loaded.layers is loaded.layers:
+            self.loaded = loaded
+            if self._head:
+                self._head.use_drafter(loaded.drafter)
+
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
@@ -77,7 +84,7 @@ class StageRunner:
         cache = self._cache = Cache(self.loaded.layers, self.soundness)
         if assignment.stage == 0:
             costs = [seat.cost for seat in plan.seats]
-            speculation, drafter = self._speculation, self.loaded.early_head
+            speculation, drafter = self._speculation, self.loaded.drafter
             self._head = FirstStage(
                 plan.ring,
                 plan.generation,
@@ -91,7 +98,7 @@ class StageRunner:
             )
             self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache, self._constraints)
         elif assignment.stage == len(plan.seats) - 1:
-            self._machine = LastStage(plan.generation, cache, cost, self.loaded.late_head, self._constraints)
+            self._machine = LastStage(plan.generation, cache, cost, self._constraints)
         else:
             self._machine = Stage(plan.generation, cache, cost)
 

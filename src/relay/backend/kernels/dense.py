@@ -1,7 +1,7 @@
-"""Small networks in float32, such as a drafter's: matrix products, norms and the gate.
+"""Small networks in float32, such as a drafter's: matrix products and norms.
 
 Each output of a product is one chain of fused multiply-adds in the order of the inputs, so
-tiles and threads may be cut anywhere. Rows given to `rms_norm` and `swiglu` are whole vectors wide.
+tiles and threads may be cut anywhere. Rows given to `rms_norm` are whole vectors wide.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ from numba.core.registry import cpu_target
 
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import aligned, inline, kernel
-from relay.backend.kernels.rowwise import gate, norm
+from relay.backend.kernels.rowwise import norm
 from relay.backend.kernels.simd import (
     LANES,
     PAIR,
@@ -100,13 +100,6 @@ def matmul(x: Floats, packed: Floats, out: Floats, threads: int) -> None:
 def rms_norm(x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
     for row in range(len(x)):
         norm(x, row * x.shape[1], gains, epsilon, out)
-
-
-@kernel
-def swiglu(gate_up: Floats, out: Floats) -> None:
-    """Each row of `gate_up` is its gates, then its values."""
-    for row in range(len(out)):
-        gate(row, gate_up, False, out)
 
 
 @kernel

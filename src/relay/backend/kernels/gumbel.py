@@ -70,8 +70,17 @@ def _scramble(x: Vector) -> Vector:
 @inline
 def noise_lanes(key: np.uint64, first_token: int) -> Vector:
     """Gumbel noise for `LANES` tokens in a row."""
-    bits = _scramble(_scramble((lane_numbers() + first_token) ^ key) + (key >> np.uint64(32)))
-    u = (to_float(bits >> 1) + 0.5) * 2.0**-31
+    return gumbel_of(uniform_lanes(key, lane_numbers() + first_token))
+
+
+@inline
+def uniform_lanes(key: np.uint64, tokens: Vector) -> Vector:
+    bits = _scramble(_scramble(tokens ^ key) + (key >> np.uint64(32)))
+    return (to_float(bits >> 1) + 0.5) * 2.0**-31
+
+
+@inline
+def gumbel_of(u: Vector) -> Vector:
     # Rare tokens win when u is tiny, where 1 - u would round it away.
     series = fma(fma(u, 1 / 3, 0.5), u, 1.0) * u
     exponential = if_above(u, 2.0**-7, 0.0 - log(maximum(1.0 - u, 2.0**-25)), series)

@@ -8,7 +8,6 @@ from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import float16_bits
-from relay.backend.kernels.rowwise import rotate_heads
 from relay.backend.kernels.simd import LANES, load, low_halves, peek_as, store, to_bits
 from relay.backend.tiles.attention import KEYS as KEYS
 from relay.backend.tiles.attention import VALUES as VALUES
@@ -22,7 +21,8 @@ class Slots(NamedTuple):
     kv: Bytes
     outputs: Bytes  # [page, slot, the row as it goes on the wire]
     number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
-    planes: Floats  # A drafter's: [page, plane, head, VALUES or KEYS, PAGE_SLOTS * head width]
+    drafter_keys: Floats  # [page, word, slot]. See `backend.drafter.memory`.
+    drafter_values: Floats  # [page, slot, word]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when it is straight.
     backs: Ints  # [page, slot]
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
@@ -51,13 +51,6 @@ def link_rows(cache: Slots, rows: Rows, context: int) -> None:
 def position_of(cache: Slots, rows: Rows, row: int) -> int:
     position: int = rows.slots[row] - cache.lags[locate(cache.tables, rows.sequences[row], rows.slots[row])]
     return position
-
-
-@kernel
-def rotate(cache: Slots, rows: Rows, rotary: Floats, x: Floats, heads: int) -> None:
-    """Turn the first `heads` heads of each row of `x` by the row's position."""
-    for row in range(len(x)):
-        rotate_heads(x, row, heads, rotary, position_of(cache, rows, row))
 
 
 @inner
@@ -113,19 +106,15 @@ def _move_head(old: Bytes, old_offset: int, new: Bytes, offset: int, size: int) 
 @kernel
 def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
     """Move the slots `moved` to their positions, which run from `start`."""
-    planes, head_width = cache.planes, cache.planes.shape[4] // PAGE_SLOTS
     for index in range(len(moved)):
         page, offset = locate(cache.tables, sequence, start + index)
         old_page, old_offset = locate(cache.tables, sequence, moved[index])
         for head in range(cache.kv.shape[1]):
             _move_head(cache.kv[old_page, head], old_offset, cache.kv[page, head], offset, cache.number_bytes)
-        for plane in range(planes.shape[1]):
-            for head in range(planes.shape[2]):
-                for at in range(head_width):
-                    key = planes[old_page, plane, head, KEYS, at * PAGE_SLOTS + old_offset]
-                    value = planes[old_page, plane, head, VALUES, old_offset * head_width + at]
-                    planes[page, plane, head, KEYS, at * PAGE_SLOTS + offset] = key
-                    planes[page, plane, head, VALUES, offset * head_width + at] = value
+        for at in range(cache.drafter_keys.shape[1]):
+            cache.drafter_keys[page, at, offset] = cache.drafter_keys[old_page, at, old_offset]
+        for at in range(cache.drafter_values.shape[2]):
+            cache.drafter_values[page, offset, at] = cache.drafter_values[old_page, old_offset, at]
         for at in range(0, cache.outputs.shape[2], LANES):
             store(cache.outputs[page, offset], at, load(cache.outputs[old_page, old_offset], at, LANES))
         cache.lags[page, offset], cache.backs[page, offset] = 0, 1

@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 from relay.backend.footprint import end_bytes, layer_bytes, slot_bytes
 from relay.model.checkpoint import Checkpoint
-from relay.speculation.interface import MAX_PLANES
 
 PROCESS_BYTES = 400 * 10**6
 
@@ -52,6 +51,8 @@ def footprint_of(checkpoint: Checkpoint) -> Footprint:
         layer_slot_bytes=layer_slot_bytes,
         stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes,
         process_bytes=PROCESS_BYTES,
-        first=End(embedding_bytes + output_bytes, slot_bytes(config, 1, MAX_PLANES) - slot_bytes(config, 1)),
+        first=End(
+            embedding_bytes + output_bytes, slot_bytes(config, 1, for_drafter=True) - slot_bytes(config, 1)
+        ),
         last=End(output_bytes),
     )

@@ -1,6 +1,6 @@
-"""The loss: how often a head and the model draw the same token under the same noise.
+"""The loss: how often a drafter and the model draw the same token under the same noise.
 
-With chances `p` for the model and `q` for the head, both draw token `i` with chance
+With chances `p` for the model and `q` for the drafter, both draw token `i` with chance
 
     p[i] / sum over j of max(p[j], q[j] * p[i] / q[i])
 
@@ -13,7 +13,7 @@ from numba import njit
 
 from relay.backend.interface import Floats
 
-AGREEMENT, CROSS_ENTROPY = 2.0, 0.05  # A little cross-entropy finds the tokens that the head rules out.
+AGREEMENT, CROSS_ENTROPY = 2.0, 0.05  # A little cross-entropy finds the tokens that the drafter rules out.
 OCTAVES, BIN_BITS = 7, 3  # Bins reach this far on either side of a ratio of one, eight to an octave.
 BINS = 2 * OCTAVES << BIN_BITS
 FRACTION_BITS, EXPONENT_OF_ONE = 23, 127  # Of a float32, whose leading bits are nearly its logarithm.

@@ -1,6 +1,6 @@
 """Prompts to set the model writing: excerpts of a corpus, as they are or inside a chat turn.
 
-The corpus only steers the model. What the heads learn is the model's own opinion of each next token.
+The corpus only steers the model. What the drafter learns is the model's own opinion of each next token.
 """
 
 import importlib.util
@@ -18,9 +18,9 @@ PACKAGES = ("numpy", "sympy", "networkx", "torch", "scipy", "numba")  # None is 
 SKIPPED_FOLDERS = {"site-packages", "dist-packages", "test", "tests", "encodings", "_vendor", ".git"}
 FILES_EACH = 600
 FILE_CHARACTERS = range(200, 40_000)  # Shorter files are skipped, and longer ones cut.
-MAX_CHARACTERS_A_TOKEN = 8
+CHARACTERS_A_TOKEN = 6  # Seldom more.
 
-CHAT_SHARE, TABLE_SHARE = 0.7, 0.04
+CHAT_SHARE, TABLE_SHARE = 0.5, 0.03
 REQUEST = "\0"  # Stands for the user's words in a rendered chat template.
 TASKS = (
     "Explain what this code does.",
@@ -66,22 +66,32 @@ class Prompts:
         self._corpus, self._tokenizer, self._chat = corpus, tokenizer, chat
 
     def draw(self, rng: np.random.Generator, length: int) -> list[int]:
-        """Around about `length` tokens of the corpus."""
-        start = int(rng.integers(len(self._corpus)))
-        text = self._corpus[start : start + length * MAX_CHARACTERS_A_TOKEN]
-        excerpt = self._encode(_table(rng, length) if rng.random() < TABLE_SHARE else text)[:length] or [0]
+        """A prompt made around about `length` tokens of the corpus."""
+        if rng.random() < TABLE_SHARE:
+            return self._encode(_table(rng, length))[:length]
+        excerpt = self._excerpt(rng, length)
         if self._chat is None or rng.random() > CHAT_SHARE:
             return excerpt
         request = f"{rng.choice(TASKS)}\n\n```python\n{self._tokenizer.decode(excerpt)}\n```"
-        return self._encode(self._chat.replace(REQUEST, request))
+        return self._encode(self._chat.replace(REQUEST, request), bare=True)
 
-    def _encode(self, text: str) -> list[int]:
-        tokens: list[int] = self._tokenizer.encode(text, add_special_tokens=False).ids
+    def _excerpt(self, rng: np.random.Generator, length: int) -> list[int]:
+        """Exactly `length` tokens, beginning as the model's prompts do. A short corpus goes round again."""
+        tokens: list[int] = []
+        while len(tokens) < length:
+            start = int(rng.integers(len(self._corpus)))
+            tokens += self._encode(
+                self._corpus[start : start + length * CHARACTERS_A_TOKEN], bare=bool(tokens)
+            )
+        return tokens[:length]
+
+    def _encode(self, text: str, *, bare: bool = False) -> list[int]:
+        tokens: list[int] = self._tokenizer.encode(text, add_special_tokens=not bare).ids
         return tokens
 
 
 def _table(rng: np.random.Generator, count: int) -> str:
-    """Random numbers, from which a head learns that a match can be worthless."""
+    """Random numbers, from which a drafter learns that a match can be worthless."""
     columns, limit = int(rng.integers(2, 14)), rng.choice([2, 10, 10, 100, 256, 1000, 65536])
     slot, line = rng.choice(["{}", "{}", "{:#x}", "0.{}"]), rng.choice(["    [{}],", "    {},"])
     rows = rng.integers(limit, size=(count // columns + 1, columns))

@@ -1,85 +1,168 @@
-"""The heads as PyTorch modules: twins of `Early` and `Late` that take a whole lesson at once."""
+"""The drafter in PyTorch: the twin of `backend.drafter`, which takes a whole lesson at once.
 
+Masks stand for what a ring would not yet have told each draft. This is also the kernels' test oracle.
+"""
+
+import functools
+
+import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.nn import functional
 
-from relay.model.config import Config
-from relay.speculation.distill.lessons import Lesson
-from relay.speculation.distill.parts import Chooser, Mlp, as_sent, filled, linear, normed
-from relay.speculation.distill.recall import Attention, Hindsight, Memory
-from relay.speculation.shape import (
-    MATCH_CLASSES,
-    Shape,
-    feedback_bytes,
+from relay.backend.drafter.constants import (
+    EPSILON,
+    GATE,
+    MARGIN,
+    MAX_LOG_SHARPNESS,
+    NONE,
+    NOTHING,
+    RECENCY,
+    ROTARY_SPEEDS,
+    SHARPEN,
+    SHARPNESS,
+    UNIT,
 )
+from relay.backend.interface import Ints
+from relay.model.config import Config
+from relay.model.drafter import HEAD_WIDTH, SHORTLIST, WINDOW, Shape, attention_heads, correction_key_width
+from relay.speculation.distill.lessons import Lesson
+from relay.speculation.distill.samples import ROWS
+
+CHUNK_ROWS = 128  # Rows attend this many at a time, which spares most of the masked scores.
+MASKED = -1e4
+# How each tensor starts, by the last part of its name: filled with a number, or at random on a scale.
+FILLS = {"input_scale": 1, "state_gain": 1, "final_scale": 1, "output_gain": 1, "token_gain": 0.2}
+FILLS |= {"key_gain": 1, "draft_gain": 1, "error_gain": 0.6}
+SCALES = {"widen": 0.7, "note": 0.7, "query": 0.7, "up": 0.7, "hidden": 0.7, "odds": 0.5, "code": 0.5}
+SCALES |= {"gate": 0.1, "knobs": 0.1, "doubts": 0.1}
+KNOBS_AT_FIRST = {GATE: 0.0, SHARPEN: 2.8, NOTHING: 0.45, RECENCY: 0.55}
+
+Weights = dict[str, Tensor]
 
 
-class Tables(nn.Module):
-    """Weights that are looked up, not run."""
+def initial_weights(config: Config, shape: Shape) -> Weights:
+    weights = {}
+    for name, size in shape.tensors(config).items():
+        kind = name.rpartition(".")[2]
+        weights[name] = torch.randn(size) * SCALES.get(kind, 0) / size[-1] ** 0.5 + FILLS.get(kind, 0)
+    weights["table.match"][:, config.width :] = 0.1
+    weights["table.boost"][:, 0] = torch.linspace(0, 3, len(weights["table.boost"]))
+    weights["correction.knobs_bias"][list(KNOBS_AT_FIRST)] = torch.tensor(list(KNOBS_AT_FIRST.values()))
+    return weights
 
-    def __init__(self, config: Config, shape: Shape) -> None:
-        super().__init__()
-        self.token = nn.Parameter(torch.randn(config.vocabulary, shape.table_width) / 10)
-        self.match = filled(0.0, MATCH_CLASSES, config.width)
-        self.hint_gain = filled(0.1, MATCH_CLASSES, config.width)
-        self.boost = nn.Parameter(torch.linspace(0, 3, MATCH_CLASSES))
+
+def normed(x: Tensor) -> Tensor:
+    return functional.rms_norm(x, x.shape[-1:], eps=EPSILON)
 
 
-class Early(nn.Module):
-    def __init__(self, config: Config, shape: Shape) -> None:
-        super().__init__()
-        width = config.width
-        self.tables, self.memory = Tables(config, shape), Memory(config, shape)
-        self.widen = linear(shape.table_width, width)
-        self.state_gain, self.token_gain, self.boost = (filled(value, width) for value in (1.0, 0.0, 0.0))
-        self.mlps = nn.ModuleList(Mlp(width, hidden) for hidden in shape.early_mlps)
-        self.attentions = nn.ModuleList(Attention(config, shape) for _ in shape.early_mlps[1:])
-        self.hindsight = Hindsight(config) if shape.hindsight else None
-        self.chooser = Chooser(width)
+class Network:
+    def __init__(self, config: Config, shape: Shape, tokens: Ints, weights: Weights, matrix: Tensor) -> None:
+        """`tokens` are the readout's, and `matrix` is the model's output matrix."""
+        self.weights, self._shape, self._matrix = weights, shape, matrix
+        self._heads, self._key_width = attention_heads(config), correction_key_width(config)
+        self._ranks = torch.full((config.vocabulary,), len(tokens))
+        self._ranks[torch.tensor(tokens).long()] = torch.arange(len(tokens))
 
-    def forward(self, lesson: Lesson, feedback: Tensor, embedding: Tensor) -> tuple[Tensor, Tensor]:
-        """Each draft's features, and its hint's boost."""
-        tables, tokens, match = self.tables, lesson.tokens[lesson.start :], lesson.match
-        views = self.memory(lesson, feedback)
-        x = lesson.early[lesson.start :] * self.state_gain + self.widen(
-            functional.embedding(tokens, tables.token)
-        )
-        x = x + embedding[tokens] * self.token_gain + functional.embedding(match, tables.match)
-        x = x + embedding[lesson.hinted] * functional.embedding(match, tables.hint_gain)
-        x = x + self.mlps[0](x)
-        for index, attention in enumerate(self.attentions, 1):
-            x = x + attention(x, self.memory, views, lesson.start)
-            x = x + self.mlps[index](x)
+    def __call__(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
+        """For each draft, the normed final state that it expects, and its hint's boost."""
+        w = self.weights
+        inputs = (lesson.first - w["input_mean"]) * w["input_scale"]
+        inputs = inputs + normed(self._matrix[lesson.tokens].float()) * w["token_gain"]
+        keys, values = self._note(inputs, lesson.noted)
+        x = self._blend(lesson, inputs[-ROWS:])
+        for block in (f"block{number}" for number in range(len(self._shape.mlps))):
+            x = x + self._attend(block, normed(x), keys, values)
+            hidden = functional.linear(normed(x), w[f"{block}.up"], w[f"{block}.up_bias"]).relu()
+            x = x + functional.linear(hidden * hidden, w[f"{block}.down"])
         features = normed(x)
-        boosts = ((features * self.boost).sum(1) + tables.boost[match]) * (match > 0)
-        return self.hindsight(lesson, features) if self.hindsight else features, boosts
+        boosts = ((features * w["boost"]).sum(1) + w["table.boost"][lesson.match, 0]) * (lesson.match > 0)
+        features = features + self._correction(lesson, features)
+        return features * (w["output_gain"] / w["final_scale"]) + w["final_mean"], boosts
+
+    def _blend(self, lesson: Lesson, inputs: Tensor) -> Tensor:
+        w, shape, ranks = self.weights, self._shape, self._ranks[lesson.tokens[-ROWS:]]
+        code = functional.embedding(ranks.clamp(max=shape.coded_tokens), w["table.code"])
+        row, gate = functional.embedding(ranks.clamp(max=shape.wide_tokens), w["table.wide"]).chunk(2, 1)
+        match, hint_gain = functional.embedding(lesson.match, w["table.match"]).chunk(2, 1)
+        hint = normed(self._matrix[lesson.hinted].float()) * hint_gain
+        return inputs * (w["state_gain"] + gate) + row + match + hint + functional.linear(code, w["widen"])
+
+    def _note(self, inputs: Tensor, noted: Tensor) -> tuple[Tensor, Tensor]:
+        """Keys and values, as `[head, row, column]`."""
+        notes = functional.linear(inputs, self.weights["note"]) * noted[:, None]
+        halves = notes.view(len(notes), self._heads, 4, HEAD_WIDTH // 2)
+        own, for_child, values = halves[:, :, 0], halves[:, :, 1], halves[:, :, 2:].flatten(2)
+        from_parent = functional.pad(for_child, (0, 0, 0, 0, 1, -1)) * noted[:, None, None]
+        keys = _rotated(torch.cat([own, from_parent], 2), 0)
+        return keys.transpose(0, 1).contiguous(), values.transpose(0, 1).contiguous()
+
+    def _attend(self, block: str, x: Tensor, keys: Tensor, values: Tensor) -> Tensor:
+        w, context = self.weights, keys.shape[1] - ROWS
+        queries = _rotated(functional.linear(x, w[f"{block}.query"]), context) * HEAD_WIDTH**-0.5
+        # [chunk, head, the chunk's rows for each of the head's queries, column]
+        chunks = queries.view(-1, CHUNK_ROWS, self._heads, 2, HEAD_WIDTH).permute(0, 2, 3, 1, 4).flatten(2, 3)
+        found = []
+        for number, chunk in enumerate(chunks):
+            stop = context + (number + 1) * CHUNK_ROWS
+            seen = slice(max(stop - CHUNK_ROWS - WINDOW, 0), stop)
+            scores = torch.bmm(chunk, keys[:, seen].transpose(1, 2))
+            # Adding a constant changes no gradient, so autograd need not copy the scores for it.
+            scores.detach().add_(_window_mask(scores.dtype)[:, seen.start - stop :])
+            found.append(torch.bmm(scores.softmax(-1), values[:, seen]).view(-1, CHUNK_ROWS, HEAD_WIDTH))
+        gates = 2 * functional.linear(x, w[f"{block}.gate"]).sigmoid()
+        gated = torch.cat(found, 1).transpose(0, 1) * gates[..., None]
+        return functional.linear(gated.flatten(1), w[f"{block}.out"])
+
+    def _correction(self, lesson: Lesson, features: Tensor) -> Tensor:
+        w = self.weights
+        spread = functional.pad(
+            features * w["correction.key_gain"], (0, -features.shape[1] % self._key_width)
+        )
+        keys = functional.normalize(spread.view(ROWS, -1, self._key_width).sum(1))
+        knobs = functional.linear(features, w["correction.knobs"], w["correction.knobs_bias"])
+        sharpness = knobs[:, SHARPEN, None].clamp(max=MAX_LOG_SHARPNESS).exp()
+        errors = (lesson.final - w["final_mean"]) * w["final_scale"] - features * w["correction.draft_gain"]
+        keys, errors, (ages, log_ages) = keys.to(knobs.dtype), errors.to(knobs.dtype), _ages(knobs.dtype)
+        mask = ((ages <= lesson.lags[:, None].short()) | ~lesson.known).to(knobs.dtype) * MASKED
+        queries, nothing, found = keys * sharpness, knobs[:, NOTHING, None] * sharpness, []
+        for rows in slice(0, ROWS // 2), slice(ROWS // 2, ROWS):
+            scores = torch.addmm(mask[rows, : rows.stop], queries[rows], keys[: rows.stop].T)
+            scores = torch.addcmul(scores, knobs[rows, RECENCY, None], log_ages[rows, : rows.stop], value=-1)
+            found.append(torch.cat([scores, nothing[rows]], 1).softmax(1)[:, :-1] @ errors[: rows.stop])
+        return torch.cat(found) * (2 * knobs[:, GATE, None].sigmoid()) * w["correction.error_gain"]
 
 
-class Late(nn.Module):
-    def __init__(self, config: Config, shape: Shape) -> None:
-        super().__init__()
-        self.feedback = linear(config.width, feedback_bytes(config), 0.2)
-        self.state_gain, self.token_gain = filled(0.5, config.width), filled(0.5, config.width)
-        self.mlp, self.chooser = Mlp(config.width, shape.late_mlp), Chooser(config.width)
-
-    def forward(self, final: Tensor, drawn_embedding: Tensor) -> Tensor:
-        x = final * self.state_gain + drawn_embedding * self.token_gain
-        return normed(x + self.mlp(x))
+def log_odds(w: Weights, states: Tensor, evidence: Tensor) -> Tensor:
+    """Calibration: for each token on the shortlist, and then for none of them."""
+    inputs = torch.cat([evidence, functional.linear(states, w["calibration.doubts"])], 1)
+    hidden = functional.linear(inputs, w["calibration.hidden"], w["calibration.hidden_bias"]).relu()
+    odds = functional.linear(hidden, w["calibration.odds"], w["calibration.odds_bias"])
+    sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MAX_LOG_SHARPNESS).exp()
+    listed = odds[:, :SHORTLIST] + evidence[:, MARGIN : MARGIN + SHORTLIST] * sharpness
+    return torch.cat([listed, odds[:, NONE, None]], 1)
 
 
-class Network(nn.Module):
-    """Both heads. Its `state_dict` is the file that `load_heads` reads."""
+def _rotated(x: Tensor, start: int) -> Tensor:
+    """Rows' positions run from `start`. Only their differences matter."""
+    cos, sin = _turns(x.dtype)[:, start : start + len(x), None]
+    a, b = x.reshape(len(x), -1, 2, len(ROTARY_SPEEDS)).unbind(2)
+    return torch.stack([a * cos - b * sin, b * cos + a * sin], 2).view(x.shape)
 
-    def __init__(self, config: Config, shape: Shape) -> None:
-        super().__init__()
-        self.early, self.late = Early(config, shape), Late(config, shape)
 
-    def forward(self, lesson: Lesson, embedding: Tensor, late_rows: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-        """The early head's features and boosts, and the late head's features.
+@functools.cache
+def _turns(dtype: torch.dtype) -> Tensor:
+    angles = np.outer(np.arange(WINDOW + ROWS), ROTARY_SPEEDS)
+    return torch.tensor(np.stack([np.cos(angles), np.sin(angles)]), dtype=dtype)
 
-        The late head makes the same drafts, at `late_rows` only. `embedding` is the model's, normed.
-        """
-        final, rows = lesson.final.float(), lesson.start + late_rows
-        features, boosts = self.early(lesson, as_sent(self.late.feedback(final).tanh()), embedding)
-        return features, boosts, self.late(final[rows - 1], embedding[lesson.tokens[rows]])
+
+@functools.cache
+def _window_mask(dtype: torch.dtype) -> Tensor:
+    ages = torch.arange(WINDOW, WINDOW + CHUNK_ROWS)[:, None] - torch.arange(WINDOW + CHUNK_ROWS)
+    return (((ages < 0) | (ages >= WINDOW)).to(dtype) * MASKED).repeat(2, 1)
+
+
+@functools.cache
+def _ages(dtype: torch.dtype) -> tuple[Tensor, Tensor]:
+    ages = torch.arange(ROWS)[:, None] - torch.arange(ROWS)
+    return ages.short(), ages.clamp(min=1).log().to(dtype)

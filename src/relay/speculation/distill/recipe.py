@@ -1,130 +1,130 @@
-"""The recipe: how large the heads are, and how the time is spent on writing, training and calibrating."""
+"""The recipe: how large a drafter is, and how the time is spent on samples, training and calibration."""
 
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor, wait
 from dataclasses import dataclass
-from functools import partial
-from itertools import count
-from multiprocessing import get_context
 from pathlib import Path
-from typing import NamedTuple, TypeVar
 
 import numpy as np
+import psutil
 import torch
 from msgspec.structs import replace
 
-from relay.backend.kernels.simd import LANES
-from relay.backend.probe import warm
+from relay.backend.footprint import model_bytes, slot_bytes
+from relay.backend.interface import PAGE_SLOTS, Floats
+from relay.backend.layers import set_threads
+from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
-from relay.model.checkpoint import Config, open_checkpoint
-from relay.speculation.distill.calibration import Examiner, Trials, calibrate
+from relay.model.checkpoint import Checkpoint, Config
+from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape
+from relay.speculation.distill.calibration import Examiner, calibrate, gather_trials
+from relay.speculation.distill.collecting import LONGEST_SAMPLE, Collection, Teacher
 from relay.speculation.distill.corpus import Prompts
-from relay.speculation.distill.network import Network
-from relay.speculation.distill.samples import OUTPUT_TOKENS, Sample, Writer, studied_and_held_out
+from relay.speculation.distill.network import Weights, initial_weights
+from relay.speculation.distill.samples import ROWS, Sample, studied_and_held_out
+from relay.speculation.distill.split import SplitModel
 from relay.speculation.distill.training import Course, train
-from relay.speculation.heads import Heads
-from relay.speculation.shape import WEIGHT_LIMIT, Shape
 
-Result = TypeVar("Result")
+COLLECTING_SHARE, EXAMINING_SHARE = 0.42, 0.02  # Of the time, at most. Training takes the rest.
+CALIBRATING_S = 10.0
+ROWS_A_WEIGHT = 32  # More samples than this would not repay their time.
+COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
+READOUT_TOKENS = 16_384
+MAX_COPIES, BATCH_SLOTS = (
+    16,
+    2**16,
+)  # Of the split model, side by side; and the most that one's KV cache holds.
+PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.
+MEMORY_SHARE = 0.6
 
-WRITING_SHARE, TRAINING_SHARE, EXAMINING_SHARE = 0.3, 0.66, 0.04  # Of the time.
-RESUMED_RATE = 0.3  # Of the usual learning rates, which would undo what the heads know.
-TICK_S = 1.0
-MAX_EXAMINED = 1500
-WIDEST_JOINED_HEAD, WIDEST_TABLE = 64, 32
-EARLY_MLPS, LATE_MLP = (0.75, 2.0), 0.75  # In widths of the model.
+Report = Callable[[str], None]  # Hears, from time to time, what is going on.
 
 
 @dataclass(frozen=True, slots=True)
 class Job:
-    model: Path
+    checkpoint: Checkpoint
     shape: Shape
     folder: Path  # For the samples.
     seconds: float
-    processes: int
-    resumed: Heads | None = None  # To go on from, in place of random weights. They have the job's shape.
+    end_s: float  # By the monotonic clock.
+    cores: int
 
 
-class Fit(NamedTuple):
-    heads: Heads
-    early_hit_rate: float  # On held-out samples, at every temperature.
-    late_hit_rate: float
+def choose_shape(config: Config, first_layers: int) -> Shape:
+    """Two blocks if the limit allows. If not, one, and whatever weights are left go to a table."""
+    if config.context < 2 * ROWS:
+        raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
+    readout, limit = min(config.vocabulary, READOUT_TOKENS), WEIGHT_LIMIT * config.weights
+    roomy = Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
+    if roomy.weights(config) <= limit:
+        return roomy
+    tight = Shape(first_layers, (config.width,), readout, min(readout, 4096), 24, wide_tokens=1)
+    if (spare := limit - tight.weights(config)) < 0:
+        raise UserError(f"this model is too small for a drafter within {WEIGHT_LIMIT:.0%} of its weights")
+    return replace(tight, wide_tokens=min(1 + int(spare / (2 * config.width)), readout))
 
 
-def choose_shape(config: Config, early_layers: int) -> Shape:
-    """The token table costs nothing to run, so it takes whatever weights the limit leaves."""
-    if config.context < 2 * OUTPUT_TOKENS:
-        raise UserError(f"distilling needs a context of {2 * OUTPUT_TOKENS} tokens or more")
-
-    def mlp(widths: float) -> int:
-        return max(1, round(widths * config.width / LANES)) * LANES
-
-    joined = 2 if config.key_heads % 2 == 0 and 2 * config.head_width <= WIDEST_JOINED_HEAD else 1
-    mlps = tuple(map(mlp, EARLY_MLPS))
-    shape = Shape(early_layers, mlps, joined, table_width=1, late_mlp=mlp(LATE_MLP), hindsight=True)
-    spare = WEIGHT_LIMIT * config.weights - sum(p.numel() for p in Network(config, shape).parameters())
-    if spare < 0:
-        raise UserError(f"this model is too small for drafters within {WEIGHT_LIMIT:.0%} of its weights")
-    return replace(shape, table_width=min(1 + int(spare / (config.vocabulary + config.width)), WIDEST_TABLE))
-
-
-def distill(job: Job, corpus: str, chat: str | None, report: Callable[[str], None]) -> Fit:
-    """`report` hears, from time to time, what is going on."""
-    warm()  # Or each process would compile the kernels for itself.
-    _in_parallel(job, partial(write_samples, job, corpus, chat), partial(report, "writing samples"))
-    return fit(job, report)
-
-
-def fit(job: Job, report: Callable[[str], None]) -> Fit:
-    """Train and calibrate on the samples in the job's folder."""
-    torch.set_num_threads(1)
-    checkpoint, (studied, held_out) = open_checkpoint(job.model), studied_and_held_out(job.folder)
-    network = Network(checkpoint.config, job.shape)
-    if job.resumed:
-        network.load_state_dict({name: torch.tensor(x) for name, x in job.resumed.tensors.items()})
-    rate_share = RESUMED_RATE if job.resumed else 1.0
-    course = Course(job.folder, job.seconds * TRAINING_SHARE, job.processes, rate_share)
-
-    def on_step(agreement: float) -> None:
-        report(f"training on {len(studied)} samples: agreement {agreement:.3f}")
-
-    train(checkpoint, network, job.shape, course, on_step)
-    parts = _in_parallel(job, partial(_examine, job, network, held_out), partial(report, "calibrating"))
-    pairs = [pair for part in parts for pair in part]
-    early, late = map(Trials.join, zip(*pairs, strict=True))
-    hit_rates = calibrate(network.early.chooser, early), calibrate(network.late.chooser, late)
-    return Fit(Heads(job.shape, {name: x.numpy() for name, x in network.state_dict().items()}), *hit_rates)
-
-
-def write_samples(job: Job, corpus: str, chat: str | None, seed: int) -> None:
-    checkpoint, rng, names = open_checkpoint(job.model), np.random.default_rng(seed), count()
-    writer, prompts = (
-        Writer(checkpoint, job.shape.early_layers),
-        Prompts(corpus, checkpoint.tokenizer(), chat),
+def local_teachers(checkpoint: Checkpoint, split: Sequence[range], cores: int) -> list[Teacher]:
+    """Copies of the split model. Several with few threads each are quicker than one with many."""
+    config, memory_bytes = checkpoint.config, MEMORY_SHARE * psutil.virtual_memory().available
+    each_slot_bytes = sum(slot_bytes(config, len(layers)) for layers in split)
+    fixed_bytes = model_bytes(checkpoint) + len(split) * PROCESS_BYTES
+    copies = int(
+        min(MAX_COPIES, cores, max(memory_bytes // (fixed_bytes + BATCH_SLOTS * each_slot_bytes), 1))
     )
-    deadline_s = time.monotonic() + job.seconds * WRITING_SHARE
-    while True:
-        for sample in writer.write_some(prompts, rng):
-            sample.save(job.folder / f"{seed}-{next(names)}.safetensors")
-        if time.monotonic() > deadline_s:
-            return
+    copies = max(count for count in range(1, copies + 1) if cores % count * 8 <= cores)
+    slots = np.clip(
+        (memory_bytes / copies - fixed_bytes) / each_slot_bytes, LONGEST_SAMPLE + PAGE_SLOTS, BATCH_SLOTS
+    )
+    return [SplitModel(checkpoint.path, split, int(slots), cores // copies) for _ in range(copies)]
 
 
-def _examine(job: Job, network: Network, samples: Sequence[Path], seed: int) -> list[tuple[Trials, Trials]]:
+def distill(job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report) -> DrafterFile:
+    config = job.checkpoint.config
+    wanted = ROWS_A_WEIGHT * job.shape.weights(config) // ROWS
+    collection = Collection(prompts, config.context, job.folder, wanted, COLLECTING_SHARE * job.seconds)
+    collection.run(teachers, lambda: report(f"sampling the model: {collection.tokens:,} tokens"))
+    return fit(job, lambda news: report(f"{news}, from {collection.tokens:,} tokens"))
+
+
+def fit(job: Job, report: Report) -> DrafterFile:
+    """Train from random weights on the samples in the job's folder, and calibrate."""
+    checkpoint, (studied, held_out) = job.checkpoint, studied_and_held_out(job.folder)
+    course = _course(checkpoint, job.shape, studied)
+    seconds = job.end_s - time.monotonic() - EXAMINING_SHARE * job.seconds - CALIBRATING_S
+    weights = train(course, _start(course), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}"))
+    report("calibrating")
+    set_threads(job.cores)
+    examiner = Examiner(checkpoint, course.network(weights), course.tokens)
+    trials = gather_trials(examiner, held_out, checkpoint.config.width, EXAMINING_SHARE * job.seconds)
     torch.set_num_threads(1)
-    examiner, rng = Examiner(open_checkpoint(job.model), network), np.random.default_rng(seed)
-    deadline_s, pairs = time.monotonic() + job.seconds * EXAMINING_SHARE, []
-    for index in range(seed, MAX_EXAMINED, job.processes):
-        pairs.append(examiner.examine(Sample.load(samples[index % len(samples)]), rng))
-        if time.monotonic() > deadline_s:
-            break
-    return pairs
+    label = Label(checkpoint.digest(), job.shape, calibrate(weights, trials), job.seconds / 60)
+    return DrafterFile(label, course.tokens, {name: x.detach().numpy() for name, x in weights.items()})
 
 
-def _in_parallel(job: Job, work: Callable[[int], Result], tick: Callable[[], None]) -> list[Result]:
-    with ProcessPoolExecutor(job.processes, get_context("spawn")) as pool:
-        futures = [pool.submit(work, seed) for seed in range(job.processes)]
-        while wait(futures, TICK_S).not_done:
-            tick()
-        return [future.result() for future in futures]
+def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> Course:
+    config = checkpoint.config
+    # Tokenizers number tokens roughly by how common they are, which ranks those that no sample has.
+    counts = np.linspace(1, 0.5, config.vocabulary)
+    for path in samples[:: -(-len(samples) // COUNTED_SAMPLES)]:
+        np.add.at(counts, Sample.load(path).tokens, 1)
+    ranked = np.argsort(-counts, kind="stable").astype(np.int32)
+    counts[ranked[shape.readout_tokens :]] = 0
+    table, matrix = Table(checkpoint, config.output_name), torch.empty(len(counts), config.width).bfloat16()
+    for tokens in np.array_split(np.arange(len(counts), dtype=np.int32), 64):
+        matrix[tokens[0] : tokens[-1] + 1] = torch.from_numpy(table[tokens])
+    gains, frequencies = torch.tensor(output_gains(checkpoint)), torch.tensor(counts).float()
+    return Course(config, shape, ranked[: shape.readout_tokens], frequencies, matrix, gains, samples)
+
+
+def _start(course: Course) -> Weights:
+    """Random weights, and the scales that bring the states' columns to like sizes."""
+    weights, samples = initial_weights(course.config, course.shape), course.samples[:MEASURED_SAMPLES]
+    loaded = [Sample.load(path) for path in samples]
+    weights["input_scale"][:] = _scales([sample.first.floats() for sample in loaded])
+    weights["final_scale"][:] = _scales([sample.final.floats() for sample in loaded])
+    return weights
+
+
+def _scales(states: Sequence[Floats]) -> torch.Tensor:
+    return torch.from_numpy(np.square(np.concatenate(states)).mean(axis=0) + 1e-4).rsqrt()

@@ -1,152 +1,171 @@
-"""Training on many cores: pupil processes add gradients to a shared sum, and the caller takes the steps.
+"""Training on many cores: worker processes add gradients to a shared sum, and the caller takes the steps.
 
 Nobody waits for a slow process. In return a gradient may be a step old, which momentum hides.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from multiprocessing.synchronize import Lock, Semaphore
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.multiprocessing.spawn import start_processes
-from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
-from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.backend.interface import Ints
+from relay.model.config import Config
+from relay.model.drafter import Shape
 from relay.speculation.distill.lessons import random_lesson
-from relay.speculation.distill.network import Network
-from relay.speculation.distill.samples import Sample, studied_and_held_out
-from relay.speculation.distill.teacher import Teacher
-from relay.speculation.shape import Shape
+from relay.speculation.distill.loss import Loss
+from relay.speculation.distill.network import Network, Weights
+from relay.speculation.distill.orphans import end_with_parent
+from relay.speculation.distill.samples import Sample
 
-MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.005, 0.003, 0.024  # For a width of `RATE_WIDTH`.
+MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128
-WEIGHT_DECAY = 0.03
-WARM_UP_STEPS, DECAY_SHARE, LAST_RATE_SHARE = 50, 0.8, 0.01
+WEIGHT_DECAY = 0.02
+WARM_UP_STEPS, DECAY_SHARE, LAST_RATE_SHARE = 50, 0.9, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
-LESSONS_A_PUPIL = 1.5  # In a step.
-COUNTED_SAMPLES = 2000
+# Statistics of the samples are measured, not learned. Calibration is fitted afterwards.
+FROZEN = ("input_mean", "input_scale", "final_mean", "final_scale", "calibration.")
+WEIGHTS_A_LESSON = 3_000_000  # A worker takes more lessons at a time when handing in costs more.
+CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 PATIENCE_S = 1.0
 
 
 class Course(NamedTuple):
-    folder: Path  # Of samples.
-    seconds: float
-    pupils: int
-    rate_share: float  # Of the usual learning rates.
+    """All that a worker needs."""
+
+    config: Config
+    shape: Shape
+    tokens: Ints  # The readout's.
+    frequencies: Tensor  # Of every token.
+    matrix: Tensor  # The model's output matrix,
+    gains: Tensor  # and its norm's gains.
+    samples: Sequence[Path]
+
+    def network(self, weights: Weights) -> Network:
+        return Network(self.config, self.shape, self.tokens, weights, self.matrix)
+
+    def views(self, vector: Tensor) -> Weights:
+        """One vector, cut into a drafter's tensors."""
+        shapes = self.shape.tensors(self.config)
+        parts = torch.split(vector, [int(np.prod(shape)) for shape in shapes.values()])
+        return {name: part.view(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
 
 
-class _Board(NamedTuple):
-    """Shared by all the processes."""
+class _Shared(NamedTuple):
+    """PyTorch moves a tensor to shared memory when it is sent to another process."""
 
     weights: Tensor
     gradient: Tensor
     agreement: Tensor  # A running mean.
     lock: Lock
-    lessons: Semaphore  # Released for each lesson in the gradient.
+    handed_in: Semaphore  # Released for each addition to the gradient.
 
 
 def train(
-    checkpoint: Checkpoint,
-    network: Network,
-    shape: Shape,
-    course: Course,
-    report: Callable[[float], None],
-) -> None:
-    """After each step, `report` hears the early head's agreement with the model."""
-    folder, seconds, pupils, rate_share = course
+    course: Course, start: Weights, seconds: float, cores: int, report: Callable[[float], None]
+) -> Weights:
+    """After each step, `report` hears the drafter's agreement with the model."""
     context = torch.multiprocessing.get_context("spawn")
-    weights = parameters_to_vector(network.parameters()).detach()
-    # PyTorch moves a tensor to shared memory when it is sent to another process.
-    board = _Board(weights, torch.zeros_like(weights), torch.zeros(()), context.Lock(), context.Semaphore(0))
-    samples, _ = studied_and_held_out(folder)
-    tokens = np.concatenate([Sample.load(path).tokens for path in samples[:COUNTED_SAMPLES]])
-    counts = torch.tensor(np.bincount(tokens, minlength=checkpoint.config.vocabulary)).float()
-    arguments = (checkpoint.path, shape, folder, counts, board)
-    team = start_processes(_study, arguments, pupils, join=False, daemon=True)  # type: ignore[no-untyped-call]
-    optimizer, started_s = Optimizer(network, checkpoint.config.width, rate_share), None
+    vector = torch.cat([tensor.flatten() for tensor in start.values()])
+    shared = _Shared(
+        vector.clone(), torch.zeros_like(vector), torch.zeros(()), context.Lock(), context.Semaphore(0)
+    )
+    threads = max(cores // CORES_A_THREAD, 1)
+    torch.set_num_threads(threads)
+    workers = max(cores - threads + 1, 1)
+    team = start_processes(_work, (course, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
+    gradient, end_s, started_s = torch.zeros_like(vector), time.monotonic() + seconds, None
+    optimizer = _Optimizer(_trainable(course.views(vector), course.views(gradient)), course.config.width)
     try:
-        while started_s is None or time.monotonic() < started_s + seconds:
-            for _ in range(max(4, round(LESSONS_A_PUPIL * pupils))):
-                while not board.lessons.acquire(timeout=PATIENCE_S):
-                    team.join(0)  # Raises whatever a pupil died of.
+        while started_s is None or time.monotonic() < end_s:
+            for _ in range(max(4, workers)):
+                while not shared.handed_in.acquire(timeout=PATIENCE_S):
+                    team.join(0)  # Raises whatever a worker died of.
             started_s = started_s or time.monotonic()
-            optimizer.step(_take_gradient(board), (time.monotonic() - started_s) / seconds)
-            board.weights.copy_(parameters_to_vector(network.parameters()).detach())
-            report(float(board.agreement))
+            _take_gradient(shared, gradient)
+            optimizer.step((time.monotonic() - started_s) / max(end_s - started_s, PATIENCE_S))
+            shared.weights.copy_(vector)
+            report(float(shared.agreement))
     finally:
         for process in team.processes:
             process.kill()
             process.join()
+    return course.views(vector)
 
 
-def _take_gradient(board: _Board) -> Tensor:
-    with board.lock:
-        gradient = board.gradient.clone()
-        board.gradient.zero_()
-        while board.lessons.acquire(block=False):
+def _take_gradient(shared: _Shared, gradient: Tensor) -> None:
+    with shared.lock:
+        gradient.copy_(shared.gradient)
+        shared.gradient.zero_()
+        while shared.handed_in.acquire(block=False):
             pass  # These are in this gradient too.
-    return nn.functional.normalize(gradient, dim=0)
+    gradient.nan_to_num_(0, 0, 0).div_(gradient.norm() + 1e-12)
 
 
-def _study(seed: int, model: Path, shape: Shape, folder: Path, counts: Tensor, board: _Board) -> None:
+def _trainable(weights: Weights, gradients: Weights) -> Weights:
+    """Those of `weights` that are, now gathering their gradients in `gradients`."""
+    trainable = {name: tensor for name, tensor in weights.items() if not name.startswith(FROZEN)}
+    for name, tensor in trainable.items():
+        tensor.requires_grad_().grad = gradients[name]
+    return trainable
+
+
+def _work(seed: int, course: Course, shared: _Shared) -> None:
+    end_with_parent()
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)  # Sharp softmaxes make many, and they are slow.
     torch.manual_seed(seed)
-    checkpoint, rng = open_checkpoint(model), np.random.default_rng(seed)
-    network, teacher = Network(checkpoint.config, shape), Teacher(checkpoint, counts)
-    samples, _ = studied_and_held_out(folder)
-    weights, gradient = board.weights.clone(), torch.zeros_like(board.weights)
-    vector_to_parameters(weights, network.parameters())
-    _point_gradients(network, gradient)
+    vector, gradient, rng = (
+        shared.weights.clone(),
+        torch.zeros_like(shared.weights),
+        np.random.default_rng(seed),
+    )
+    network, loss = (
+        course.network(course.views(vector)),
+        Loss(course.matrix, course.gains, course.frequencies),
+    )
+    _trainable(network.weights, course.views(gradient))
     while True:
-        sample = Sample.load(samples[int(rng.integers(len(samples)))])
-        lesson = random_lesson(sample, rng)
-        weights.copy_(board.weights)
+        vector.data.copy_(shared.weights)
         gradient.zero_()
-        agreement = teacher.teach(network, lesson, float(sample.temperature))
-        with board.lock:
-            board.gradient.add_(gradient)
-            board.agreement.lerp_(torch.tensor(agreement), 0.002 if board.agreement else 1.0)
-            board.lessons.release()
+        chosen = rng.integers(len(course.samples), size=1 + len(vector) // WEIGHTS_A_LESSON)
+        agreements = [
+            loss.backward(network, random_lesson(Sample.load(course.samples[at]), rng)) for at in chosen
+        ]
+        with shared.lock:
+            shared.gradient.add_(gradient)
+            shared.agreement.lerp_(torch.tensor(agreements).mean(), 0.002 if shared.agreement else 1.0)
+            shared.handed_in.release()
 
 
-def _point_gradients(network: Network, gradient: Tensor) -> None:
-    """Make each parameter's gradient a view of one vector."""
-    parameters = list(network.parameters())
-    for parameter, part in zip(
-        parameters, torch.split(gradient, [p.numel() for p in parameters]), strict=True
-    ):
-        parameter.grad = part.view_as(parameter)
-
-
-class Optimizer:
+class _Optimizer:
     """Muon for the matrices and Adam for the rest, warmed up by the step and cooled by the clock."""
 
-    def __init__(self, network: Network, width: int, rate_share: float = 1.0) -> None:
-        linears = (module.weight for module in network.modules() if isinstance(module, nn.Linear))
-        matrices = [weight for weight in linears if min(weight.shape) >= NARROWEST_MATRIX]
-        table = network.early.tables.token
-        rest = [p for p in network.parameters() if all(p is not taken for taken in (table, *matrices))]
-        muon = torch.optim.Muon(matrices, weight_decay=WEIGHT_DECAY, adjust_lr_fn="match_rms_adamw")
-        groups = [{"params": rest}, {"params": [table]}]
+    def __init__(self, weights: Weights, width: int) -> None:
+        matrices, vectors, tables = groups = list[Tensor](), list[Tensor](), list[Tensor]()
+        for name, tensor in weights.items():
+            if name in ("table.code", "table.wide"):
+                tables.append(tensor)
+            elif tensor.ndim == 2 and min(tensor.shape) >= NARROWEST_MATRIX:
+                matrices.append(tensor)
+            else:
+                vectors.append(tensor)
         self._optimizers: list[torch.optim.Optimizer] = [
-            muon,
-            torch.optim.Adam(groups, betas=(0.9, 0.99), fused=True),
+            torch.optim.Muon(matrices, weight_decay=WEIGHT_DECAY, adjust_lr_fn="match_rms_adamw"),
+            torch.optim.Adam([{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True),
         ]
-        rates = MATRIX_RATE * (RATE_WIDTH / width) ** 0.5, VECTOR_RATE, TABLE_RATE
-        self._rates = [rate * rate_share for rate in rates]
-        self._network, self._steps = network, 0
+        self._rates, self._steps = (MATRIX_RATE * (RATE_WIDTH / width) ** 0.5, VECTOR_RATE, TABLE_RATE), 0
 
-    def step(self, gradient: Tensor, done: float) -> None:
+    def step(self, done: float) -> None:
         self._steps += 1
         share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / DECAY_SHARE)
         groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
         for group, rate in zip(groups, self._rates, strict=True):
             group["lr"] = rate * share
-        _point_gradients(self._network, gradient)
         for optimizer in self._optimizers:
             optimizer.step()

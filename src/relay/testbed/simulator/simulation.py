@@ -15,9 +15,9 @@ from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Planner, Settings
 from relay.gateway.dispatch import Dispatcher
 from relay.model.checkpoint import Checkpoint
+from relay.model.drafter import read_drafter
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.ring.speculation import Speculation
-from relay.speculation.heads import load_heads
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd
@@ -165,10 +165,12 @@ class Simulation:
 
     def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
-            heads = None if self.speculation.mode == "off" else load_heads(self.checkpoint)
+            file, drafting = read_drafter(self.checkpoint), self.speculation.mode == "adaptive"
             if mismatched:
                 raise SimulationError(f"{name} was seated, though it has other weights")
-            loaded = load(self.checkpoint, heads, layers, capacity_pages, poison=self.poison)
+            loaded = load(
+                self.checkpoint, file, layers, capacity_pages, drafting=drafting, poison=self.poison
+            )
             return self.after_loading(layers, loaded)
 
         me = replace(

@@ -1,6 +1,6 @@
 """Drafters that have been told the answers, and give them away only some of the time.
 
-Heads with random weights are hardly ever right. The hard paths of the protocol are those that follow a
+A drafter with random weights is hardly ever right. The hard paths of the protocol are those that follow a
 right draft, a second choice above all, so a random run needs drafts that are right at a chosen rate.
 """
 
@@ -36,7 +36,8 @@ class Tips:
         return drafts[:CHOICES]
 
 
-class TippedEarlyHead:
+class TippedDrafter:
+    description = "an oracle"
     note_share = draft_share = SHARE
 
     def __init__(self, tips: Tips) -> None:
@@ -49,20 +50,7 @@ class TippedEarlyHead:
         """Likewise."""
 
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        assert len(sequences) == len(slots) == len(feedback)
+        assert len(sequences) == len(slots)
 
     def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        return self._tips.choices(draws)
-
-
-class TippedLateHead:
-    feedback_share = draft_share = SHARE
-
-    def __init__(self, tips: Tips) -> None:
-        self._tips = tips
-
-    def feedback(self, states: Floats) -> bytes:
-        return bytes(len(states))
-
-    def draft(self, states: Floats, drawn: Ints, draws: Sequence[Draw]) -> Choices:
         return self._tips.choices(draws)

@@ -17,7 +17,7 @@ from relay.testbed.simulator.faults import FAULTS, heal
 from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.tips import TippedEarlyHead, TippedLateHead, Tips
+from relay.testbed.simulator.tips import TippedDrafter, Tips
 from relay.testbed.simulator.world import SimulationError
 from relay.worker.loading import Loaded
 
@@ -104,8 +104,7 @@ class Trial:
 
     def _tip_off(self, layers: range, loaded: Loaded) -> Loaded:
         first, last = layers.start == 0, layers.stop == self._checkpoint.config.layers
-        early = TippedEarlyHead(self._tips) if first and not last else None
-        return Loaded(loaded.layers, early, TippedLateHead(self._tips) if last and not first else None)
+        return Loaded(loaded.layers, TippedDrafter(self._tips) if first and not last else None)
 
     def _say(self, what: str) -> None:
         self._tell(f"{self.sim.clock.now_s:8.3f} s  {what}")

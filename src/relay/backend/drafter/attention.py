@@ -1,0 +1,120 @@
+"""The drafter's attention, over a sliding window of the rows that it has noted.
+
+Half of each key comes from the row's parent, so that one look can find what followed a like context. All the
+drafter's blocks read the same keys and values. Each query has a gate on what it finds.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from relay.backend.drafter.constants import ROTARY_SPEEDS
+from relay.backend.drafter.memory import HEAD_WORDS, Layout, read, write
+from relay.backend.drafter.parts import Linear, normed, project
+from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
+from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
+from relay.backend.kernels.dense import add
+from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.maths import largest
+from relay.backend.kernels.slots import Slots, locate, position_of
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
+from relay.model.drafter import HEAD_WIDTH, QUERIES_A_HEAD, WINDOW
+
+HALF = HEAD_WIDTH // 2
+TASK_ROWS = 4  # Neighbouring rows often read the same pages, which then stay in one core's cache.
+THREADED_HEADS = 16  # Counting each row's.
+
+
+class Attention(NamedTuple):
+    query: Linear
+    gate: Linear
+    out: Linear
+
+
+@kernel
+def note(matrix: Linear, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, threads: int) -> None:
+    """For each head the matrix gives half of the row's key, half of its children's keys, and its value."""
+    notes = project(matrix, inputs, threads).reshape(len(inputs), layout.heads, 2, HEAD_WIDTH)
+    turn = np.empty((2, len(ROTARY_SPEEDS)), np.float32)
+    for row in range(len(inputs)):
+        sequence, slot = rows.sequences[row], rows.slots[row]
+        (page, offset), parent = locate(cache.tables, sequence, slot), slot - rows.backs[row]
+        _set_turn(position_of(cache, rows, row), turn)
+        for head in range(layout.heads):
+            key, for_children = notes[row, head, 0], layout.for_children + head * HEAD_WORDS // 2
+            write(key[HALF:], cache.drafter_values[page, offset, for_children:])
+            key[HALF:] = 0
+            if parent >= 0:
+                read(cache.drafter_values[locate(cache.tables, sequence, parent)][for_children:], key[HALF:])
+            _rotate(key, turn)
+            write(key, cache.drafter_keys[page, head * HEAD_WORDS :, offset])
+            write(notes[row, head, 1], cache.drafter_values[page, offset, head * HEAD_WORDS :])
+        cache.drafter_keys[page, layout.flag, offset] = 0
+
+
+@kernel
+def add_attention(attention: Attention, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
+    inputs = normed(x)
+    queries, gates = project(attention.query, inputs, threads), project(attention.gate, inputs, threads)
+    found, worthwhile = np.empty_like(queries), gates.size >= THREADED_HEADS * QUERIES_A_HEAD
+    _attend_tasks(threads if worthwhile else 1, (cache, rows, queries, gates, found, np.zeros(1, np.int64)))
+    add(x, project(attention.out, found, threads))
+
+
+@together
+def _attend_tasks(
+    cache: Slots, rows: Rows, queries: Floats, gates: Floats, out: Floats, tickets: Tickets
+) -> None:
+    scratch = new_scratch(rows.slots.max(), HEAD_WIDTH)
+    by_head = len(out), gates.shape[1] // QUERIES_A_HEAD, QUERIES_A_HEAD, HEAD_WIDTH
+    asked, opened, found = queries.reshape(by_head), gates.reshape(by_head[:3]), out.reshape(by_head)
+    turn, first = np.empty((2, len(ROTARY_SPEEDS)), np.float32), take_ticket(tickets) * TASK_ROWS
+    while first < len(out):
+        for row in range(first, min(first + TASK_ROWS, len(out))):
+            sequence, slot, position = rows.sequences[row], rows.slots[row], position_of(cache, rows, row)
+            start = max(position - WINDOW + 1, 0)
+            mark_path(cache, sequence, start, slot, scratch)
+            _set_turn(position, turn)
+            turn *= np.float32(HEAD_WIDTH**-0.5)
+            _rotate(queries[row], turn)
+            pages = cache.tables[sequence, start // PAGE_SLOTS : slot // PAGE_SLOTS + 1]
+            for head in range(by_head[1]):
+                _attend_head(
+                    cache, pages, head, asked[row, head], opened[row, head], found[row, head], scratch
+                )
+        first = take_ticket(tickets) * TASK_ROWS
+
+
+@inner
+def _attend_head(
+    cache: Slots, pages: Ints, head: int, queries: Floats, gates: Floats, out: Floats, scratch: Scratch
+) -> None:
+    score(cache.drafter_keys, pages, head * HEAD_WORDS, queries[0], queries[1], scratch)
+    totals = _weigh(scratch.weights[0], len(pages)), _weigh(scratch.weights[1], len(pages))
+    mix(cache.drafter_values, pages, head * HEAD_WORDS, scratch)
+    for query, total in enumerate(totals):
+        share = np.float32(2 / (1 + np.exp(-gates[query])) / total)
+        for at in range(HEAD_WIDTH):
+            out[query, at] = scratch.sums[query, at] * share
+
+
+@inner
+def _weigh(scores: Floats, pages: int) -> float:
+    return exponentiate(scores, pages, largest(scores, 0, pages * PAGE_SLOTS))
+
+
+@inner
+def _set_turn(position: int, turn: Floats) -> None:
+    for at in range(len(ROTARY_SPEEDS)):
+        angle = np.float32(position * ROTARY_SPEEDS[at] % (2 * np.pi))
+        turn[0, at], turn[1, at] = np.cos(angle), np.sin(angle)
+
+
+@inner
+def _rotate(x: Floats, turn: Floats) -> None:
+    pairs = turn.shape[1]
+    for start in range(0, len(x), 2 * pairs):
+        for at in range(pairs):
+            a, b = x[start + at], x[start + pairs + at]
+            x[start + at] = a * turn[0, at] - b * turn[1, at]
+            x[start + pairs + at] = b * turn[0, at] + a * turn[1, at]

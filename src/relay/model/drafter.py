@@ -1,0 +1,203 @@
+"""A model's drafter on disk: one safetensors file, which names the weights that it was fitted to.
+
+`Shape.tensors` is the one list of a drafter's weights. Training builds its parameters from it, and loading
+checks a file against it, since the kernels that will index those tensors check nothing.
+"""
+
+import math
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+from safetensors import SafetensorError, safe_open
+from safetensors.numpy import save_file
+
+from relay.model.checkpoint import Checkpoint, CheckpointError, Config
+
+FILE_NAME = "drafter.safetensors"
+WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
+
+# Attention looks back over a sliding window. Half of a head's key comes from the row, and half from its
+# parent.
+WINDOW = 256
+HEAD_WIDTH, QUERIES_A_HEAD = 64, 2
+CORRECTION_WINDOW = 512  # In slots, give or take a page.
+KNOBS = 4  # That each row sets for its residual correction.
+MATCH_STARTS = (
+    1,
+    2,
+    3,
+    4,
+    5,
+    6,
+    8,
+    12,
+    16,
+    24,
+    32,
+)  # Each begins a class of n-gram matches; class 0 is none.
+SHORTLIST = 6  # Tokens that calibration chooses between.
+EVIDENCE, DOUBTS, CALIBRATION_WIDTH = 4 * SHORTLIST + 3, 8, 48
+
+Size = Annotated[int, Meta(ge=1, lt=2**24)]
+Tensors = dict[str, NDArray[np.float32]]
+
+
+def attention_heads(config: Config) -> int:
+    """This and `correction_key_width` follow from the model, so that any drafter fits the same KV cache."""
+    return min(max(config.width // (HEAD_WIDTH * QUERIES_A_HEAD), 1), 8)
+
+
+def correction_key_width(config: Config) -> int:
+    return 64 if config.width <= 256 else 128
+
+
+def error_words(config: Config) -> int:
+    """Two columns go in a word, and kernels read 32 words at a time."""
+    return -(-config.width // 64) * 32
+
+
+def slot_words(config: Config) -> tuple[int, int]:
+    """The words of keys, and of values, that a drafter keeps for each slot. See `backend.drafter.memory`."""
+    head_words = attention_heads(config) * HEAD_WIDTH // 2
+    return head_words + correction_key_width(config) // 2 + 1, head_words * 3 // 2 + error_words(config)
+
+
+class Shape(Struct, frozen=True):
+    first_layers: Size  # It was fitted to the output of this many layers, so the planner prefers them.
+    mlps: Annotated[tuple[Size, ...], Meta(min_length=1)]  # The width of each block's MLP.
+    readout_tokens: Size  # It drafts only this many of the most frequent tokens, and the n-gram hint.
+    coded_tokens: Size  # This many have a narrow code of their own,
+    code_width: Size
+    wide_tokens: Size  # and this many a full row and a gate as well.
+
+    def tensors(self, config: Config) -> dict[str, tuple[int, ...]]:
+        """A matrix is `(outputs, inputs)`. A table's rows are looked up; its last is for all other tokens."""
+        width, heads, matches = config.width, attention_heads(config), len(MATCH_STARTS) + 1
+        queries = heads * QUERIES_A_HEAD
+        vectors = "input_mean input_scale token_gain state_gain boost final_mean final_scale output_gain"
+        shapes = {
+            "table.code": (self.coded_tokens + 1, self.code_width),
+            "table.wide": (self.wide_tokens + 1, 2 * width),
+            "table.match": (matches, 2 * width),
+            "table.boost": (matches, 1),
+            **dict.fromkeys(vectors.split(), (width,)),
+            "widen": (width, self.code_width),
+            "note": (2 * heads * HEAD_WIDTH, width),
+            **{f"correction.{name}_gain": (width,) for name in ("key", "draft", "error")},
+            "correction.knobs": (KNOBS, width),
+            "correction.knobs_bias": (KNOBS,),
+            "calibration.doubts": (DOUBTS, width),
+            "calibration.hidden": (CALIBRATION_WIDTH, EVIDENCE + DOUBTS),
+            "calibration.hidden_bias": (CALIBRATION_WIDTH,),
+            "calibration.odds": (SHORTLIST + 2, CALIBRATION_WIDTH),
+            "calibration.odds_bias": (SHORTLIST + 2,),
+        }
+        for block, mlp in enumerate(self.mlps):
+            shapes |= {
+                f"block{block}.query": (queries * HEAD_WIDTH, width),
+                f"block{block}.gate": (queries, width),
+                f"block{block}.out": (width, queries * HEAD_WIDTH),
+                f"block{block}.up": (mlp, width),
+                f"block{block}.up_bias": (mlp,),
+                f"block{block}.down": (width, mlp),
+            }
+        return shapes
+
+    def weights(self, config: Config) -> int:
+        """All that the file holds, the list of tokens included."""
+        return sum(map(math.prod, self.tensors(config).values())) + self.readout_tokens
+
+    def shares(self, config: Config) -> tuple[float, float]:
+        """Of one layer's weights: what noting a row runs, and what drafting does, with a row a table."""
+        shapes = self.tensors(config)
+        run = {name: s[-1] if name.startswith("table.") else math.prod(s) for name, s in shapes.items()}
+        inputs = run["input_mean"] + run["input_scale"] + run["token_gain"]  # Both run these.
+        noting, drafting = run["note"] + inputs, sum(run.values()) - run["note"]
+        return noting / config.layer_weights, drafting / config.layer_weights
+
+
+class Label(Struct, frozen=True):
+    model: str  # The checkpoint's digest.
+    shape: Shape
+    hit_rate: float  # Of its first choice, on samples that it was not trained on.
+    minutes: float  # That distilling took.
+
+    def describe(self, first_layers: int | None = None) -> str:
+        """For people, given how many layers the first stage has."""
+        fitted = self.shape.first_layers
+        text = f"distilled for {self.minutes:.3g} minutes, hit rate {self.hit_rate:.2f}"
+        if first_layers in (None, fitted):
+            return text
+        return (
+            f"{text} after {fitted} layers, but the first stage has {first_layers}: distill again with --url"
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class DrafterFile:
+    label: Label
+    tokens: NDArray[np.int32]  # Those of the readout, most frequent first. Tables follow this order.
+    tensors: Tensors
+
+    def save(self, path: Path) -> None:
+        """Atomically, since a running worker may be watching the path."""
+        contents = {name: tensor.astype(np.float16) for name, tensor in self.tensors.items()}
+        partial = path.with_name(f".{path.name}.{os.getpid()}")
+        save_file(
+            {**contents, "tokens": self.tokens}, partial, {"relay": msgspec.json.encode(self.label).decode()}
+        )
+        partial.chmod(0o644)
+        partial.replace(path)
+
+
+def default_path(checkpoint: Checkpoint) -> Path:
+    """A GGUF file's drafter bears its name, since several models may share its folder."""
+    path = checkpoint.path
+    return path / FILE_NAME if path.is_dir() else path.with_name(f"{checkpoint.name}.{FILE_NAME}")
+
+
+def read_drafter(checkpoint: Checkpoint, path: Path | None = None) -> DrafterFile | None:
+    """By default the one beside the checkpoint. None if there is no such file. Raises CheckpointError."""
+    if not (path := path or default_path(checkpoint)).exists():
+        return None
+    try:
+        with safe_open(path, "numpy") as file:
+            label = msgspec.json.decode((file.metadata() or {})["relay"], type=Label)
+            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+        tokens = tensors.pop("tokens").astype(np.int32)
+    except (OSError, SafetensorError, KeyError, TypeError, msgspec.DecodeError) as error:
+        raise CheckpointError(f"cannot read the drafter at {path}: {error!r}") from error
+    if label.model != checkpoint.digest():
+        raise CheckpointError(f"{path} was fitted to other weights than {checkpoint.name}'s")
+    drafter = DrafterFile(
+        label, tokens, {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
+    )
+    if not _is_sound(drafter, checkpoint.config):
+        raise CheckpointError(f"the drafter at {path} is damaged")
+    return drafter
+
+
+def fitted_layers(checkpoint: Checkpoint, path: Path | None) -> int | None:
+    """How many layers the drafter would like on the first stage. None if there is no good drafter."""
+    try:
+        drafter = read_drafter(checkpoint, path)
+    except CheckpointError:
+        return None  # Workers say why.
+    return drafter.label.shape.first_layers if drafter else None
+
+
+def _is_sound(drafter: DrafterFile, config: Config) -> bool:
+    shape, tokens = drafter.label.shape, drafter.tokens
+    return (
+        shape.first_layers < config.layers
+        and {name: tensor.shape for name, tensor in drafter.tensors.items()} == shape.tensors(config)
+        and all(np.isfinite(tensor).all() for tensor in drafter.tensors.values())
+        and tokens.shape == np.unique(tokens).shape == (shape.readout_tokens,)
+        and 0 <= tokens.min() <= tokens.max() < config.vocabulary
+    )

@@ -1,0 +1,94 @@
+"""Collecting samples: each teacher works through batches of prompts, in a thread of its own."""
+
+import shutil
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+
+from relay.backend.interface import PAGE_SLOTS, Sampling
+from relay.speculation.distill.corpus import Prompts
+from relay.speculation.distill.samples import ROWS, Sample, random_sampling, random_temperature
+
+MEDIAN_PROMPT_TOKENS = 256  # Lengths are log-normal, so that a few prompts are very long.
+LONGEST_SAMPLE = 4096
+FIRST_BATCH = 4  # Samples. From its speed, later batches are cut to fit the time.
+BATCH_TIME_SHARE = 0.25
+DISK_SHARE = 0.6  # Of the free space.
+TICK_S = 0.5
+
+
+class Teacher(Protocol):
+    capacity_slots: int  # That the samples of one batch may take between them.
+
+    def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
+        """Have the model continue each prompt for `ROWS` tokens."""
+
+    def close(self) -> None: ...
+
+
+class Collection:
+    """It ends when the time is up, when it has `wanted` samples, or when its share of the disk is full."""
+
+    def __init__(self, prompts: Prompts, context: int, folder: Path, wanted: int, seconds: float) -> None:
+        self.samples = self.tokens = 0
+        self._prompts, self._longest, self._folder = prompts, min(context, LONGEST_SAMPLE), folder
+        self._wanted, self._seconds, self._began_s = wanted, seconds, time.monotonic()
+        self._bytes_left = DISK_SHARE * shutil.disk_usage(folder).free
+        self._lock, self._stopped = threading.Lock(), False
+
+    def run(self, teachers: Sequence[Teacher], report: Callable[[], None]) -> None:
+        with ThreadPoolExecutor(len(teachers)) as pool:
+            futures = [pool.submit(self._collect, *each) for each in enumerate(teachers)]
+            try:
+                while True:
+                    done, running = wait(futures, TICK_S, FIRST_EXCEPTION)
+                    for future in done:
+                        future.result()
+                    if not running:
+                        return
+                    report()
+            finally:
+                self._stopped = True
+                for teacher in teachers:
+                    teacher.close()
+
+    @property
+    def _done_share(self) -> float:
+        return (time.monotonic() - self._began_s) / self._seconds
+
+    def _collect(self, seed: int, teacher: Teacher) -> None:
+        rng, count = np.random.default_rng(seed), FIRST_BATCH
+        while count and self.samples < self._wanted and self._bytes_left > 0 and not self._stopped:
+            began = self._done_share
+            samples = self._batch(teacher, count, rng)
+            self._keep(samples)
+            each = (self._done_share - began) / len(samples)
+            count = max(int(min(BATCH_TIME_SHARE, 1 - self._done_share) / each), int(self._done_share < 0.9))
+
+    def _batch(self, teacher: Teacher, count: int, rng: np.random.Generator) -> list[Sample]:
+        prompts: list[list[int]] = []
+        slots_left = teacher.capacity_slots
+        while len(prompts) < count:
+            prompt = self._prompt(rng)
+            if (slots_left := slots_left - len(prompt) - ROWS - PAGE_SLOTS) < 0:
+                break
+            prompts.append(prompt)
+        return teacher.write(prompts, [random_sampling(rng, random_temperature(rng)) for _ in prompts])
+
+    def _prompt(self, rng: np.random.Generator) -> list[int]:
+        longest = self._longest - ROWS
+        return self._prompts.draw(rng, min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal(0, 0.8)) + 1, longest))[
+            -longest:
+        ]
+
+    def _keep(self, samples: Sequence[Sample]) -> None:
+        with self._lock:
+            for sample in samples:
+                sample.save(path := self._folder / f"{self.samples:08}.safetensors")
+                self.samples, self.tokens = self.samples + 1, self.tokens + len(sample.final.levels)
+                self._bytes_left -= path.stat().st_size

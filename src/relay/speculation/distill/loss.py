@@ -1,0 +1,75 @@
+"""What the frozen model has to say about a lesson, as gradients on the drafter.
+
+Scoring every token would take most of the time. So a lesson scores its own tokens and a draw of the others,
+each weighted by how unlikely it was to be drawn (priority sampling), which leaves the sums unbiased.
+"""
+
+import torch
+from torch import Tensor
+
+from relay.speculation.distill.agreement import replace_by_gradient
+from relay.speculation.distill.lessons import Lesson
+from relay.speculation.distill.network import Network
+from relay.speculation.distill.samples import ROWS
+
+TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
+SCORED_TOKENS, SCORED_SHARE = 1024, 1 / 8  # At least this many, and this share of the readout.
+BLOCK_ROWS = 64  # Their logits stay in the processor's cache.
+
+
+def training_dtype() -> torch.dtype:
+    """Where the processor lacks it, bfloat16 is many times slower than single precision."""
+    return torch.bfloat16 if torch.cpu.get_capabilities().get("avx512_bf16") else torch.float32
+
+
+class Loss:
+    def __init__(self, matrix: Tensor, gains: Tensor, frequencies: Tensor) -> None:
+        """The model's output matrix and its norm's gains. Tokens outside the readout have no frequency."""
+        self._matrix, self._gains, self._frequencies, self._dtype = (
+            matrix,
+            gains,
+            frequencies,
+            training_dtype(),
+        )
+        self._scored = max(SCORED_TOKENS, int(SCORED_SHARE * frequencies.count_nonzero()))
+
+    def backward(self, network: Network, lesson: Lesson) -> float:
+        """Add to the network's gradients, and return its mean agreement with the model."""
+        sharpness = 1 / min(max(lesson.temperature, TEMPERATURES[0]), TEMPERATURES[1])
+        with torch.autocast("cpu", torch.bfloat16, enabled=self._dtype == torch.bfloat16):
+            expected, boosts = network(lesson)
+        gains = self._gains * sharpness
+        expected, boosts = (expected * gains).to(self._dtype), (boosts * sharpness).to(self._dtype)
+        with torch.no_grad():
+            tokens, log_weights = self._draw_tokens(lesson)
+            matrix, hints = (
+                self._matrix[tokens],
+                (torch.arange(ROWS), torch.searchsorted(tokens, lesson.hinted)),
+            )
+            matrix, log_weights = matrix.to(self._dtype), log_weights.to(self._dtype)
+            wanted = torch.addmm(log_weights, (lesson.final * gains).to(self._dtype), matrix.T)
+            logits = torch.addmm(log_weights, expected, matrix.T)
+            logits[hints] += boosts
+            blocks = map(_compare_block, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
+            agreement = torch.cat(list(blocks)).mean()
+        torch.autograd.backward([expected, boosts], [logits @ matrix, logits[hints]])
+        return float(agreement)
+
+    def _draw_tokens(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
+        """In order, with the logarithm of how many tokens each stands for."""
+        frequencies = self._frequencies.clone()
+        frequencies[lesson.tokens] = frequencies[lesson.hinted] = torch.inf
+        count = max(self._scored, 2 * int(frequencies.isinf().sum()) // SCORED_TOKENS * SCORED_TOKENS)
+        if count >= len(frequencies):
+            return torch.arange(len(frequencies)), torch.zeros(len(frequencies))
+        priorities, tokens = (frequencies / torch.rand_like(frequencies)).topk(count + 1)
+        tokens = tokens[:-1].sort().values
+        return tokens, (priorities[-1] / frequencies[tokens]).nan_to_num(1).clamp(min=1).log()
+
+
+def _compare_block(logits: Tensor, wanted: Tensor) -> Tensor:
+    """Overwrite `logits` with the loss's gradient, sparing autograd the work. Returns the agreements."""
+    drafted, true = logits.softmax(1, torch.float32), wanted.softmax(1, torch.float32)
+    agreements = replace_by_gradient(drafted.numpy(), true.numpy())
+    logits.copy_(drafted)
+    return torch.from_numpy(agreements)

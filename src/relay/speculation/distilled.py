@@ -1,0 +1,24 @@
+"""The drafter that `relay distill` fits, behind the ring's interface."""
+
+from collections.abc import Sequence
+
+from relay.backend.drafter.network import Network
+from relay.backend.interface import Draw, Floats, Ints, Rows
+from relay.backend.layers import LayerRange
+from relay.model.drafter import DrafterFile
+from relay.speculation.interface import CHOICES, Choices, Hints
+
+
+class DistilledDrafter:
+    """See `Drafter` for what each method promises. The layers must have been loaded `for_drafter`."""
+
+    def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
+        self.network = network = Network(file, layers)
+        self.note, self.skip, self.absorb = network.note, network.skip, network.absorb
+        self.forget = layers.cache.forget_drafter_memory
+        self.note_share, self.draft_share = file.label.shape.shares(layers.checkpoint.config)
+        self.description = file.label.describe(layers.count)
+
+    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+        shortlist, chances = self.network.draft(rows, tokens, states, hints, draws)
+        return Choices(shortlist[:, :CHOICES].copy(), chances[:, :CHOICES].copy())

@@ -1,0 +1,280 @@
+"""The drafter that serves: it is the one that was trained, keeps to its limit, and gives true chances."""
+
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+
+from relay.backend.drafter.feedback import decode_feedback, encode_feedback
+from relay.backend.interface import Draw, Ints, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.backend.reference import decode, whole_model
+from relay.backend.tensors import output_matrix
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape, default_path, read_drafter
+from relay.speculation.distill.calibration import Examiner
+from relay.speculation.distill.lessons import plain_lesson
+from relay.speculation.distill.network import Network, log_odds, normed
+from relay.speculation.distill.samples import ROWS, Sample, States
+from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.speculation.ngram import hints_along
+
+TOY = open_checkpoint()
+PROMPTS = [
+    "import os\n\n\ndef walk(top, onerror=None):\n",
+    "class Matrix:\n    def __init__(self, rows, columns):\n",
+    'def parse(text):\n    """Split a header into its name and its value."""\n',
+    "from collections import deque\n\n\ndef shortest_path(graph, source, target):\n",
+]
+SHIPPED = read_drafter(TOY)
+assert SHIPPED is not None
+
+
+class Bench:
+    """A drafter, and a text that the model wrote, with its rows run through the first stage and noted."""
+
+    def __init__(
+        self, prompt: list[int], sampling: Sampling, model: Checkpoint = TOY, file: DrafterFile = SHIPPED
+    ) -> None:
+        whole, first_layers = whole_model(model), range(file.label.shape.first_layers)
+        self.tokens = np.array(prompt + decode(whole, prompt, sampling, ROWS), np.int32)
+        self.all = np.arange(len(self.tokens), dtype=np.int32)
+        self.sequence, _ = whole.open(1024, [])
+        self.final = whole.run(self.rows(self.all), whole.embed(self.tokens))
+        self.layers = LayerRange(model, first_layers, 1024, for_drafter=True, poison=True)
+        self.sequence, _ = self.layers.open(1024, [])
+        self.file, self.drafter, self.sampling = file, DistilledDrafter(file, self.layers), sampling
+        self.hints = hints_along(self.tokens)
+        self.states = self.note(self.rows(self.all), self.tokens)
+
+    def rows(self, slots: Ints) -> Rows:
+        return Rows(np.full_like(slots, self.sequence), slots, np.ones_like(slots))
+
+    def note(self, rows: Rows, tokens: Ints) -> np.ndarray:
+        states = self.layers.run(rows, self.layers.embed(tokens))
+        self.drafter.note(rows, tokens, states)
+        return states
+
+    def absorb(self, slots: Ints) -> None:
+        self.drafter.absorb(self.rows(slots).sequences, slots, encode_feedback(self.final[slots]))
+
+    def draws(self, positions: Ints) -> list[Draw]:
+        return [Draw(self.sampling, int(position) + 1) for position in positions]
+
+    def draft(self, positions: Ints, rows: Rows | None = None) -> Choices:
+        hints = Hints(*(part[positions] for part in self.hints))
+        rows = rows or self.rows(positions)
+        return self.drafter.draft(
+            rows, self.tokens[positions], self.states[positions], hints, self.draws(positions)
+        )
+
+    def expect(self, positions: Ints) -> tuple[np.ndarray, np.ndarray]:
+        hints = Hints(*(part[positions] for part in self.hints))
+        return self.drafter.network.expect(
+            self.rows(positions), self.tokens[positions], self.states[positions], hints
+        )
+
+    def in_runs(self, run: int, ask: Callable[[Ints], tuple]) -> list[np.ndarray]:
+        """Ask about each of the last `ROWS` rows, with the feedback catching up before each run."""
+        parts, fed = [], 0
+        for positions in self.all[-ROWS:].reshape(-1, run):
+            self.absorb(self.all[fed : (fed := positions[0])])
+            parts.append(ask(positions)[:2])
+        return list(map(np.concatenate, zip(*parts, strict=True)))
+
+
+@pytest.fixture
+def bench() -> Bench:
+    sampling = Sampling(seed=5, temperature=0.9, top_p=0.95)
+    return Bench(encode("".join(PROMPTS * 2))[:128], sampling)
+
+
+def encode(text: str) -> list[int]:
+    return TOY.tokenizer().encode(text).ids
+
+
+@torch.no_grad()
+def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Choices]:
+    """The states that the twin in PyTorch expects, and its choices."""
+    file, model, states = bench.file, bench.layers.checkpoint, States.of(bench.states)
+    lesson = plain_lesson(Sample(bench.tokens, states, states, 1), torch.arange(ROWS) % run)._replace(
+        first=normed(torch.tensor(bench.states)),
+        final=torch.tensor(decode_feedback(encode_feedback(bench.final[-ROWS:]), model.config.width)),
+    )
+    lesson.noted[skipped] = False
+    weights = {name: torch.tensor(tensor) for name, tensor in file.tensors.items()}
+    network = Network(
+        model.config, file.label.shape, file.tokens, weights, torch.tensor(output_matrix(model))
+    )
+    expected, tokens, evidence = Examiner(model, network, file.tokens).shortlist(
+        lesson, bench.draws(bench.all[-ROWS:])
+    )
+    odds = log_odds(weights, torch.tensor(expected), torch.tensor(evidence))
+    chances, places = odds.softmax(1)[:, :-1].topk(CHOICES)
+    return expected, Choices(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
+
+
+def assert_served_as_trained(bench: Bench) -> None:
+    """Serving drops negligible weights and rounds differently, which may swap two close drafts."""
+    expected, choices = trained(bench, 8, skipped=slice(20))
+    bench.drafter.skip(bench.rows(bench.all[:20]))
+    bench.note(bench.rows(bench.all[20:]), bench.tokens[20:])
+    assert np.abs(bench.in_runs(8, bench.expect)[0] - expected).mean() < 0.003 * np.abs(expected).mean()
+
+    bench.note(bench.rows(bench.all[20:]), bench.tokens[20:])
+    tokens, chances = bench.in_runs(8, bench.draft)
+    assert (tokens[:, 0] == choices.tokens[:, 0]).mean() > 0.98
+    # The readout rounds its input to eight bits, which makes much of the least difference.
+    assert np.abs(chances - choices.chances).max(axis=1).mean() < 0.006
+
+
+def test_the_served_drafter_drafts_what_the_trained_one_does(bench: Bench) -> None:
+    assert_served_as_trained(bench)
+
+
+def random_drafter(model: Checkpoint, readout_tokens: int) -> DrafterFile:
+    shape, rng = Shape(1, (16, 48), readout_tokens, 20, 3, 5), np.random.default_rng(0)
+    tensors = {
+        name: rng.standard_normal(size, np.float32) / np.float32(size[-1] ** 0.5) + name.endswith("_scale")
+        for name, size in shape.tensors(model.config).items()
+    }
+    tokens = rng.permutation(model.config.vocabulary)[:readout_tokens].astype(np.int32)
+    return DrafterFile(Label(model.digest(), shape, 0.5, 1), tokens, tensors)
+
+
+@pytest.mark.parametrize("width", [48, 192, 288])
+def test_so_do_drafters_of_other_shapes(tmp_path: Path, width: int) -> None:
+    model = open_checkpoint(write_random_checkpoint(tmp_path, width=width, context=1024))
+    assert_served_as_trained(Bench(list(range(64)), Sampling(seed=1), model, random_drafter(model, 50)))
+
+
+def test_a_token_outside_the_readout_is_drafted_when_it_is_hinted(bench: Bench) -> None:
+    trimmed = replace(SHIPPED, tokens=SHIPPED.tokens[:100])
+    whole, bench.drafter = bench.draft(bench.all[:-1]), DistilledDrafter(trimmed, bench.layers)
+    drafts, hinted = bench.draft(bench.all[:-1]).tokens[:, 0], bench.hints[0][:-1]
+
+    copied = (whole.tokens[:, 0] == hinted) & ~np.isin(hinted, trimmed.tokens)
+    assert copied.sum() > 20 and (drafts == hinted)[copied].mean() > 0.8
+    assert (np.isin(drafts, trimmed.tokens) | (drafts == hinted)).all()
+
+
+def test_a_draft_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
+    bench.draft(bench.all[:100])
+    bench.absorb(bench.all[:100])
+    path = bench.all[100:103]
+    straight = bench.draft(path)
+    bench.layers.rewind(bench.sequence, 100, [])
+
+    bench.note(bench.rows(bench.all[100:102]), bench.tokens[:2])
+    branch = bench.rows(np.array([102, 120, 121], np.int32))._replace(backs=np.array([3, 18, 1], np.int32))
+    bench.note(branch, bench.tokens[path])
+
+    branched = bench.draft(path, branch)
+    assert branched.tokens.tolist() == straight.tokens.tolist()
+    np.testing.assert_allclose(branched.chances, straight.chances, atol=1e-3)
+
+
+def test_feedback_counts_once_however_often_it_arrives(bench: Bench) -> None:
+    never = bench.draft(bench.all)
+    bench.absorb(bench.all[:200])
+    once = bench.draft(bench.all[200:])
+    bench.absorb(bench.all[:200])
+
+    assert not np.array_equal(once.chances, never.chances[200:])
+    assert np.array_equal(once.chances, bench.draft(bench.all[200:]).chances)
+
+
+def test_a_drafter_learns_from_its_own_errors(bench: Bench) -> None:
+    bench.draft(bench.all[:300])
+    bench.absorb(bench.all[:300])
+    wiser = bench.draft(bench.all[300:-1])
+    bench.layers.rewind(bench.sequence, 0, [])
+    bench.note(bench.rows(bench.all), bench.tokens)
+    bench.absorb(bench.all[:300])
+    naive = bench.draft(bench.all[300:-1])
+
+    def chance_given_to_the_truth(choices: Choices) -> float:
+        return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
+
+    assert chance_given_to_the_truth(wiser) > chance_given_to_the_truth(naive)
+
+
+def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:
+    with pytest.raises(ValueError, match="not the feedback of 2 rows"):
+        bench.drafter.absorb(bench.all[:2] * 0, bench.all[:2], encode_feedback(bench.final[:3]))
+
+
+def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
+    bench.states[:] = np.nan
+    tokens, chances, _ = bench.draft(bench.all[:4])
+    assert ((tokens >= 0) & (tokens < TOY.config.vocabulary)).all()
+    assert ((chances >= 0) & (chances <= 1)).all()
+
+
+@pytest.mark.parametrize(
+    ("sampling", "least_hit_rate"),
+    [
+        (Sampling(seed=1, temperature=0), 0.85),
+        (Sampling(seed=2, temperature=1, top_p=0.95), 0.65),
+        (Sampling(seed=3, temperature=1, top_k=5), 0.65),
+        (Sampling(seed=4, temperature=2), 0.65),
+    ],
+)
+def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, least_hit_rate: float) -> None:
+    chances, right = [], []
+    for bench in (Bench(encode(prompt), sampling) for prompt in PROMPTS):
+        choices = Choices(*bench.in_runs(4, bench.draft))
+        chances.append(choices.chances[:-1])
+        right.append(choices.tokens[:-1] == bench.tokens[1 - ROWS :, None])
+    chances, right = np.concatenate(chances), np.concatenate(right)
+
+    assert right[:, 0].mean() > least_hit_rate
+    np.testing.assert_allclose(chances.mean(axis=0), right.mean(axis=0), atol=0.04)
+    for half in np.array_split(chances[:, 0].argsort(), 2):
+        assert chances[half, 0].mean() == pytest.approx(right[half, 0].mean(), abs=0.06)
+
+
+def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_runs(bench: Bench) -> None:
+    held = sum(tensor.size for tensor in SHIPPED.tensors.values())
+    tables = [tensor for name, tensor in SHIPPED.tensors.items() if name.startswith("table.")]
+    not_looked_up = sum(table.size - table.shape[1] for table in tables)
+    charged = (bench.drafter.note_share + bench.drafter.draft_share) * TOY.config.layer_weights
+
+    assert WEIGHT_LIMIT == 0.15
+    assert held + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
+    assert held - not_looked_up <= round(charged) <= held - not_looked_up + 3 * TOY.config.width
+
+
+def test_a_drafter_is_optional_but_must_fit_the_model(tmp_path: Path) -> None:
+    other = open_checkpoint(write_random_checkpoint(tmp_path))
+    assert read_drafter(other) is None
+    with pytest.raises(CheckpointError, match="fitted to other weights"):
+        read_drafter(other, default_path(TOY))
+    with pytest.raises(CheckpointError, match="cannot read the drafter"):
+        read_drafter(other, tmp_path / "model.safetensors")
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        {"tokens": SHIPPED.tokens + 1},
+        {"tokens": SHIPPED.tokens // 2},
+        {"tensors": SHIPPED.tensors | {"note": SHIPPED.tensors["note"][:8]}},
+        {"tensors": SHIPPED.tensors | {"boost": SHIPPED.tensors["boost"] * np.nan}},
+    ],
+)
+def test_a_file_that_would_lead_the_kernels_astray_is_refused(tmp_path: Path, damage: dict) -> None:
+    replace(SHIPPED, **damage).save(tmp_path / "drafter")
+    with pytest.raises(CheckpointError, match="damaged"):
+        read_drafter(TOY, tmp_path / "drafter")
+
+
+def test_serving_does_not_import_torch() -> None:
+    check = "import sys, relay.speculation.distilled; sys.exit('torch' in sys.modules)"
+    subprocess.run([sys.executable, "-c", check], check=True, cwd=TOY.path.parents[2])
