@@ -8,7 +8,7 @@ from relay.gateway.monitoring.status import Node, Ring, Status
 from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
 from relay.testbed.chaos.injector import Fault
 from relay.testbed.chaos.script import Action, random_script
-from relay.testbed.chaos.stalls import Stall, misses, stall_after
+from relay.testbed.chaos.stalls import TWIN_GAP_S, Stall, misses, stall_after
 from relay.testbed.traffic.promises import Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
@@ -84,12 +84,14 @@ def test_a_stall_counts_from_the_first_of_several_faults_though_the_last_began_i
         (Stall(300, 3, 22, 22), False, "every promise kept"),
         (Stall(300, 3.01, 14, 14), False, "no breach; LATE: the first stream took 3.01 s, against 3"),
         (Stall(300, 2, 24.3, 24), False, "no breach; LATE: the last stream took 24.30 s, against 22"),
-        (Stall(300, 1, 2.6, 2.5), True, "every promise kept"),
-        (Stall(300, 1, 2.9, 2.8), True, "no breach; LATE: the longest gap took 2.80 s, against 2.5"),
+        (Stall(300, 1, 1.1, 1), True, "every promise kept"),
+        (Stall(300, 1, 1.2, 1.1), True, "no breach; LATE: the longest gap took 1.10 s, against 1"),
     ],
 )
 def test_a_late_recovery_is_told_apart_from_a_breach(stall: Stall, has_standby: bool, verdict: str) -> None:
-    findings = Findings(300, 1, {}, [], {}, stall=stall, misses=misses(stall, has_standby=has_standby))
+    findings = Findings(
+        300, 1, {}, [], {}, stall=stall, misses=misses(stall, max_gap_s=TWIN_GAP_S if has_standby else None)
+    )
     (line,) = findings.lines()
     assert line.endswith(f": {verdict}")
 

@@ -31,6 +31,9 @@ class ClusterHealth:
     def suspicions(self) -> tuple[Suspicion, ...]:
         return tuple(Suspicion(r.plan.generation, r.first_stage) for r in self.rings.values() if r.silent)
 
+    def limping_rings(self, now_s: float) -> list[int]:
+        return [number for number, ring in self.rings.items() if ring.limping.loses_streams(now_s)]
+
     def ring_led_by(self, worker: Peer) -> RingHealth | None:
         return self._by_first_stage.get(worker)
 

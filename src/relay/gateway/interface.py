@@ -44,6 +44,12 @@ class Progress(NamedTuple):
     trace: Sequence[TraceEvent]
 
 
+class PlacementCounts(NamedTuple):
+    recoveries: int  # Streams placed again because they had stalled, or their ring had gone.
+    moves: int  # Streams placed on another ring by choice.
+    disagreements: int  # Two placements of a stream gave different tokens, so some machine is broken.
+
+
 class Stream(Protocol):
     async def read(self, wait_s: float) -> Progress:
         """All that was committed since the last read; empty after `wait_s` of nothing.
@@ -76,5 +82,4 @@ class Cluster(Protocol):
         """The latest word from each ring's current head."""
 
     @property
-    def recoveries(self) -> int:
-        """How many times a stream has been placed again."""
+    def placement_counts(self) -> PlacementCounts: ...

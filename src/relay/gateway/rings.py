@@ -24,7 +24,7 @@ from relay.control.silence import BEAT_S
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, diagnose
 from relay.gateway.dispatch import Dispatcher
-from relay.gateway.interface import Problem, Progress, Reason, StreamError
+from relay.gateway.interface import PlacementCounts, Problem, Progress, Reason, StreamError
 from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
 from relay.model.checkpoint import Checkpoint
@@ -156,8 +156,11 @@ class Rings:
         }
 
     @property
-    def recoveries(self) -> int:
-        return self._dispatcher.recoveries
+    def placement_counts(self) -> PlacementCounts:
+        dispatcher = self._dispatcher
+        return PlacementCounts(
+            dispatcher.recoveries, dispatcher.admissions["move"], dispatcher.placements.disagreements
+        )
 
     async def start(self, job: Job, committed: Sequence[int]) -> Reader:
         if self._membership.member.draining:
@@ -191,8 +194,11 @@ class Rings:
             self._perform(self._dispatcher.fail(record, Reason.SHUTDOWN))
 
     async def _beat(self) -> None:
+        shunned: list[int] = []
         while True:
             now_s = time.monotonic()
+            if shunned != (shunned := self._dispatcher.health.limping_rings(now_s)):
+                log.warning("rings that are limping", rings=shunned)
             self._links.beat(now_s)
             self._perform(self._dispatcher.tick(now_s))
             if (suspicions := self._dispatcher.health.suspicions) != self._membership.member.suspicions:

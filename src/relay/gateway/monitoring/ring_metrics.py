@@ -15,6 +15,11 @@ from relay.ring.messages import Load, RingStatus
 
 SAMPLE_S = 0.25  # What a generation does in its last such period may go uncounted.
 
+_PLACEMENT_COUNTERS = {
+    "recoveries": "Streams placed again after a stall.",
+    "moves": "Streams moved off a ring that was draining, limping or the busier twin.",
+    "disagreements": "Times that two rings gave different tokens for one stream. Any means a broken machine.",
+}
 _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
     "vllm:spec_decode_num_drafts": ("Windows that held a draft.", lambda ring: ring.tally.windows),
     "vllm:spec_decode_num_draft_tokens": ("Drafts sent.", lambda ring: ring.tally.drafts),
@@ -110,9 +115,10 @@ class RingMetrics(Collector):
         self._totals.observe(rings)
         yield from self._counters()
         yield from self._gauges(rings)
-        recoveries = CounterMetricFamily("relay:recoveries", "Streams placed again.", labels=["model_name"])
-        recoveries.add_metric([self._model_name], self._cluster.recoveries)
-        yield recoveries
+        for name, count in self._cluster.placement_counts._asdict().items():
+            family = CounterMetricFamily(f"relay:{name}", _PLACEMENT_COUNTERS[name], labels=["model_name"])
+            family.add_metric([self._model_name], count)
+            yield family
 
     def _counters(self) -> Iterator[Metric]:
         for name, (meaning, _) in _RING_COUNTERS.items():

@@ -51,7 +51,9 @@ class Status(Struct, frozen=True):
 def describe(cluster: Cluster, model_name: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
     rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
-    status = Status(model_name, cluster.ready, cluster.recoveries, list_nodes(cluster.view), rings)
+    status = Status(
+        model_name, cluster.ready, cluster.placement_counts.recoveries, list_nodes(cluster.view), rings
+    )
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from relay.errors import UserError
 from relay.options import ServingOptions
 from relay.testbed.chaos.script import BLIP_S, Action, Part, Step
+from relay.testbed.chaos.stalls import TWIN_GAP_S
 from relay.testbed.traffic.record import End
 
 FAULT_S = 10.0
@@ -19,7 +20,7 @@ class Drill(NamedTuple):
     provokes: tuple[End, ...] = ()
     stall_s: float = ServingOptions.stall_s  # The gateways' deadline: shorter if the drill must outlast it.
     timed: bool = True  # Whether streams are promised to resume in time.
-    leaves_standby: bool = True  # Whether a standby, if there are any, is ready for every loss.
+    twin_gap_s: float = TWIN_GAP_S  # The longest that it may leave, if the ring has a twin.
 
 
 def drills(index: int, stages: int) -> dict[str, Drill]:
@@ -44,11 +45,11 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
         "reset": Drill([step("reset", stage)]),
         "drain": Drill([step("drain", stage)]),
         "second-fault": Drill([kill, step("kill", following, at_s=SECOND_FAULT_AFTER_S)]),
-        "kill-twice": Drill([kill, step("kill", stage, at_s=SECOND_FAULT_AFTER_S)], leaves_standby=False),
-        "etcd-leader": Drill([step("stop", leader), kill]),
+        "kill-twice": Drill([kill, step("kill", stage, at_s=SECOND_FAULT_AFTER_S)]),
+        "etcd-leader": Drill([step("stop", leader), kill], twin_gap_s=1.2),
         "etcd-quorum": Drill(no_quorum, started_share=0.3),
         "no-spare": Drill(no_workers, provokes=("error", "refused"), stall_s=SHORT_STALL_S, timed=False),
-        "planner": Drill([step("stop", planner), kill], provokes=("disconnected",)),
+        "planner": Drill([step("stop", planner), kill], provokes=("disconnected",), twin_gap_s=2.5),
         "drain-gateway": Drill([step("drain", planner)]),
     }
 

@@ -42,7 +42,7 @@ class Chaos:
         opening = findings.faults[: sum(step.at_s == 0 for step in drill.steps)]
         findings.stall = stall_after([fault.at_s for fault in opening], records) if opening else None
         if drill.timed and findings.stall:
-            findings.misses = misses(findings.stall, has_standby=options.standby and drill.leaves_standby)
+            findings.misses = misses(findings.stall, max_gap_s=drill.twin_gap_s if options.standby else None)
         findings.breaches += _untested(drill, findings)
         return self._keep(findings)
 

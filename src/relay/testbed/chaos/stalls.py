@@ -12,7 +12,7 @@ ECHO_S = 1.0  # For this long after a fault, tokens that were already on their w
 
 FIRST_RESUMED_S = 3.0
 LAST_RESUMED_S = 22.0
-STANDBY_GAP_S = 2.5
+TWIN_GAP_S = 1.0
 
 
 class Stall(Struct, frozen=True):
@@ -46,11 +46,11 @@ def stall_after(faults_s: Sequence[float], records: Iterable[Record]) -> Stall |
     return Stall(len(resumed_s), min(resumed_s), max(resumed_s), longest_s) if resumed_s else None
 
 
-def misses(stall: Stall, *, has_standby: bool) -> list[Miss]:
+def misses(stall: Stall, *, max_gap_s: float | None) -> list[Miss]:
     times = [
         Miss("the first stream", stall.first_resumed_s, FIRST_RESUMED_S),
         Miss("the last stream", stall.last_resumed_s, LAST_RESUMED_S),
     ]
-    if has_standby:
-        times.append(Miss("the longest gap", stall.longest_gap_s, STANDBY_GAP_S))
+    if max_gap_s:
+        times.append(Miss("the longest gap", stall.longest_gap_s, max_gap_s))
     return [time for time in times if time.took_s > time.bound_s]
