@@ -72,6 +72,11 @@ class FirstStage:
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
         self._drafter_description = self._speculation.describe(drafter)
 
+    @property
+    def serials(self) -> tuple[int, int]:
+        """Of the latest batch to have left, and the latest to have come back."""
+        return self._scheduler.budget.serial, self._scheduler.budget.answered
+
     def submit(self, gateway: GatewayId, submit: Submit, now_s: float) -> list[Effect]:
         check_submit(submit, self._cache.layers)
         return [Reply(gateway, self._scheduler.admit(gateway, submit, now_s))]

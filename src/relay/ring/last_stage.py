@@ -25,7 +25,7 @@ class LastStage(LaterStage):
         for track, window, first in taken.admitted:
             offsets = self._judge.sift(window)
             self._gauge.skipped_rows += len(window.tokens) - len(offsets)
-            if offsets:
+            if self._judge.knows(window.sequence):  # With no row to run, it may still bring keys to seal.
                 rows.add(track, window, offsets)
                 sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, taken.states(layers)[sources])

@@ -10,7 +10,6 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from relay.backend.constraint import Constraints
-from relay.backend.interface import PAGE_SLOTS
 from relay.ring.cache import Cache, pages_for
 from relay.ring.kv_budget import KvBudget, Preempted
 from relay.ring.machine import GatewayId, Reply
@@ -35,9 +34,6 @@ from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import Stream
 from relay.speculation.tree.queries import Queries
-
-# A twin is about a trip behind. Starting a resumed stream this far back spares it a gap.
-RESUME_MARGIN_SLOTS = PAGE_SLOTS
 
 
 class StepPlan(NamedTuple):
@@ -107,7 +103,7 @@ class Scheduler:
         sequence.number, self._next_sequence = self._next_sequence, self._next_sequence + 1
         self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
         held = self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys()).held
-        sequence.rebuild(max(held - RESUME_MARGIN_SLOTS, 0) if sequence.has_begun else held)
+        sequence.rebuild(held)
         self.tally.prompt_rows += len(sequence.text)
         self.tally.cached_rows += held
         self.queue.add(sequence, now_s)

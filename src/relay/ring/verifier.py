@@ -71,6 +71,9 @@ class Verifier:
     def keep_only(self, sequences: Container[int]) -> None:
         self._cases = {sequence: case for sequence, case in self._cases.items() if sequence in sequences}
 
+    def knows(self, sequence: int) -> bool:
+        return sequence in self._cases
+
     def sift(self, window: Window) -> list[int]:
         """The offsets of the window's rows that are not already known to be wrong."""
         if opening := window.opening:

@@ -4,12 +4,15 @@ A page is sent as it is sealed. Each stream's keys are also sent in turn, which 
 evicted over there, and lets the twin ask for any that it lacks. So a new twin, a lost message and an
 eviction are all mended in one way, and nothing is sent that the twin has. No token depends on any of
 this: a page that is missing is computed again.
+
+A resumed stream starts from the last page that the first stage finds, and loses a trip if a later stage
+lacks it. So the first stage holds a page back until the batch that sealed it has been all the way round.
 """
 
 from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, takewhile
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.cache import Cache
@@ -26,6 +29,7 @@ MAX_CHAINS_A_MESSAGE = 64
 class Mirror:
     def __init__(self, cache: Cache, layers: range, now_s: float) -> None:
         self._cache, self._layers = cache, layers
+        self._held_back: dict[bytes, int] = {}  # With the serial of the batch that takes their keys round.
         self._fresh: dict[bytes, None] = {}
         self._wanted: dict[bytes, None] = {}
         self._turns: deque[int] = deque()  # The sequences left in this round.
@@ -36,6 +40,14 @@ class Mirror:
 
     def on_sealed(self, keys: Iterable[bytes]) -> None:
         _queue(self._fresh, keys)
+
+    def on_sealed_first(self, keys: Iterable[bytes], sent: int, answered: int) -> None:
+        """On the first stage, given the serials of the latest batches to have left and to have come back."""
+        self._held_back.update(dict.fromkeys(keys, sent + 1))
+        due = list(takewhile(lambda key: self._held_back[key] <= answered, self._held_back))
+        for key in due:
+            del self._held_back[key]
+        self.on_sealed(due)
 
     def outgoing(self, now_s: float) -> list[Pages]:
         elapsed_s, self._sent_s = now_s - self._sent_s, now_s
@@ -84,8 +96,11 @@ class Mirror:
                 # Ever more seldom, or a twin with no room for them would be sent its pages for ever.
                 may_ask = self._rounds[sequence].bit_count() == 1
                 keys = track.keys[: track.sealed_slots // PAGE_SLOTS]
-                chains.append(KeyChain(tuple(key for key in keys if key not in self._fresh), may_ask))
+                chains.append(KeyChain(tuple(takewhile(self._has_left, keys)), may_ask))
         return tuple(chains)
+
+    def _has_left(self, key: bytes) -> bool:
+        return key not in self._fresh and key not in self._held_back
 
     def _refresh(self, chain: KeyChain) -> Sequence[bytes]:
         """Make its pages the last to be evicted. Returns those to ask for."""

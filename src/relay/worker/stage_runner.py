@@ -161,5 +161,8 @@ class StageRunner:
         sealed = self._cache.take_sealed()
         if not self._mirror:
             return []
-        self._mirror.on_sealed(sealed)
+        if self._head:
+            self._mirror.on_sealed_first(sealed, *self._head.serials)
+        else:
+            self._mirror.on_sealed(sealed)
         return [] if self.twin_is_behind else [ToTwin(pages) for pages in self._mirror.outgoing(now_s)]

@@ -75,7 +75,7 @@ class Etcd:
         if self.holds(planner) and (seen.planner, seen.view.plans) == (now.planner, now.view.plans):
             self.state = now._replace(planner=planner)
             self._change(plans=now.view.plans | {plan.ring: plan for plan in plans})
-            _check_plans(self.state.view)
+            _check_plans(self.state.view, now.view.members[planner.name].fingerprint)
 
     def overwrite(self, plan: Plan) -> None:
         """As an operator or an intruder might, with no planner's checks."""
@@ -96,10 +96,12 @@ class Etcd:
                 session.notify(self.state)
 
 
-def _check_plans(view: View) -> None:
+def _check_plans(view: View, fingerprint: str) -> None:
     placed = [seat.worker for plan in view.plans.values() for seat in plan.seats]
     if len(set(placed)) < len(placed):
         raise SimulationError(f"a worker is in two places: {view.plans}")
+    if any(member.fingerprint != fingerprint for member in view.members.values() if member.peer in placed):
+        raise SimulationError(f"a worker was seated, though it has other weights: {view.plans}")
 
 
 class Session:

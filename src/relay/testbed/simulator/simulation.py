@@ -166,8 +166,6 @@ class Simulation:
     def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
             file, drafting = read_drafter(self.checkpoint), self.speculation.mode == "adaptive"
-            if mismatched:
-                raise SimulationError(f"{name} was seated, though it has other weights")
             loaded = load(
                 self.checkpoint, file, layers, capacity_pages, drafting=drafting, poison=self.poison
             )
