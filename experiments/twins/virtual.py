@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from experiments.twins.outcome import Arrivals
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import DEFAULT_PROFILE, load_profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import toy_checkpoint
-from relay.testbed.simulator.network import Impairment
 from relay.testbed.traffic.oracle import Oracle
 from relay.testbed.traffic.workload import Request
 

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from relay.gateway.dispatch import Dispatcher
 from relay.ring.speculation import Speculation
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
 from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.network import Impairment
 from tests.simulator.test_stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
 
 TRIP_S = 0.2

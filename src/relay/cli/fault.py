@@ -68,6 +68,17 @@ def cut(
 
 
 @fault.command()
+def impair(
+    name: str,
+    delay_ms: Annotated[float, Option(min=0)] = 0,
+    loss_percent: Annotated[float, Option(min=0, max=100)] = 0,
+    url: Url = DEFAULT_URL,
+) -> None:
+    """Delay or lose the datagrams that a node sends, until `heal`. What goes by TCP is left alone."""
+    Control(url).impair(name, delay_ms=delay_ms, loss_percent=loss_percent)
+
+
+@fault.command()
 def reset(names: Names, url: Url = DEFAULT_URL) -> None:
     """Break a node's connections, as a blip would. It may reconnect at once."""
     Control(url).reset(*names)

@@ -21,7 +21,9 @@ from relay.transport.tcp import is_own
 MAX_LINE_BYTES = 1 << 20
 REPLY_TIMEOUT_S = 30.0
 
-Action = Literal["nodes", "kill", "stop", "drain", "pause", "resume", "wipe", "cut", "reset", "heal"]
+Action = Literal[
+    "nodes", "kill", "stop", "drain", "pause", "resume", "wipe", "cut", "impair", "reset", "heal"
+]
 Kind = Literal["worker", "gateway", "etcd", "emulator"]
 
 
@@ -29,6 +31,8 @@ class Order(Struct, frozen=True):
     action: Action
     names: tuple[str, ...] = ()
     one_way: bool = False
+    delay_ms: float = 0
+    loss_percent: float = 0
 
 
 class NodeState(Struct, frozen=True):
@@ -109,6 +113,10 @@ class Control:
     def cut(self, name: str, other: str | None = None, *, one_way: bool = False) -> None:
         """Silently cut `name` from `other`, or from all. If `one_way`, only what `name` sends is held."""
         self._order(Order("cut", (name,) if other is None else (name, other), one_way))
+
+    def impair(self, name: str, *, delay_ms: float = 0, loss_percent: float = 0) -> None:
+        """Delay or lose the datagrams that a node sends, until `heal`."""
+        self._order(Order("impair", (name,), delay_ms=delay_ms, loss_percent=loss_percent))
 
     def reset(self, *names: str) -> None:
         """Break a node's connections, losing what is in flight. It may reconnect at once."""

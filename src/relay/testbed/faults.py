@@ -28,7 +28,7 @@ class Faults:
     def obey(self, order: Order) -> Reply:
         try:
             self._check(order)
-            if order.action in ("cut", "heal", "reset"):
+            if order.action in ("cut", "impair", "heal", "reset"):
                 control.send(self._emulator_socket, order)
             else:
                 for name in order.names:

@@ -12,7 +12,7 @@ import msgspec
 
 from relay.testbed.control import Order, Reply, to_line
 from relay.testbed.emulator.clock import precise_loop
-from relay.testbed.emulator.network import Network, Topology
+from relay.testbed.emulator.network import Impairment, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 
 
@@ -31,6 +31,8 @@ async def _obey(
     match order.action:
         case "cut":
             network.cut(*order.names, one_way=order.one_way)
+        case "impair":
+            network.impairments[order.names[0]] = Impairment(order.delay_ms / 1e3, order.loss_percent / 100)
         case "heal":
             proxy.heal(*order.names)
         case "reset":

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 from relay.processes import LOOPBACK
-from relay.testbed.emulator.network import Line, Network
+from relay.testbed.emulator.network import Impairment, Network
 from relay.transport import tcp, udp
 
 _HEADER_BYTES = 28  # IPv4's and UDP's.
@@ -16,9 +16,10 @@ _HEADER_BYTES = 28  # IPv4's and UDP's.
 
 class _Direction:
     def __init__(
-        self, line: Line, is_cut: Callable[[], bool], deliver: Callable[[list[bytes]], None]
+        self, network: Network, source: str, target: str, deliver: Callable[[list[bytes]], None]
     ) -> None:
-        self._line, self._is_cut, self._deliver = line, is_cut, deliver
+        self._network, self._source, self._deliver = network, source, deliver
+        self._line, self._is_cut = network.line(source, target), partial(network.is_cut, source, target)
         self._loop = asyncio.get_running_loop()
         self._flying: deque[tuple[float, list[bytes]]] = deque()
 
@@ -27,11 +28,14 @@ class _Direction:
         line, now_s, was_idle = self._line, self._loop.time(), not self._flying
         if line.loss_share:
             packets = [packet for packet in packets if not line.loses()]
+        delay_s, loss_share = self._network.impairments.get(self._source, Impairment())
+        if loss_share:
+            packets = [packet for packet in packets if line.random.random() >= loss_share]
         for size, alike in itertools.groupby(packets, len):
             size += _HEADER_BYTES
             while chunk := list(itertools.islice(alike, line.chunk_bytes // size or 1)):
                 if size <= line.mtu_bytes and line.has_room(now_s):
-                    self._flying.append((line.book(len(chunk) * size, now_s), chunk))
+                    self._flying.append((line.book(len(chunk) * size, now_s) + delay_s, chunk))
         if was_idle:
             self._arrive()
 
@@ -52,7 +56,7 @@ class DatagramRelay:
         self.socket = udp.UdpSocket(socket.AF_INET, (LOOPBACK, 0), self._on_packets)
         self._caller, self._callee = b"", udp.pack_address(socket.AF_INET, tcp.split_address(address))
         self._outward, self._inward = (
-            _Direction(network.line(*path), partial(network.is_cut, *path), deliver)
+            _Direction(network, *path, deliver)
             for path, deliver in (((caller, callee), self._to_callee), ((callee, caller), self._to_caller))
         )
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from random import Random
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -25,6 +26,13 @@ class Topology(Struct, frozen=True):
     profile: Profile
     hosts: tuple[Host, ...]
     seed: int = 0
+
+
+class Impairment(NamedTuple):
+    """Of what one node sends, on top of its line's conditions."""
+
+    delay_s: float = 0
+    loss_share: float = 0
 
 
 @dataclass(slots=True)
@@ -80,6 +88,7 @@ class Network:
         random = Random(topology.seed)
         sites = topology.profile.sites
         self._lines = {(a, b): _line(topology.profile, a, b, random) for a in sites for b in sites}
+        self.impairments: dict[str, Impairment] = {}  # By name.
         self._cuts: set[tuple[str, str]] = set()
 
     def line(self, source: str, target: str) -> Line:
@@ -93,6 +102,10 @@ class Network:
 
     def heal(self, name: str | None = None, other: str | None = None) -> None:
         self._cuts = set() if name is None else self._cuts - self._paths(name, other, one_way=False)
+        if other is None:
+            self.impairments = {
+                each: how for each, how in self.impairments.items() if name not in (None, each)
+            }
 
     def _paths(self, name: str, other: str | None, *, one_way: bool) -> set[tuple[str, str]]:
         others = self.hosts.keys() - {name} if other is None else {other}

@@ -5,8 +5,9 @@ from collections.abc import Callable
 from functools import partial
 
 from relay.backend.interface import Floats, Layers, Rows
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.simulator.etcd import ETCD
-from relay.testbed.simulator.network import Direction, Impairment
+from relay.testbed.simulator.network import Direction
 from relay.testbed.simulator.simulation import Simulation
 from relay.testbed.simulator.world import Action
 

@@ -9,9 +9,9 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
-from typing import NamedTuple
 
 from relay.control import wire
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.mischief import Mischief
 from relay.testbed.simulator.world import Clock, Process
@@ -22,13 +22,6 @@ LOCAL_DELAY_S = 0.0001
 Direction = tuple[str | None, str | None]  # From one name to another. None is everyone.
 
 PACKET_BYTES = 1400
-
-
-class Impairment(NamedTuple):
-    """Of all that one node sends."""
-
-    delay_s: float = 0
-    loss_share: float = 0  # There is no parity here: a frame waits a round trip for each resending.
 
 
 class End:
@@ -129,6 +122,7 @@ class Network:
         return sent_s + delay_s
 
     def _resendings(self, frame_bytes: int, loss_share: float) -> int:
+        """There is no parity here, so a frame waits a round trip for each."""
         packets, rounds = frame_bytes // PACKET_BYTES + 1, 0
         while packets := sum(self.rng.random() < loss_share for _ in range(packets)):
             rounds += 1
