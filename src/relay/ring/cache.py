@@ -53,6 +53,8 @@ class StepRows:
         else:
             self._slots += [start + offset for offset in offsets]
             self._backs += [window.backs[o] for o in offsets] if window.backs else repeat(1, len(offsets))
+        if offsets is None or offsets:
+            track.written = self._slots[-1] + 1
         self._handles += repeat(track.handle, len(self._slots) - len(self._handles))
 
     def run(self, layers: Layers, soundness: Soundness, inputs: Floats) -> Ran:

@@ -26,6 +26,7 @@ class Track:
     sealed_slots: int  # Committed, and shared with the prefix cache. They may run ahead of `length`.
     found_slots: int  # Those of them that it found there.
     length: int = 0
+    written: int = 0  # No row from here on has been run. On the last stage it may be short of `length`.
     given: int = 0
     keys: list[bytes] = field(default_factory=list)
     pages: int = 0  # That its rows have ever reached.
@@ -68,10 +69,11 @@ class Track:
 
     def append(self, window: Window) -> None:
         self.epoch, self.given = window.epoch, window.given
+        self.written = min(self.written, window.start)
         self.length = window.start + len(window.tokens)
         if window.keys and window.keys_from <= len(self.keys):
             self.keys[window.keys_from : window.keys_from + len(window.keys)] = window.keys
 
     @property
     def sealable_pages(self) -> int:
-        return 0 if self.is_spoiled else min(len(self.keys), self.length // PAGE_SLOTS)
+        return 0 if self.is_spoiled else min(len(self.keys), min(self.length, self.written) // PAGE_SLOTS)
