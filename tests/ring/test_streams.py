@@ -71,3 +71,20 @@ def test_one_tenants_flood_of_prompts_does_not_hold_up_anothers():
     other = sim.submit_job(Job("other", prompt(0, 480), 1, COOL), after_s=0.2)
     sim.run_until(other.ended)
     assert sum(stream.ended() for stream in flood) < 25
+
+
+def test_a_tenants_earlier_output_is_drafted_from_but_never_anothers():
+    def accepted_by_the_second(tenant: str, earlier: bool = True) -> int:
+        sim, sampling = (
+            Simulation(),
+            Sampling(seed=9),
+        )  # Its text is random, so it predicts nothing of itself.
+        for owner in ("a", tenant)[not earlier :]:
+            before = sim.statuses[0].tally.accepted
+            sim.submit_job(Job(owner, prompt(1, 20), 60, sampling))
+            finish_exactly(sim)
+            sim.run_for(30)
+        return sim.statuses[0].tally.accepted - before
+
+    assert accepted_by_the_second("a") > 50
+    assert accepted_by_the_second("b") < accepted_by_the_second("b", earlier=False) + 10 < 40

@@ -48,15 +48,15 @@ class GrammarState:
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
     def __init__(self, matcher: LLMatcher, end_tokens: frozenset[int], *, has_ended: bool = False) -> None:
-        self._matcher, self._end_tokens = matcher, end_tokens
+        self._matcher, self.end_tokens = matcher, end_tokens
         self._has_ended = has_ended  # After its end, it allows only more ends.
 
     @functools.cached_property
     def mask(self) -> bytes:
         """A bit for each token, the lowest first, set if it may come next. Raises GrammarError."""
         if self._has_ended:
-            return sum(1 << token for token in self._end_tokens).to_bytes(
-                max(self._end_tokens) // 8 + 1, "little"
+            return sum(1 << token for token in self.end_tokens).to_bytes(
+                max(self.end_tokens) // 8 + 1, "little"
             )
         mask = self._matcher.compute_bitmask()
         self._check()
@@ -85,8 +85,8 @@ class GrammarState:
         """Raises GrammarError, also if they are not allowed."""
         if self._has_ended or not tokens:
             return self
-        end = next((index for index, token in enumerate(tokens) if token in self._end_tokens), None)
-        state = GrammarState(self._matcher.deep_copy(), self._end_tokens, has_ended=end is not None)
+        end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
+        state = GrammarState(self._matcher.deep_copy(), self.end_tokens, has_ended=end is not None)
         state._matcher.consume_tokens(list(tokens[:end]))
         state._check()
         return state

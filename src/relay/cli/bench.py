@@ -2,6 +2,7 @@
 
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -71,6 +72,10 @@ def bench(
         target = Options(model=model, drafter=drafter, rings=rings, gateways=gateways, standby=standby)
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     oracle = prepared_oracle(model, [r for load in loads.values() for r in load.requests], reference)
+    for name, load in loads.items():
+        loads[name] = replace(load, requests=list(map(oracle.until_its_end, load.requests)))
+        if (forced := oracle.forced_share(loads[name].requests)) is not None:
+            print(f"{name}: the schemas force {forced:.1%} of their tokens")
     out = out or Path("results", time.strftime("bench-%Y%m%d-%H%M%S"))
     out.mkdir(parents=True, exist_ok=True)
 

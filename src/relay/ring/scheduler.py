@@ -29,6 +29,7 @@ from relay.ring.messages import (
 from relay.ring.sequence import Sequence
 from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
+from relay.speculation.history import History
 from relay.speculation.interface import Choices
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
@@ -65,7 +66,7 @@ class Scheduler:
         self.step_rows = self.budget.step_rows(0)
         self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
         self.kv, self.preempted = KvBudget(capacity_pages), Preempted()
-        self._cache = cache
+        self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
@@ -108,7 +109,7 @@ class Scheduler:
         self.tally.cached_rows += held
         self.queue.add(sequence, now_s)
         if self.policy and sequence.job.speculate:
-            self._forest.add(sequence.number, _stream(sequence))
+            self._forest.add(sequence.number, _stream(sequence, self._history))
         self._grow(sequence)
         return True
 
@@ -143,6 +144,8 @@ class Scheduler:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
         self.kv.release(sequence)
         self.queue.discard(sequence)
+        if sequence.number in self._forest:
+            self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
         self._forest.remove(sequence.number)
         self._cache.end(sequence.number)
         self._ended.append(sequence.number)
@@ -275,7 +278,7 @@ class Scheduler:
         self.queue.add(sequence, now_s)
 
 
-def _stream(sequence: Sequence) -> Stream:
+def _stream(sequence: Sequence, history: History) -> Stream:
     job = sequence.job
     return Stream(
         job.tenant,
@@ -285,4 +288,5 @@ def _stream(sequence: Sequence) -> Stream:
         sequence.total,
         sequence.limit_slots,
         job.prediction,
+        history.of(job.tenant),
     )

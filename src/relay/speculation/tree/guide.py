@@ -61,6 +61,8 @@ class Guide:
         count = int(node["choices"])
         named = dict(zip(node["tokens"][:count].tolist(), node["chances"][:count].tolist(), strict=True))
         choices = _within(place.state, named) if place else {}
+        for token in place.state.end_tokens if place else ():
+            choices.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if choices != named:
             node["choices"], node["claim"], node["ahead_chances"][0] = len(choices), 0, 0
             node["tokens"][: len(choices)] = list(choices)
@@ -88,7 +90,7 @@ def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:
         allowed |= dict.fromkeys(others, unknown / max(len(others), 1))
         unknown = 0
     elif len(allowed) == len(named):
-        return named
+        return dict(named)
     whole = sum(allowed.values()) + unknown or 1
     best = sorted(allowed, key=lambda token: -allowed[token])[:CHOICES]
     return {token: allowed[token] / whole for token in best}

@@ -89,6 +89,7 @@ class Stream(NamedTuple):
     total: int  # The length of the text when it is finished.
     limit_slots: int
     prediction: Sequence[int] = ()  # Text that the output is expected to resemble.
+    history: Sequence[int] = ()  # What its tenant's earlier requests wrote.
 
 
 class Tree(NamedTuple):
@@ -106,7 +107,7 @@ def make_tree(stream: Stream, odds: Odds) -> Tree:
     # The prediction is indexed as if it had once followed the prompt. So drafts start at its
     # beginning, and find their place in it again after a difference.
     prompt_end = stream.text[max(stream.prompt_length - LONGEST_MATCH, 0) : stream.prompt_length]
-    preface = [*prompt_end, *stream.prediction] if stream.prediction else []
+    preface = [*stream.history, *prompt_end, *stream.prediction] if stream.prediction else stream.history
     ngrams = index_text([*preface, *stream.text], len(preface) + stream.total)
     state = np.zeros(1, _STATE)
     state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, math.inf

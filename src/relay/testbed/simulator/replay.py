@@ -7,7 +7,6 @@ however busy the machine is. They bound what real processes can do, and are neve
 from collections import Counter
 from collections.abc import Sequence
 
-from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job, RingStatus
 from relay.ring.speculation import Speculation
@@ -38,8 +37,9 @@ def replay(
     tokenizer = checkpoint.tokenizer()
     for request in requests:
         prompt = tuple(tokenizer.encode(request.prompt, add_special_tokens=False).ids)
-        sampling = Sampling(request.seed % 2**64, request.temperature, request.top_p)
-        simulation.submit_job(Job(request.tenant, prompt, request.max_tokens, sampling), after_s=request.at)
+        simulation.submit_job(
+            Job(request.tenant, prompt, request.max_tokens, request.sampling), after_s=request.at
+        )
     simulation.finish(MAX_REPLAY_S)
     simulation.run_for(STATUS_WAIT_S)
     return list(map(_record, requests, simulation.streams)), simulation.statuses[-1]

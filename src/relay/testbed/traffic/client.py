@@ -125,6 +125,7 @@ class Client:
             "stream": True,
             "ignore_eos": True,
             "return_token_ids": True,
+            **({"structured_outputs": {"json": request.schema}} if request.schema else {}),
             **({"resume": {"token_ids": held}} if held else {}),
         }
 

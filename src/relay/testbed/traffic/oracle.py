@@ -15,7 +15,7 @@ from msgspec import Struct
 from rich.console import Console
 from rich.progress import track
 
-from relay.backend.interface import Sampling
+from relay.backend.grammar import grammars_of
 from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
 from relay.errors import UserError
@@ -65,6 +65,23 @@ class Oracle:
         tokens = self._answers[_key(request)][: request.max_tokens]
         return Expected(tokens, self._tokenizer.decode(tokens))
 
+    def until_its_end(self, request: Request) -> Request:
+        """A request with a schema, cut to where its output is complete. Only ends follow, and for free."""
+        ends, tokens = self._checkpoint.config.end_of_text, self.expected(request).token_ids
+        length = next((at for at, token in enumerate(tokens) if token in ends), len(tokens))
+        return msgspec.structs.replace(request, max_tokens=length) if request.schema else request
+
+    def forced_share(self, requests: Iterable[Request]) -> float | None:
+        """Of the tokens written under a schema, those about which it left no choice."""
+        forced = []
+        for request in requests:
+            if grammar := request.sampling.grammar:
+                state = grammars_of(self._checkpoint).start(grammar)
+                for token in self.expected(request).token_ids:
+                    forced.append(bool(state.forced))
+                    state = state.after([token])
+        return sum(forced) / len(forced) if forced else None
+
     def _knows(self, request: Request) -> bool:
         return len(self._answers.get(_key(request), ())) >= request.max_tokens
 
@@ -76,8 +93,7 @@ class Oracle:
             cache.execute("REPLACE INTO answers VALUES (?, ?)", (_key(request), msgspec.json.encode(tokens)))
 
     def _task(self, request: Request) -> Task:
-        sampling = Sampling(request.seed % 2**64, request.temperature, request.top_p)
-        return Task(self._tokenizer.encode(request.prompt).ids, sampling, request.max_tokens)
+        return Task(self._tokenizer.encode(request.prompt).ids, request.sampling, request.max_tokens)
 
 
 def prepared_oracle(model: Path | None, requests: Sequence[Request], reference: Path | None = None) -> Oracle:
@@ -91,7 +107,13 @@ def prepared_oracle(model: Path | None, requests: Sequence[Request], reference: 
 
 def _key(request: Request) -> str:
     """All that the output depends on. A shorter output is a prefix of a longer one."""
-    settings = request.prompt, request.temperature, request.top_p, request.seed
+    settings = (
+        request.prompt,
+        request.temperature,
+        request.top_p,
+        request.seed,
+        *filter(None, [request.sampling.grammar]),
+    )
     return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()
 
 

@@ -4,15 +4,18 @@ Lengths are counted in the toy's tokens, so a workload is the same whichever mod
 """
 
 import importlib.util
+import json
 import random
 from collections.abc import Callable, Iterator, Sequence
 from importlib import resources
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
+from relay.testbed.traffic.schemas import draw_schema
 from relay.testbed.traffic.workload import Request, capped, read_workload, resized
 
 # Relay depends on these, so they are always at hand, and the toy was trained on none of them.
@@ -21,6 +24,7 @@ MIN_FILE_BYTES = 8_000
 REQUESTS = 300
 ARRIVALS_S = 20
 TENANTS = 40
+SCHEMAS = 200
 LONG_PROMPT_TOKENS = 6_000
 
 Item = TypeVar("Item")
@@ -32,6 +36,7 @@ class _Ask(NamedTuple):
     prompt: str
     temperature: float
     max_tokens: int
+    schema: str | None = None
 
 
 class _Source:
@@ -120,6 +125,14 @@ def _long(source: _Source, count: int = 20) -> Iterator[_Ask]:
         yield _Ask("long", ARRIVALS_S + second, source.code(LONG_PROMPT_TOKENS), 0.9, 200)
 
 
+def _schemas(source: _Source) -> Iterator[_Ask]:
+    """Structured output: each request has a schema of its own, which its prompt shows."""
+    for _ in range(SCHEMAS):
+        schema = json.dumps(draw_schema(source.chance.getrandbits(31)))
+        prompt = f"This is a JSON schema:\n{schema}\n\nThis is a realistic example that follows it:\n"
+        yield source.ask("schema", prompt, (0.7, 1.0))._replace(max_tokens=300, schema=schema)
+
+
 WORKLOADS: dict[str, Callable[[_Source], Iterator[_Ask]]] = {
     "steady": _steady,
     "repetitive": _repetitive,
@@ -127,10 +140,21 @@ WORKLOADS: dict[str, Callable[[_Source], Iterator[_Ask]]] = {
     "starve": _starve,
     "burst": _burst,
     "long": _long,
+    "schemas": _schemas,
+    "tenth-schemas": _steady,
 }
 
 
+def _under_a_schema(request: Request) -> Request:
+    """It lasts as long as before: a list of records that `max_tokens` cuts short."""
+    record = draw_schema(request.seed)
+    schema = {"type": "array", "minItems": 1000, "$defs": record.pop("$defs", {}), "items": record}
+    return replace(request, id=f"{request.id.rpartition('-')[0]}-schema", schema=json.dumps(schema))
+
+
 def make_workload(name: str, seed: int) -> list[Request]:
+    if name == "tenth-schemas":
+        return [_under_a_schema(r) if n % 10 == 0 else r for n, r in enumerate(make_workload("steady", seed))]
     source = _Source(random.Random(f"{name}-{seed}"))
     return [
         Request(
@@ -142,6 +166,7 @@ def make_workload(name: str, seed: int) -> list[Request]:
             temperature=ask.temperature,
             top_p=source.chance.choice((0.95, 1.0)),
             seed=source.chance.getrandbits(31),
+            schema=ask.schema,
         )
         for index, ask in enumerate(sorted(WORKLOADS[name](source), key=lambda ask: ask.at))
     ]

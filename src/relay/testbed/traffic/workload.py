@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import json
 import zlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,12 +11,14 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
+from relay.backend.grammar import json_grammar
+from relay.backend.interface import Sampling
 from relay.errors import UserError
 
 _Line = TypeVar("_Line")
 
 
-class Request(Struct, frozen=True):
+class Request(Struct, frozen=True, omit_defaults=True):
     id: str  # workload-number-class
     at: float  # Seconds from the start of the run.
     tenant: str
@@ -24,6 +27,12 @@ class Request(Struct, frozen=True):
     temperature: float
     top_p: float
     seed: int
+    schema: str | None = None  # JSON. The output must follow it.
+
+    @property
+    def sampling(self) -> Sampling:
+        grammar = None if self.schema is None else json_grammar(json.loads(self.schema))
+        return Sampling(self.seed % 2**64, self.temperature, self.top_p, grammar=grammar)
 
     @property
     def workload_id(self) -> str:
