@@ -25,6 +25,9 @@ MostRings = Annotated[
 ]
 Processes = Annotated[int | None, Option(min=1, show_default="one for each core")]
 Drafter = Annotated[Path | None, Option(help="A file from `relay distill`.", show_default="the model's")]
+DraftModel = Annotated[
+    Path | None, Option(help="A small model of the same family, to draft in place of a distilled drafter.")
+]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
 ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
@@ -37,6 +40,7 @@ class ServingOptions:
 
     speculation: Speculation = "adaptive"
     drafter: Drafter = None
+    draft_model: DraftModel = None
     standby: Standby = False
     tcp_only: Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")] = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60

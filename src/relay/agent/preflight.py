@@ -8,10 +8,13 @@ from pathlib import Path
 from relay.errors import UserError
 from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
+from relay.model.draft_model import open_draft_model
 from relay.model.drafter import read_drafter
 from relay.options import ApiOptions, ServingOptions
 from relay.ring.speculation import Speculation
 from relay.terminal import Terminal
+
+_WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
 
 
 def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
@@ -40,7 +43,13 @@ def check_serving(
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
-    if stages > 1 and speculation.mode == "adaptive":
+    if serving.draft_model and serving.drafter:
+        raise UserError("give --draft-model or --drafter, not both")
+    if serving.draft_model:
+        name = open_draft_model(serving.draft_model, checkpoint).name
+        drafts = stages > 1 and speculation.mode == "adaptive"
+        tell(f"Drafter: the draft model {name}." if drafts else f"{name} is unused: {_WHEN_IT_DRAFTS}")
+    elif stages > 1 and speculation.mode == "adaptive":
         tell(_about_the_drafter(checkpoint, serving.drafter))
 
 

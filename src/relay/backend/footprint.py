@@ -60,6 +60,12 @@ def multiplied_weights(config: Config) -> int:
     return config.layer_weights - idle_experts * 3 * config.width * config.mlp_width
 
 
+def work_in_layers(draft: Config, served: Config) -> float:
+    """What a row of a draft model costs, output matrix and all, in the served model's layers."""
+    weights = draft.layers * multiplied_weights(draft) + draft.vocabulary * draft.width
+    return weights / multiplied_weights(served)
+
+
 def packed_bytes(checkpoint: Checkpoint, name: str) -> int:
     tensor = checkpoint.tensors[name]
     if len(tensor.shape) == 1:

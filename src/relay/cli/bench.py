@@ -37,6 +37,7 @@ def bench(
     standby: options.Standby = False,
     model: options.Model = None,
     drafter: options.Drafter = None,
+    draft_model: options.DraftModel = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
     packets: Annotated[
@@ -69,7 +70,14 @@ def bench(
             )
         target, profile, speculation = Gateways.at(url, api_key, api_keys), ["url"], ["served"]
     else:
-        target = Options(model=model, drafter=drafter, rings=rings, gateways=gateways, standby=standby)
+        target = Options(
+            model=model,
+            drafter=drafter,
+            draft_model=draft_model,
+            rings=rings,
+            gateways=gateways,
+            standby=standby,
+        )
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     oracle = prepared_oracle(model, [r for load in loads.values() for r in load.requests], reference)
     for name, load in loads.items():

@@ -77,7 +77,7 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     if stages > (layers := checkpoint.config.layers):
         raise UserError(f"{layers} layers cannot fill {stages} stages")
     return default_split(
-        Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint_of(checkpoint))
+        Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint_of(checkpoint, stages))
     )
 
 

@@ -54,6 +54,8 @@ def gateway(
         standby=serving.standby,
         sites=tuple(filter(None, sites.split(","))),
         drafter=serving.drafter,
+        draft_model=serving.draft_model,
+        speculating=serving.speculation != "off",
         stall_s=serving.stall_s,
         suspect_after_s=serving.suspect_after_s,
     )

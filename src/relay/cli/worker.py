@@ -53,6 +53,7 @@ def worker(
         model=model,
         replica=replica,
         drafter=serving.drafter,
+        draft_model=serving.draft_model,
         speculation=mode,
         layer_cost=Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),

@@ -27,7 +27,7 @@ from relay.gateway.dispatch import Dispatcher
 from relay.gateway.interface import PlacementCounts, Problem, Progress, Reason, StreamError
 from relay.gateway.placements import Effect, Send
 from relay.gateway.record import Record
-from relay.model.checkpoint import Checkpoint
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.drafter import fitted_layers
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, RingStatus
@@ -52,6 +52,8 @@ class GatewaySettings:
     stall_s: float
     suspect_after_s: float
     drafter: Path | None = None
+    draft_model: Path | None = None
+    speculating: bool = True
 
 
 class Reader:
@@ -231,6 +233,8 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
     config = checkpoint.config
     if settings.stages > config.layers:
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
+    speculating = settings.speculating
+    draft_model = open_checkpoint(settings.draft_model) if settings.draft_model else None
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,
@@ -238,6 +242,8 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         rings=settings.rings,
         standby=settings.standby,
         sites=settings.sites,
-        footprint=footprint_of(checkpoint),
-        first_stage_layers=fitted_layers(checkpoint, settings.drafter),
+        footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft_model),
+        first_stage_layers=fitted_layers(checkpoint, settings.drafter)
+        if speculating and not draft_model
+        else None,
     )

@@ -37,7 +37,9 @@ class ModelRunner:
             return StepResult(ran, None, Step(work))
         work = work.plus(self._drafter.note_share, self._note(self._drafter, plan, tokens, ran))
         choices = self._draft(self._drafter, plan, tokens, ran)
-        drafting = Work().plus(self._drafter.draft_share, len(choices.tokens) if choices else 0)
+        drafting = Work().plus(
+            self._drafter.draft_share, len(choices.tokens) + choices.extra_rows if choices else 0
+        )
         return StepResult(ran, choices, Step(work, drafting))
 
     @staticmethod
@@ -59,7 +61,8 @@ class ModelRunner:
             window.sequence: row - window.start for window, row in zip(plan.windows, firsts, strict=False)
         }
         at = queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)
-        return drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], queries.hints, queries.draws)
+        hints = queries.hints._replace(spell_paths=plan.spell_paths)
+        return drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
 
     def absorb(self, verdicts: Verdicts) -> None:
         """Hand the last stage's feedback to the drafter.

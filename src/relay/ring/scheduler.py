@@ -5,7 +5,8 @@ that carried the root comes back without its verdict, something was lost, and a 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import islice
 from typing import Literal, NamedTuple
 
@@ -30,7 +31,7 @@ from relay.ring.sequence import Sequence
 from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.history import History
-from relay.speculation.interface import Choices
+from relay.speculation.interface import Choices, Path
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import Stream
@@ -43,6 +44,7 @@ class StepPlan(NamedTuple):
     windows: tuple[Window, ...]
     noted: tuple[bool, ...]  # For each window: whether the drafter is to remember its rows.
     queries: Queries | None  # The rows that it is to draft after.
+    spell_paths: Callable[[], list[Path]] = list  # Of those rows. Few drafters want them, so they wait.
 
 
 class Scheduler:
@@ -171,7 +173,13 @@ class Scheduler:
         if not windows:
             return None
         noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
-        return StepPlan(windows, noted, drafting.queries)
+        return StepPlan(windows, noted, drafting.queries, partial(self._spell_paths, drafting.queries))
+
+    def _spell_paths(self, queries: Queries | None) -> list[Path]:
+        assert queries
+        sequences = (self._sequences[number] for number in queries.sequences)
+        drafts = self._forest.drafts_down_to(queries)
+        return [Path(each.text, each.keys(), own) for each, own in zip(sequences, drafts, strict=True)]
 
     def _plan_drafts(
         self, roots: dict[int, int], room: int, committed_rows: int, waiting_rows: int, now_s: float

@@ -20,5 +20,5 @@ class DistilledDrafter:
         self.description = file.label.describe(layers.count)
 
     def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        shortlist, chances = self.network.draft(rows, tokens, states, hints, draws)
+        shortlist, chances = self.network.draft(rows, tokens, states, hints[:2], draws)
         return Choices(shortlist[:, :CHOICES].copy(), chances[:, :CHOICES].copy())

@@ -4,7 +4,7 @@ Nothing here can change an answer: a bad draft costs a row, and that is all. Dra
 request's own sampling noise, so a drafter that knew the model's logits would never miss.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 from relay.backend.interface import Draw, Floats, Ints, Rows
@@ -13,11 +13,20 @@ CHOICES = 4
 MAX_AHEAD = 3
 
 
+class Path(NamedTuple):
+    """The tokens that lead to a row, its own included."""
+
+    text: Sequence[int]  # The sequence's committed tokens: one list for all its life, which only grows.
+    keys: Sequence[bytes]  # Of the text's pages in the prefix cache.
+    drafts: Sequence[int]
+
+
 class Hints(NamedTuple):
     """For each row, what followed the longest earlier match of its path, and that match's length."""
 
     tokens: Ints
     lengths: Ints  # Zero where nothing matches; the token then means nothing.
+    spell_paths: Callable[[], Sequence[Path]] = tuple  # For a drafter that reads the paths themselves.
 
 
 class Ahead(NamedTuple):
@@ -33,6 +42,7 @@ class Choices(NamedTuple):
     tokens: Ints
     chances: Floats
     ahead: Ahead | None = None
+    extra_rows: int = 0  # How many more rows the pass ran than it was asked about; it may be fewer.
 
 
 class Drafter(Protocol):

@@ -1,21 +1,27 @@
 """Loads what a seat needs: its layers, and on the first stage the drafter."""
 
 import time
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import structlog
 
 from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
-from relay.model.checkpoint import Checkpoint
+from relay.model.checkpoint import Checkpoint, CheckpointError
+from relay.model.draft_model import open_draft_model
 from relay.model.drafter import DrafterFile
 from relay.ring.messages import Cost
 from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.draft_model import DraftModel
 from relay.speculation.interface import Drafter
 
 _TIMED_ROWS = 128
 _TIMINGS = 5
+
+log = structlog.get_logger()
 
 
 class Loaded(NamedTuple):
@@ -39,6 +45,19 @@ def load(
         checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, poison=poison
     )
     return Loaded(loaded, drafter_for(loaded, file) if file else None)
+
+
+def load_with_draft_model(checkpoint: Checkpoint, path: Path, layers: range, capacity_pages: int) -> Loaded:
+    """A draft model decides no token, so one that cannot be used is logged, and the stage does without."""
+    loaded = load(checkpoint, None, layers, capacity_pages, drafting=False)
+    if layers.start > 0 or layers.stop == checkpoint.config.layers:
+        return loaded
+    try:
+        drafter = DraftModel(open_draft_model(path, checkpoint), checkpoint.config, capacity_pages)
+    except CheckpointError as error:
+        log.warning("passing over the draft model", reason=str(error))
+        return loaded
+    return loaded._replace(drafter=drafter)
 
 
 def drafter_for(layers: Layers, file: DrafterFile) -> DistilledDrafter | None:

@@ -35,7 +35,7 @@ from relay.worker.callers import Caller, Callers
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
-from relay.worker.loading import Loaded, load, time_one_layer
+from relay.worker.loading import Loaded, load, load_with_draft_model, time_one_layer
 from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
 from relay.worker.warm import warm
@@ -63,6 +63,7 @@ class WorkerSettings:
     model: Path | None
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
     drafter: Path | None
+    draft_model: Path | None
     speculation: Speculation
     layer_cost: Cost  # The least that a layer takes, to stand in for a larger model.
     threads: int
@@ -91,9 +92,10 @@ async def serve(settings: WorkerSettings) -> None:
     constraints = Constraints(grammars_of(checkpoint), Clocks(time.monotonic, time.thread_time))
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
-        return load(
-            checkpoint, watch.file, layers, capacity_pages, drafting=settings.speculation.mode == "adaptive"
-        )
+        drafting = settings.speculation.mode == "adaptive"
+        if drafting and settings.draft_model:
+            return load_with_draft_model(checkpoint, settings.draft_model, layers, capacity_pages)
+        return load(checkpoint, watch.file, layers, capacity_pages, drafting=drafting)
 
     occupant = StageRunner(load_layers, settings.speculation, least, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)

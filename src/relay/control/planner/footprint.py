@@ -2,10 +2,20 @@
 
 from typing import NamedTuple
 
-from relay.backend.footprint import end_bytes, layer_bytes, slot_bytes
-from relay.model.checkpoint import Checkpoint
+from relay.backend.footprint import (
+    end_bytes,
+    layer_bytes,
+    model_bytes,
+    multiplied_weights,
+    slot_bytes,
+    work_in_layers,
+)
+from relay.model.checkpoint import Checkpoint, Config
 
 PROCESS_BYTES = 400 * 10**6
+DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter, the draft trees and scheduling.
+# Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
+MIN_WEIGHED_LAYER_WEIGHTS = 10**6
 
 
 class End(NamedTuple):
@@ -41,9 +51,17 @@ class Footprint(NamedTuple):
         return [end for end, index in ends if index in layers]
 
 
-def footprint_of(checkpoint: Checkpoint) -> Footprint:
+def footprint_of(
+    checkpoint: Checkpoint, stages: int, *, speculating: bool = True, draft_model: Checkpoint | None = None
+) -> Footprint:
     config = checkpoint.config
     embedding_bytes, output_bytes = end_bytes(checkpoint)
+    first, last = End(embedding_bytes), End(output_bytes, work_in_layers=_output_work(config))
+    if speculating and stages > 1:
+        drafting = _draft_model(draft_model, config) if draft_model else _distilled(checkpoint, stages)
+        first = drafting._replace(weight_bytes=embedding_bytes + drafting.weight_bytes)
+    if config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
+        first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
     # From one layer to three, since a page's count of heads is rounded up to an odd number.
     layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
     return Footprint(
@@ -51,8 +69,23 @@ def footprint_of(checkpoint: Checkpoint) -> Footprint:
         layer_slot_bytes=layer_slot_bytes,
         stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes,
         process_bytes=PROCESS_BYTES,
-        first=End(
-            embedding_bytes + output_bytes, slot_bytes(config, 1, for_drafter=True) - slot_bytes(config, 1)
-        ),
-        last=End(output_bytes),
+        first=first,
+        last=last,
     )
+
+
+def _output_work(config: Config) -> float:
+    # A row is multiplied by a few of a layer's experts, but a step of many rows reads most of them.
+    return config.vocabulary * config.width / ((multiplied_weights(config) + config.layer_weights) / 2)
+
+
+def _draft_model(draft: Checkpoint, served: Config) -> End:
+    config = draft.config
+    return End(model_bytes(draft), slot_bytes(config, config.layers), work_in_layers(config, served))
+
+
+def _distilled(checkpoint: Checkpoint, stages: int) -> End:
+    """Room is kept whether or not there is such a drafter, since a running ring may be given one."""
+    config, (_, output_bytes) = checkpoint.config, end_bytes(checkpoint)
+    memory_bytes = slot_bytes(config, 1, for_drafter=True) - slot_bytes(config, 1)
+    return End(output_bytes, memory_bytes, DRAFTING_SHARE * config.layers / stages)

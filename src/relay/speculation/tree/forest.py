@@ -21,6 +21,7 @@ from relay.speculation.tree.nodes import (
     Tree,
     Trees,
     commit,
+    depth,
     node_at,
     plant,
     pool_late_choices,
@@ -160,6 +161,11 @@ class Forest:
                 draws[number] = draws[number]._replace(allowed=guide.mask(int(records["slot"][number])))
         return Queries(records, draws, gain, offered)
 
+    def drafts_down_to(self, queries: Queries) -> list[list[int]]:
+        """For each query, the drafts from its tree's root down to its row."""
+        tokens, depths = _drafts_down_to(self._trees, queries.records)
+        return [row[:count] for row, count in zip(tokens.tolist(), depths.tolist(), strict=True)]
+
     def take_choices(self, queries: Queries, choices: Choices) -> None:
         """The drafter's answers. Nothing may have been committed since it was asked."""
         tokens = np.array(choices.tokens, np.int32)
@@ -272,3 +278,19 @@ def _take_choices(trees: Trees, queries: Records, tokens: Ints, chances: Floats)
 def _take_runs(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
     for number, query in enumerate(queries):
         take_run(node_at(trees[query.sequence], query.slot), tokens[number], chances[number])
+
+
+@kernel
+def _drafts_down_to(trees: Trees, queries: Records) -> tuple[Ints, Ints]:
+    depths = np.zeros(len(queries), np.int32)
+    for row, query in enumerate(queries):
+        tree = trees[query.sequence]
+        depths[row] = depth(tree, node_at(tree, query.slot))
+    tokens = np.zeros((len(queries), depths.max() if len(queries) else 0), np.int32)
+    for row, query in enumerate(queries):
+        tree = trees[query.sequence]
+        node = node_at(tree, query.slot)
+        for level in range(depths[row] - 1, -1, -1):
+            tokens[row, level] = node.token
+            node = node_at(tree, node.parent)
+    return tokens, depths

@@ -20,6 +20,7 @@ def warm() -> None:
     forest.grow_chains(length=1, room=1, now_s=0.0)
     forest.drafts()
     queries = forest.queries(terms, row_cost=0.0)
+    forest.drafts_down_to(queries)
     shape = len(queries.records), CHOICES
     tokens, chances = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
     forest.take_choices(queries, Choices(tokens, chances, Ahead(tokens, chances)))

@@ -1,0 +1,98 @@
+"""`--draft-model`: a small model of the same family drafts, with no training.
+
+It samples under the request's own noise, so it picks the served model's token wherever the two models nearly
+agree. It reads tokens and nothing else, so it suits any split, and has no use for `note` or for feedback.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from relay.backend.draft_readout import DraftReadout
+from relay.backend.footprint import work_in_layers
+from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
+from relay.backend.layers import LayerRange
+from relay.model.checkpoint import Checkpoint, Config
+from relay.speculation.interface import CHOICES, Choices, Hints, Path
+from relay.speculation.path_cache import PathCache
+
+EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
+MAX_PENDING_HINTS = 4096
+LEARNING_RATE = 0.002
+MAX_BOOST = 3.0
+
+
+class _Hinted(NamedTuple):
+    """A hint whose position has no true token yet."""
+
+    text: Sequence[int]
+    start: int  # The position of tokens[0].
+    tokens: list[int]  # The path's drafts, and then the hinted token.
+    strength: float
+    chance: float
+
+
+class HintBoost:
+    """How many logits the n-gram index's hint gains for each doubling of its match.
+
+    A model that copies poorly needs a large boost, and one that copies well needs none. So it is learned:
+    it rises when a hint comes true more often than its chance said.
+    """
+
+    def __init__(self) -> None:
+        self.logits = 0.5
+        self._pending: deque[_Hinted] = deque(maxlen=MAX_PENDING_HINTS)
+
+    def expect(self, path: Path, token: int, strength: float, chance: float) -> None:
+        if strength:
+            self._pending.append(_Hinted(path.text, len(path.text), [*path.drafts, token], strength, chance))
+
+    def learn(self) -> None:
+        """From the oldest hints, up to the first that a stream has yet to reach or to leave behind."""
+        while self._pending:
+            text, start, tokens, strength, chance = self._pending[0]
+            truth = list(text[start : start + len(tokens)])
+            if len(truth) == len(tokens) and truth[:-1] == tokens[:-1]:
+                step = LEARNING_RATE * strength * ((truth[-1] == tokens[-1]) - chance)
+                self.logits = min(max(self.logits + step, 0), MAX_BOOST)
+            elif truth == tokens[: len(truth)] and len(self._pending) < MAX_PENDING_HINTS // 2:
+                return
+            self._pending.popleft()
+
+
+class DraftModel:
+    """Implements `Drafter`."""
+
+    note_share = 0.0
+
+    def __init__(self, draft: Checkpoint, served: Config, capacity_pages: int) -> None:
+        self.description = f"the draft model {draft.name}"
+        self.draft_share = work_in_layers(draft.config, served)
+        self._layers = LayerRange(draft, range(draft.config.layers), capacity_pages * PAGE_SLOTS)
+        self._paths, self._boost = PathCache(self._layers), HintBoost()
+        self._readout = DraftReadout(self._layers.sampler, served.vocabulary)
+
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None: ...
+
+    def skip(self, rows: Rows) -> None: ...
+
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None: ...
+
+    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+        """A row that the draft model has yet to catch up with keeps the n-gram index's hint."""
+        chosen = np.repeat(hints.tokens[:, None], CHOICES, axis=1)
+        chances = np.zeros(chosen.shape, np.float32)
+        chances[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
+        paths = hints.spell_paths()
+        reached, finals, rows_run = self._paths.run(paths)
+        if reached:
+            self._boost.learn()
+            hinted, strengths = hints.tokens[reached], np.log2(1 + hints.lengths[reached].astype(np.float32))
+            boosts, asked = np.float32(self._boost.logits) * strengths, [draws[row] for row in reached]
+            listed = self._readout.shortlist(finals, hinted, boosts, asked, CHOICES)
+            chosen[reached], chances[reached] = listed.tokens, listed.chances
+            for row, *hint in zip(reached, hinted, strengths, listed.hint_chances, strict=True):
+                self._boost.expect(paths[row], *hint)
+        return Choices(chosen, chances, extra_rows=rows_run - len(draws))

@@ -1,0 +1,130 @@
+"""A small model of the same family drafts for a large one."""
+
+import shutil
+from random import Random
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
+from relay.backend.layers import LayerRange
+from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.draft_model import open_draft_model
+from relay.ring.messages import Job
+from relay.speculation.draft_model import DraftModel, HintBoost
+from relay.speculation.interface import Hints, Path
+from relay.speculation.path_cache import CATCH_UP_ROWS, PathCache
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.models import toy_checkpoint
+from relay.worker.loading import load_with_draft_model
+
+SIBLING = TOY / "sibling"
+PROMPT = "def read_settings(path):\n    with open(path) as file:\n"
+
+
+def sibling_layers(capacity_pages: int = 1000) -> LayerRange:
+    return LayerRange(open_checkpoint(SIBLING), range(2), capacity_pages * PAGE_SLOTS, poison=True)
+
+
+def last_state(layers: LayerRange, tokens: list[int]) -> np.ndarray:
+    handle, _ = layers.open(len(tokens), [])
+    slots = np.arange(len(tokens), dtype=np.int32)
+    rows = Rows(np.full_like(slots, handle), slots, np.ones_like(slots))
+    states = layers.run(rows, layers.embed(np.array(tokens, np.int32)))
+    layers.close(handle)
+    return states[-1]
+
+
+def path_of(text: list[int], drafts: tuple[int, ...] = ()) -> Path:
+    return Path(text, [str(text[:stop]).encode() for stop in range(16, len(text) + 1, 16)], drafts)
+
+
+@pytest.mark.parametrize("capacity_pages", [1000, 100])
+def test_a_path_gets_the_state_of_a_plain_run_whatever_came_before(capacity_pages):
+    rng, plain, cache = Random(0), sibling_layers(), PathCache(sibling_layers(capacity_pages))
+    texts, answered = [[1] * length for length in (1, 16, 40, 300)], 0
+    for _ in range(150):
+        for text in texts:
+            text += rng.choices((1, 2), k=rng.choice((0, 0, 1, 3)))
+        paths = [path_of(rng.choice(texts), tuple(rng.choices((1, 2), k=rng.randrange(9)))) for _ in range(5)]
+
+        done = cache.run(paths)
+
+        answered += len(done.answered)
+        for index, state in zip(done.answered, done.states, strict=True):
+            assert np.array_equal(state, last_state(plain, [*paths[index].text, *paths[index].drafts]))
+    assert answered > 150
+
+
+def test_a_long_prompt_is_read_over_several_passes_and_once_only():
+    cache, text = PathCache(sibling_layers()), list(range(2 * CATCH_UP_ROWS + 10))
+
+    assert [cache.run([path_of(text)]).rows for _ in range(4)] == [CATCH_UP_ROWS, CATCH_UP_ROWS, 10, 1]
+    assert cache.run([path_of([*text, 7])]).rows <= PAGE_SLOTS  # The next turn of a conversation.
+
+
+@pytest.mark.parametrize("padding", [-64, 0, 128])
+def test_a_model_that_drafts_for_itself_is_always_right_however_the_vocabulary_is_padded(padding):
+    toy, sampling = toy_checkpoint(), Sampling(seed=3, temperature=0.9, top_p=0.9)
+    drafter = DraftModel(toy, replace(toy.config, vocabulary=toy.config.vocabulary + padding), 1000)
+    text = toy.tokenizer().encode(PROMPT).ids
+    output = decode(whole_model(toy), text, sampling, 20)
+    paths = [path_of(text, tuple(output[:count])) for count in range(len(output))]
+    draws = [Draw(sampling, len(text) + count) for count in range(len(output))]
+    none = np.zeros(len(output), np.int32)
+
+    choices = drafter.draft(None, none, None, Hints(none, none, lambda: paths), draws)
+
+    assert choices.tokens[:, 0].tolist() == output
+
+
+@pytest.mark.parametrize(("true_token", "rises"), [(7, True), (8, False)])
+def test_the_boost_follows_how_often_hints_come_true(true_token, rises):
+    boost, text = HintBoost(), [1]
+    before = boost.logits
+    boost.expect(path_of(text, (2,)), token=7, strength=2.0, chance=0.5)
+    boost.learn()
+    assert boost.logits == before
+
+    text += [2, true_token]
+    boost.learn()
+
+    assert boost.logits > before if rises else boost.logits < before
+
+
+def test_a_model_of_another_family_is_refused_and_a_worker_does_without_it(tmp_path):
+    stranger = write_random_checkpoint(tmp_path)
+
+    with pytest.raises(CheckpointError, match="share only"):
+        open_draft_model(stranger, toy_checkpoint())
+    assert load_with_draft_model(toy_checkpoint(), stranger, range(2), 64).drafter is None
+
+
+def streaming_s(draft_model, *, crash: bool = False) -> float:
+    toy = toy_checkpoint()
+
+    def reload(layers, _):
+        return load_with_draft_model(toy, draft_model, layers, 2048)
+
+    sim = Simulation(checkpoint=toy, after_loading=reload)
+    prompt, began_s = tuple(toy.tokenizer().encode(PROMPT).ids), sim.clock.now_s
+    streams = [sim.submit_job(Job("", prompt, 60, Sampling(seed))) for seed in range(3)]
+    if crash:
+        sim.run_until(lambda: len(streams[0].tokens) >= 20)
+        sim.crash(sim.stage(1))
+    sim.finish()
+    assert [stream.tokens for stream in streams] == [sim.unsplit(stream.job) for stream in streams]
+    return sum(stream.arrivals_s[-1] - began_s for stream in streams)
+
+
+def test_the_sibling_saves_trips_that_n_grams_alone_do_not(tmp_path):
+    broken = shutil.copytree(SIBLING, tmp_path / "broken")
+    (broken / "model.safetensors").write_bytes(b"")
+
+    assert streaming_s(SIBLING) < 0.85 * streaming_s(broken)
+
+
+def test_streams_stay_exact_through_a_crash():
+    streaming_s(SIBLING, crash=True)
