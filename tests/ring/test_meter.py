@@ -1,9 +1,12 @@
+from collections.abc import Callable
 from random import Random
 
+import pytest
 from pytest import approx
 
+from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost
-from relay.ring.meter import CostMeter, LinkMeter
+from relay.ring.meter import CostMeter
 
 
 def test_a_wrong_prior_is_unlearned_and_the_slope_outlasts_a_steady_load():
@@ -38,3 +41,33 @@ def test_a_slow_start_is_forgotten_though_no_large_batch_follows():
     for step, (rows, held_s) in enumerate(batches):
         meter.observe(rows, step * 0.1, step * 0.1 + 0.05 + held_s)
     assert meter.row_s < 20e-6
+
+
+def batches_over(
+    meter: LinkMeter, delay_s: Callable[[float], float], row_s: Callable[[float], float]
+) -> float:
+    """Ten seconds of a full ring, with jitter. Returns the longest queue that the meter saw after five."""
+    rng, free_s, arrived_s, longest_s = Random(2), 0.0, 0.0, 0.0
+    for step in range(666):
+        rows, sent_s = rng.randrange(150, 250), step * 0.015
+        free_s = max(free_s, sent_s) + rows * row_s(sent_s)
+        arrived_s = max(arrived_s, free_s + delay_s(sent_s) + rng.uniform(0, 0.005))
+        meter.observe(rows, sent_s, arrived_s)
+        longest_s = max(longest_s, meter.queue_s) if sent_s > 5 else 0
+    return longest_s
+
+
+@pytest.mark.parametrize("added_s", [0.03, 0.1, 0.3])
+def test_a_longer_route_is_never_taken_for_a_queue_or_a_slower_link(added_s: float):
+    meter = LinkMeter()
+
+    assert batches_over(meter, lambda at_s: 0.05 + added_s * (at_s > 5), lambda _: 4e-6) < 0.012
+    assert meter.row_s < 20e-6
+
+
+@pytest.mark.parametrize("row_s", [100e-6, 1000e-6])
+def test_a_link_that_becomes_thin_shows_its_queue_and_its_cost(row_s: float):
+    meter = LinkMeter()
+
+    assert batches_over(meter, lambda _: 0.05, lambda at_s: row_s if at_s > 5 else 4e-6) > 0.5
+    assert meter.row_s > 0.6 * row_s

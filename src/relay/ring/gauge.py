@@ -1,8 +1,9 @@
 """Everything that one stage measures of itself, summed up as the `Load` that travels to the head."""
 
 from relay.ring.cache import Cache, Ran
+from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost, Load
-from relay.ring.meter import CostMeter, LinkMeter, Rate, RecentRows
+from relay.ring.meter import CostMeter, Rate, RecentRows
 
 _BUSY_SPAN_S = 1.0
 

@@ -9,9 +9,7 @@ _FADE = 0.995  # Sizes not seen lately count for less, but never for nothing.
 _MIN_WEIGHT = 0.02
 _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more about the slope than the prior.
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
-_CLOCK_DRIFT = 1e-3  # Also lets a link's least delay rise, after a change of route.
 _RECENT_BLEND = 0.03
-_MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
 
 
 class CostMeter:
@@ -61,36 +59,6 @@ class RecentRows:
         if rows:
             self._rows += _RECENT_BLEND * (rows - self._rows)
             self._seconds += _RECENT_BLEND * (seconds - self._seconds)
-
-
-class LinkMeter:
-    """Watches batches arrive. The two ends' clocks need not agree: their offset hides in the least delay."""
-
-    def __init__(self) -> None:
-        self.queue_s = 0.0
-        self._service = CostMeter(Cost(0, 0))
-        self._recent = RecentRows()
-        self._least_s = math.inf
-        self._arrived_s = -math.inf
-
-    @property
-    def row_s(self) -> float:
-        """Never far above what rows have lately taken.
-
-        TCP holds up the first large batches while its window opens. The head then sends only small
-        ones, so the fit alone would never learn that large ones have become quick.
-        """
-        return min(self._service.cost.row_s, _MAX_OVER_RECENT * self._recent.row_s)
-
-    def observe(self, rows: int, sent_s: float, now_s: float) -> None:
-        transit_s = now_s - sent_s
-        self._least_s = min(self._least_s + _CLOCK_DRIFT * max(now_s - self._arrived_s, 0), transit_s)
-        self.queue_s = transit_s - self._least_s
-        # The link began on this batch when it had finished the last one, or when it got this one.
-        service_s = max(min(self.queue_s, now_s - self._arrived_s), 0)
-        self._service.observe(rows, service_s)
-        self._recent.observe(rows, service_s)
-        self._arrived_s = now_s
 
 
 class Rate:
