@@ -32,7 +32,7 @@ SLOWER_MS = load_profile("harbourline").delay_ms("melbourne", "perth") + 100
 
 def check(records, oracle) -> None:
     for record in records:
-        assert record.end == "complete" and record.token_ids == oracle.expected(record.request).tokens
+        assert record.end == "complete" and record.token_ids == oracle.expected(record.request).token_ids
 
 
 def generations(cluster) -> list[int]:
@@ -47,7 +47,7 @@ def lengthen(wan: Wan) -> None:
 def speeds_round_a_change(requests, oracle, from_the_start: bool) -> list[int]:
     """The ring's tokens a second, in each span from the one before the change."""
     load = Load(requests, len(requests), repeat_for_s=CHANGE_S + 3 * SPAN_S)
-    with packet_cluster(Options(spares=0)) as (cluster, wan):
+    with packet_cluster(Options()) as (cluster, wan):
         if from_the_start:
             lengthen(wan)
             time.sleep(SPAN_S)
@@ -67,9 +67,7 @@ def speeds_round_a_change(requests, oracle, from_the_start: bool) -> list[int]:
 def delay(requests, oracle) -> None:
     with ThreadPoolExecutor(2) as pool:
         added, born = pool.map(lambda early: speeds_round_a_change(requests, oracle, early), (False, True))
-    print(
-        f"tokens/s in {SPAN_S} s spans from {SPAN_S} s before the change: added {added}, from the start {born}"
-    )
+    print(f"tokens/s in {SPAN_S} s spans, the first before the change: added {added}, from the start {born}")
 
 
 class Download:
@@ -96,7 +94,7 @@ class Download:
 
 def download(requests, oracle, control: str, speculation: str) -> None:
     link_bytes_per_s = load_profile("thin").link_mbit_s * 1e6 / 8
-    with packet_cluster(Options(profile="thin", spares=0, speculation=speculation)) as (cluster, wan):
+    with packet_cluster(Options(profile="thin", speculation=speculation)) as (cluster, wan):
         other, before = Download(wan, control), generations(cluster)
         time.sleep(SPAN_S)
         with start_traffic(Gateways((cluster.url,)), Load(requests)) as traffic:

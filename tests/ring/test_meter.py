@@ -65,6 +65,13 @@ def test_a_longer_route_is_never_taken_for_a_queue_or_a_slower_link(added_s: flo
     assert meter.row_s < 20e-6
 
 
+def test_a_route_that_lengthens_little_by_little_is_soon_learned_too():
+    meter = LinkMeter()
+
+    assert batches_over(meter, lambda at_s: 0.05 + 0.1 * min(max(at_s - 1, 0), 1), lambda _: 4e-6) < 0.012
+    assert meter.row_s < 20e-6
+
+
 @pytest.mark.parametrize("row_s", [100e-6, 1000e-6])
 def test_a_link_that_becomes_thin_shows_its_queue_and_its_cost(row_s: float):
     meter = LinkMeter()

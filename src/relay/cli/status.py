@@ -44,6 +44,8 @@ def status(
     for drafter in sorted({ring.report["drafter"] for ring in cluster.rings if ring.report}):
         console.print(f"Drafter: {drafter}.", markup=False)
     console.print(_ring_table(cluster), _node_table(cluster))
+    if cluster.links:
+        console.print(_link_table(cluster))
 
 
 def _fetch(url: str, api_key: str | None) -> bytes:
@@ -111,6 +113,22 @@ def _node_table(cluster: "Status") -> "Table":
             busy.get((node.ring, node.stage), "") if node.role == "stage" else "",
             str(node.pid or ""),
             node.url or node.address,
+        )
+    return table
+
+
+def _link_table(cluster: "Status") -> "Table":
+    table = _table("link", "by", "round trip", "loss", "parity", "packets lost", "blocks resent")
+    for link in cluster.links:
+        seen = link.figures
+        table.add_row(
+            f"{link.source} > {link.target}",
+            f"UDP, {seen['packet_bytes']} B" if seen["packet_bytes"] else "[yellow]TCP[/]",
+            f"{seen['round_trip_s'] * 1000:.0f} ms",
+            f"{seen['loss']:.2%}" if seen["packet_bytes"] else "",
+            f"{seen['parity_packets'] / max(seen['data_packets'], 1):.0%}",
+            str(seen["lost_packets"]),
+            str(seen["resent_blocks"]),
         )
     return table
 

@@ -5,8 +5,8 @@ from enum import StrEnum
 from typing import NamedTuple, Protocol
 
 from relay.backend.interface import Logprobs
-from relay.control.plan import View
-from relay.ring.messages import Job, RingStatus, TraceEvent
+from relay.control.plan import Peer, View
+from relay.ring.messages import Job, LinkReport, RingStatus, TraceEvent
 
 
 class Reason(StrEnum):
@@ -80,6 +80,9 @@ class Cluster(Protocol):
     @property
     def rings(self) -> Mapping[int, RingStatus]:
         """The latest word from each ring's current head."""
+
+    def link_to(self, worker: Peer) -> LinkReport | None:
+        """Of what this gateway sends it."""
 
     @property
     def placement_counts(self) -> PlacementCounts: ...

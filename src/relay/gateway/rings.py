@@ -30,7 +30,7 @@ from relay.gateway.record import Record
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.drafter import fitted_layers
 from relay.ring.checks import check_commits
-from relay.ring.messages import Commits, Job, RingStatus
+from relay.ring.messages import Commits, Job, LinkReport, RingStatus
 from relay.transport.tls import Credentials
 
 log = structlog.get_logger()
@@ -156,6 +156,9 @@ class Rings:
             for number, ring in self._dispatcher.health.rings.items()
             if ring.status
         }
+
+    def link_to(self, worker: Peer) -> LinkReport | None:
+        return self._links.report(worker)
 
     @property
     def placement_counts(self) -> PlacementCounts:

@@ -7,7 +7,7 @@ so a greater *jump* is not ours: if it lasts, it becomes part of the least.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from relay.ring.messages import Cost
 from relay.ring.meter import CostMeter, RecentRows
@@ -17,9 +17,8 @@ _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least
 _JITTER_S = 0.015
 _JUMP_OVER_WIRE = 3
 _JUMP_LASTS_S = 1.0
-_FULL_FOR_S = 0.5
-# The first stage drains a real queue this long within a few trips. One that stays has crept into the route.
-_LONGEST_QUEUE_S, _FORGET_S = 0.06, 2.0
+_BACKLOG_BATCHES = 4
+_PLATEAU_LASTS_S = 2.0
 
 
 @dataclass(slots=True)
@@ -31,16 +30,33 @@ class _Jump:
     height_s: float = 0
 
 
+@dataclass(slots=True)
+class _Backlog:
+    """Batches that each had to wait for the one before, and so came at the link's own pace.
+
+    When all are of one size, the fit has no slope to find, and only this tells what a row costs.
+    """
+
+    first_queue_s: float
+    rows: RecentRows = field(default_factory=RecentRows)
+    batches: int = 0
+
+    def row_s(self, queue_s: float) -> float:
+        is_growing = self.batches >= _BACKLOG_BATCHES and queue_s > self.first_queue_s + _JITTER_S
+        return self.rows.row_s if is_growing else 0
+
+
 class LinkMeter:
     def __init__(self) -> None:
         self.queue_s = 0.0
         self._service = CostMeter(Cost(0, 0))
         self._recent = RecentRows()
-        self._while_full, self._full_until_s = RecentRows(), -math.inf
+        self._backlog: _Backlog | None = None
         self._least_s = self._transit_s = math.inf
-        self._arrived_s = -math.inf
+        self._sent_s = self._arrived_s = -math.inf
         self._jump: _Jump | None = None
         self._has_just_jumped = False
+        self._plateau: tuple[float, float, float] | None = None  # Since when, and its least and most transit.
 
     @property
     def row_s(self) -> float:
@@ -49,13 +65,15 @@ class LinkMeter:
         A link holds up its first large batches while its window opens. The first stage then sends only
         small ones, so the fit alone would never learn that large ones have become quick.
         """
-        is_full = self._arrived_s < self._full_until_s
-        row_s = max(self._service.cost.row_s, self._while_full.row_s if is_full else 0)
+        row_s = max(self._service.cost.row_s, self._backlog.row_s(self.queue_s) if self._backlog else 0)
         return min(row_s, _MAX_OVER_RECENT * self._recent.row_s)
 
     def observe(self, rows: int, sent_s: float, now_s: float) -> None:
+        if sent_s < self._sent_s:
+            return  # It did not come by the link's queue.
         transit_s, gap_s, wire_s = now_s - sent_s, max(now_s - self._arrived_s, 0), rows * self.row_s
-        self._raise_least(gap_s, wire_s, transit_s)
+        self._least_s = min(self._least_s + _CLOCK_DRIFT * gap_s, transit_s)
+        self._follow_plateau(transit_s, wire_s, now_s)
         excess_s = transit_s - self._least_s - (self._jump.height_s if self._jump else 0)
         # The link began on this batch when it had finished the last one, or when it got this one.
         service_s = max(min(excess_s, gap_s), 0)
@@ -63,18 +81,30 @@ class LinkMeter:
         self.queue_s = max(transit_s - self._least_s - (self._jump.height_s if self._jump else 0), 0)
         self._service.observe(rows, service_s)
         self._recent.observe(rows, service_s)
-        # Batches of one size leave the fit with no slope. But one that waited left at the link's own pace.
-        if rows and self.queue_s > gap_s + _JITTER_S:
-            if now_s > self._full_until_s:
-                self._while_full = RecentRows()
-            self._while_full.observe(rows, gap_s)
-            self._full_until_s = now_s + _FULL_FOR_S
-        self._transit_s, self._arrived_s = transit_s, now_s
+        self._follow_backlog(rows, gap_s)
+        self._transit_s, self._sent_s, self._arrived_s = transit_s, sent_s, now_s
 
-    def _raise_least(self, gap_s: float, wire_s: float, transit_s: float) -> None:
-        stubborn_s = max(self.queue_s - wire_s - _LONGEST_QUEUE_S, 0)
-        rise_s = _CLOCK_DRIFT * gap_s + stubborn_s * min(gap_s / _FORGET_S, 1)
-        self._least_s = min(self._least_s + rise_s, transit_s)
+    def _follow_backlog(self, rows: int, gap_s: float) -> None:
+        if self.queue_s <= gap_s + _JITTER_S:
+            self._backlog = None
+        elif self._backlog is None:
+            self._backlog = _Backlog(self.queue_s)
+        else:
+            self._backlog.rows.observe(rows, gap_s)
+            self._backlog.batches += rows > 0
+
+    def _follow_plateau(self, transit_s: float, wire_s: float, now_s: float) -> None:
+        """A longer route that came by no single jump. The first stage would have drained a queue by now."""
+        began_s, low_s, high_s = self._plateau or (now_s, transit_s, transit_s)
+        low_s, high_s = min(low_s, transit_s), max(high_s, transit_s)
+        height_s = low_s - self._least_s
+        if self._jump or height_s < max(_JITTER_S * 2, wire_s) or high_s - low_s > height_s / 2:
+            self._plateau = None
+        elif now_s - began_s < _PLATEAU_LASTS_S:
+            self._plateau = began_s, low_s, high_s
+        else:
+            self._least_s, self._plateau = low_s, None
+            self._service, self._recent = CostMeter(Cost(0, 0)), RecentRows()
 
     def _follow_jump(self, transit_s: float, wire_s: float, now_s: float) -> None:
         rise_s = transit_s - self._transit_s

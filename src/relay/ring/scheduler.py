@@ -155,7 +155,7 @@ class Scheduler:
     def schedule(self, now_s: float) -> StepPlan | None:
         """Committed tokens go first, then prompts, then drafts. None if there is nothing to run now."""
         budget, self.retry_s = self.budget, None
-        if not budget.flowing(now_s):
+        if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
         room = budget.room(self.step_rows, now_s)

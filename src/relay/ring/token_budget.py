@@ -22,6 +22,7 @@ _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
 _QUEUE_ALLOWANCE_S = 0.03  # Jitter, and steps that are merely out of phase.
 _MIN_PATIENCE_S = 1.0
 _PATIENCE_TRIPS = 3
+_MIN_OVERDUE_S = 0.5
 _MAX_UNANSWERED = 4096
 _EVENNESS = 1.4  # Times a step's share of the streams.
 _BLEND = 0.1
@@ -70,6 +71,11 @@ class TokenBudget:
         """False when nothing has come back for so long that more rows would only pile up."""
         trip_s = self.trip_s + len(self.loads) * self.longest_step_s
         return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
+
+    def is_backed_up(self, now_s: float) -> bool:
+        """A batch is long overdue, though others may trickle back. This waits for no report of the queue."""
+        usual_s = max(self.trip_s - self._queue_s, 0) + len(self.loads) * self.longest_step_s / 2
+        return bool(self.loads and self._sent) and now_s - self._sent[0][1] > max(2 * usual_s, _MIN_OVERDUE_S)
 
     def step_rows(self, waiting_rows: int) -> int:
         """The bound on one step, with this many committed rows waiting."""

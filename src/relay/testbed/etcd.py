@@ -171,7 +171,7 @@ class Etcd:
         command = member_command(
             member.name, member.disk, member.endpoint, member.peer_url, peers, state, self._credentials
         )
-        member.process = self._group.spawn(command, member.log, ENVIRONMENT)
+        member.process = self._group.spawn(self._places.inside(member.site, command), member.log, ENVIRONMENT)
 
 
 @contextmanager

@@ -11,6 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from relay.gateway.interface import Cluster
+from relay.gateway.monitoring.links import link_metrics
 from relay.ring.messages import Load, RingStatus
 
 SAMPLE_S = 0.25  # What a generation does in its last such period may go uncounted.
@@ -115,6 +116,7 @@ class RingMetrics(Collector):
         self._totals.observe(rings)
         yield from self._counters()
         yield from self._gauges(rings)
+        yield from link_metrics(self._cluster, self._model_name)
         for name, count in self._cluster.placement_counts._asdict().items():
             family = CounterMetricFamily(f"relay:{name}", _PLACEMENT_COUNTERS[name], labels=["model_name"])
             family.add_metric([self._model_name], count)

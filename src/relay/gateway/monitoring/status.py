@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from relay.control.plan import Member, Peer, Plan, View
 from relay.gateway.interface import Cluster
+from relay.gateway.monitoring.links import Link, list_links
 from relay.ring.messages import RingStatus
 
 # `lost`: a plan still names it, but its lease has gone.
@@ -44,6 +45,7 @@ class Status(Struct, frozen=True):
     recoveries: int
     nodes: list[Node]
     rings: list[Ring]
+    links: list[Link] = []
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
 
@@ -52,7 +54,12 @@ def describe(cluster: Cluster, model_name: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
     rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
     status = Status(
-        model_name, cluster.ready, cluster.placement_counts.recoveries, list_nodes(cluster.view), rings
+        model_name,
+        cluster.ready,
+        cluster.placement_counts.recoveries,
+        list_nodes(cluster.view),
+        rings,
+        list(list_links(cluster)),
     )
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)

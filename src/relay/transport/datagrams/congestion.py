@@ -25,6 +25,7 @@ _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES = 1500
 _MAX_RANDOM_LOSS = 0.25
+_CROWDED_S, _CROWDED_GROWTH = 20.0, 0.15
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
 _UNCONFIRMED_SHARE, _UNCONFIRMED_PACKETS = 0.03, 8
@@ -50,6 +51,7 @@ class _BackOff(NamedTuple):
     window_bytes: int
     limit_bytes: float
     lost_share: float
+    queue_s: float
 
 
 class Congestion:
@@ -65,6 +67,7 @@ class Congestion:
         self._limit_bytes = math.inf  # What the path held when it last overflowed.
         self._backed_off_s = -math.inf
         self._on_trial: _BackOff | None = None  # Until the next round shows what is lost now.
+        self._crowded_until_s = -math.inf
         self._paced_s = now_s  # When all that has been sent would have left, at the pacing rate.
 
     @property
@@ -133,6 +136,10 @@ class Congestion:
             self._random_loss = min(ended.lost_share, trial.lost_share)
             self.window_bytes, self._limit_bytes = trial.window_bytes, trial.limit_bytes
             return
+        if trial and has_queue and self.queue_s > trial.queue_s - self.round_trip_s / 10:
+            self._crowded_until_s = now_s + _CROWDED_S
+        if now_s < self._crowded_until_s and not is_our_queue:
+            return self._hold_our_share(ended, was_limited)
         is_congested = sum(ended.lost_runs) > self._excused_losses(ended.packets, is_our_queue)
         ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
@@ -146,6 +153,12 @@ class Congestion:
         bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if has_queue else _BULK_GROWTH)
         self.bulk_window_bytes = min(max(int(bulk_bytes), MIN_WINDOW_BYTES), self.window_bytes)
 
+    def _hold_our_share(self, ended: Round, was_limited: bool) -> None:
+        """The queue stayed when we backed off, and little of it is ours. BBR does that, and heeds no loss."""
+        ended.overflowed = True
+        self.window_bytes = max(int(self.window_bytes * (1 - ended.lost_share / 2)), MIN_WINDOW_BYTES)
+        self._grow(self.window_bytes * _CROWDED_GROWTH * was_limited, ended)
+
     def _excused_losses(self, packets: int, is_our_queue: bool) -> float:
         expected = self._random_loss * packets
         unconfirmed = 0 if is_our_queue else _UNCONFIRMED_PACKETS + _UNCONFIRMED_SHARE * packets
@@ -157,7 +170,7 @@ class Congestion:
         self.window_bytes = max(self.window_bytes, int(grown_bytes))
 
     def _back_off(self, ended: Round, now_s: float) -> None:
-        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
+        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share, self.queue_s)
         got_through_bytes = min(ended.peak_bytes, self.window_bytes) * (1 - ended.lost_share)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)

@@ -1,0 +1,55 @@
+"""Each link's loss, repairs and round trip: the rings' links, and this gateway's to each first stage."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import asdict
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from relay.gateway.interface import Cluster
+
+Figures = dict[str, Any]  # A `LinkReport`, with every field named.
+GATEWAY = "this gateway"
+
+_METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
+    (GaugeMetricFamily, "round_trip_seconds", "round_trip_s", "A link's round trip, with its queue."),
+    (GaugeMetricFamily, "loss_ratio", "loss", "Share of the last few seconds' packets that were lost."),
+    (GaugeMetricFamily, "packet_bytes", "packet_bytes", "The largest datagram that passes. Zero on TCP."),
+    (CounterMetricFamily, "data_packets", "data_packets", "Packets of data sent."),
+    (CounterMetricFamily, "parity_packets", "parity_packets", "Packets of parity sent."),
+    (CounterMetricFamily, "lost_packets", "lost_packets", "Packets lost. Parity repairs nearly all."),
+    (CounterMetricFamily, "resent_blocks", "resent_blocks", "Repairs that took a round trip."),
+)
+
+
+class Link(Struct, frozen=True):
+    """One direction."""
+
+    ring: int
+    source: str
+    target: str
+    figures: Figures
+
+
+def list_links(cluster: Cluster) -> Iterator[Link]:
+    """With `--tcp-only` there are none to list: the kernel keeps its counts to itself."""
+    for ring, plan in sorted(cluster.view.plans.items()):
+        if not (workers := [seat.worker for seat in plan.seats]):
+            continue
+        if own := cluster.link_to(workers[0]):
+            yield Link(ring, GATEWAY, workers[0].name, asdict(own))
+        status = cluster.rings.get(ring)
+        loads = status.loads if status and status.generation == plan.generation else ()
+        for source, target, load in zip(workers, [*workers[1:], workers[0]], loads, strict=False):
+            if load.link:
+                yield Link(ring, source.name, target.name, asdict(load.link))
+
+
+def link_metrics(cluster: Cluster, model_name: str) -> Iterator[Metric]:
+    links = list(list_links(cluster))
+    for kind, name, field, meaning in _METRICS:
+        family = kind(f"relay:link_{name}", meaning, labels=["model_name", "ring", "source", "target"])
+        for link in links:
+            family.add_metric([model_name, str(link.ring), link.source, link.target], link.figures[field])
+        yield family

@@ -1,0 +1,38 @@
+"""A cluster on real packets, where this machine allows network namespaces."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from relay.testbed.options import Options
+from relay.testbed.traffic.gateways import Gateways
+from relay.testbed.traffic.load import Load, start_traffic
+from relay.testbed.traffic.oracle import prepared_oracle
+from relay.testbed.traffic.workload import Request
+from relay.testbed.wan.network import packet_cluster
+
+
+def has_namespaces() -> bool:
+    tools = all(map(shutil.which, ("ip", "unshare"))) and os.access("/dev/net/tun", os.W_OK)
+    return tools and os.geteuid() == 0 and subprocess.run(["unshare", "-mn", "true"]).returncode == 0
+
+
+@pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces")
+def test_a_ring_on_lossy_packets_is_exact_and_reports_its_links() -> None:
+    requests = [Request(f"r{seed}", 0, "t", "def main():\n" * 100, 60, 1.0, 1.0, seed) for seed in range(4)]
+    oracle = prepared_oracle(None, requests)
+    options = Options(profile="lan,loss_percent=3", stages=2, spares=0, suspect_after_s=600)
+    with packet_cluster(options) as (cluster, _):
+        gateways = Gateways((cluster.url,))
+        with start_traffic(gateways, Load(requests)) as traffic:
+            records = traffic.records()
+
+        def has_lost_datagrams() -> bool:
+            status = gateways.status()
+            return bool(status) and sum(link.figures["lost_packets"] > 0 for link in status.links) == 2
+
+        cluster.wait_until(has_lost_datagrams)
+
+    assert [record.token_ids for record in records] == [oracle.expected(r.request).token_ids for r in records]
