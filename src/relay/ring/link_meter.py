@@ -98,7 +98,7 @@ class LinkMeter:
         began_s, low_s, high_s = self._plateau or (now_s, transit_s, transit_s)
         low_s, high_s = min(low_s, transit_s), max(high_s, transit_s)
         height_s = low_s - self._least_s
-        if self._jump or height_s < max(_JITTER_S * 2, wire_s) or high_s - low_s > height_s / 2:
+        if self._jump or height_s < max(_JITTER_S, wire_s) or high_s - low_s > height_s / 8 + _JITTER_S / 2:
             self._plateau = None
         elif now_s - began_s < _PLATEAU_LASTS_S:
             self._plateau = began_s, low_s, high_s
