@@ -31,7 +31,7 @@ class OneSyntheticWindow:
         self._drafter = PlayedHead(traces, "early", 0, 0)
 
     def plan(self, forest, conditions) -> DraftPlan:
-        terms = Terms(0.0, 1.0, ANY_ROOM, 0.0, 0.0, False, float(conditions.now_s), RULES)
+        terms = Terms(0.0, 1.0, 0.0, ANY_ROOM, 0.0, 0.0, False, float(conditions.now_s), RULES)
         for length in range(1, WINDOW + 1):
             queries = forest.queries(terms, row_cost=-1.0)
             if queries.draws:

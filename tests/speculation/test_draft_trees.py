@@ -14,6 +14,7 @@ from relay.speculation.tree.selection import Rules, Terms
 TERMS = Terms(
     price=0.05,
     load_share=1.0,
+    far_share=0.0,
     room=100,
     step_s=1.0,
     mean_speed=1.0,

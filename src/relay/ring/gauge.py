@@ -1,11 +1,15 @@
 """Everything that one stage measures of itself, summed up as the `Load` that travels to the head."""
 
+import numpy as np
+
 from relay.ring.cache import Cache, Ran
 from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost, Load
-from relay.ring.meter import CostMeter, Rate, RecentRows
+from relay.ring.meter import ContextMeter, CostMeter, Rate, RecentRows
+from relay.speculation.row_weight import NEAR_SLOTS
 
 _BUSY_SPAN_S = 1.0
+_FAR_SLOTS_A_ROW = 512  # A step with more than this teaches the cost of context, and not that of rows.
 
 
 class Gauge:
@@ -13,6 +17,7 @@ class Gauge:
         self.link = LinkMeter()
         self.skipped_rows = 0
         self._steps, self._recent = CostMeter(prior), RecentRows()
+        self._context = ContextMeter()
         self._busy = Rate(_BUSY_SPAN_S)
         self._held_s = 0.0
 
@@ -24,14 +29,20 @@ class Gauge:
         each, and on a slow processor the dearest rows that there are.
         """
         fit = self._steps.cost
-        return Cost(fit.step_s, min(fit.row_s, self._recent.row_s))
+        return Cost(fit.step_s, min(fit.row_s, self._recent.row_s), self._context.far_slot_s)
 
     def observe_step(self, ran: Ran, arrived_s: float, began_s: float, now_s: float) -> None:
         self._held_s = max(now_s - arrived_s, 0)
         self._recent.observe(len(ran.outputs), now_s - began_s)
-        if len(ran.computed):
-            self._steps.observe(len(ran.computed), now_s - began_s)
+        if rows := len(ran.computed):
+            self._learn_cost(rows, _far_slots(ran), now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
+
+    def _learn_cost(self, rows: int, far_slots: int, seconds: float) -> None:
+        if far_slots > rows * _FAR_SLOTS_A_ROW:
+            self._context.observe(far_slots, seconds - self._steps.cost.of(rows))
+        else:
+            self._steps.observe(rows, max(seconds - far_slots * self._context.far_slot_s, 0))
 
     def load(self, cache: Cache, now_s: float) -> Load:
         return Load(
@@ -46,3 +57,7 @@ class Gauge:
             skipped_rows=self.skipped_rows,
             non_finite_steps=cache.soundness.events,
         )
+
+
+def _far_slots(ran: Ran) -> int:
+    return int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())

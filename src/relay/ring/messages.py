@@ -73,6 +73,7 @@ class Cost(Struct, frozen=True, array_like=True):
 
     step_s: Seconds
     row_s: Seconds
+    far_slot_s: Seconds = 0  # More, for each slot of a row's context beyond the first few thousand.
 
     def of(self, rows: float) -> float:
         return self.step_s + rows * self.row_s

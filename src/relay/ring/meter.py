@@ -45,6 +45,21 @@ class CostMeter:
         return Cost(max(seconds - rows * row_s, 0), row_s)
 
 
+class ContextMeter:
+    """What steps take beyond their usual cost, for each far slot that their rows attend to."""
+
+    def __init__(self) -> None:
+        self._slots = self._seconds = 0.0
+
+    @property
+    def far_slot_s(self) -> float:
+        return max(self._seconds, 0) / self._slots if self._slots else 0
+
+    def observe(self, far_slots: int, extra_s: float) -> None:
+        self._slots += _BLEND * (far_slots - self._slots)
+        self._seconds += _BLEND * (extra_s - self._seconds)
+
+
 class RecentRows:
     """The time that a row has lately taken, with its share of the fixed cost: a ceiling on any fit."""
 

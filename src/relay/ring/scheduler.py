@@ -32,6 +32,7 @@ from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.history import History
 from relay.speculation.interface import Choices, Path
+from relay.speculation.row_weight import row_weight
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import Stream
@@ -161,11 +162,13 @@ class Scheduler:
         room = budget.room(self.step_rows, now_s)
         if room <= 0:
             self.retry_s = now_s + (self.step_rows / 2 - room) * budget.row_s
-        committed = self.queue.take(room, budget.even_share(len(self)))
+        committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
         rows = {sequence.number: count for sequence, count in committed.items()}
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
         chunked_rows = sum(count for number, count in rows.items() if number not in roots)
-        drafting = self._plan_drafts(roots, room, sum(rows.values()), self.queue.rows - chunked_rows, now_s)
+        drafting = self._plan_drafts(
+            roots, budget.draft_room(room, int(left)), self.queue.rows - chunked_rows, now_s
+        )
         windows = tuple(
             self._cut_window(self._sequences[number], rows.get(number, 0), drafting, now_s)
             for number in {**rows, **drafting.drafts}
@@ -181,9 +184,7 @@ class Scheduler:
         drafts = self._forest.drafts_down_to(queries)
         return [Path(each.text, each.keys(), own) for each, own in zip(sequences, drafts, strict=True)]
 
-    def _plan_drafts(
-        self, roots: dict[int, int], room: int, committed_rows: int, waiting_rows: int, now_s: float
-    ) -> DraftPlan:
+    def _plan_drafts(self, roots: dict[int, int], room: int, waiting_rows: int, now_s: float) -> DraftPlan:
         if not self.policy:
             return DraftPlan()
         budget = self.budget
@@ -195,7 +196,8 @@ class Scheduler:
         conditions = Conditions(
             price,
             budget.load_price(now_s) / price,
-            budget.draft_room(room, room - committed_rows),
+            budget.far_share,
+            room,
             budget.last_step_s,
             budget.step_s / budget.row_s,
             budget.tokens.per_s(now_s),
@@ -217,7 +219,9 @@ class Scheduler:
 
     def update(self, plan: StepPlan, choices: Choices | None, now_s: float) -> None:
         """The plan has been run, and the drafter's `choices` are the next step's candidates."""
-        self.budget.on_step(sum(len(window.tokens) for window in plan.windows), now_s)
+        far_share = self.budget.far_share
+        rows = sum([len(window.tokens) * row_weight(window.start, far_share) for window in plan.windows])
+        self.budget.on_step(rows, now_s)
         if plan.queries and choices:
             self._forest.take_choices(plan.queries, choices)
 

@@ -47,10 +47,11 @@ class TokenBudget:
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)
         self.step_s = median_low(cost.step_s for cost in costs)
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # On the slowest stage or link.
+        self.far_share = 0.0  # See `row_weight`. Every count of rows here is of rows so weighed.
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
         self._answered_s = self._clear_s = now_s
         self._queue_s = 0.0
-        self._last_rows = 0
+        self._last_rows = 0.0
         self._held_share = 1.0  # Of a trip: spent in stages and queues.
         self.head_is_slowest = True
         self._has_carried_rows = False
@@ -116,7 +117,7 @@ class TokenBudget:
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
         return max(price, _MIN_PRICE)
 
-    def on_step(self, rows: int, now_s: float) -> None:
+    def on_step(self, rows: float, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
         excess_s = self._excess_queue_s
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
@@ -147,6 +148,7 @@ class TokenBudget:
         self._has_carried_rows |= loads[-1].busy_share > 0
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
+        self.far_share = max(load.cost.far_slot_s for load in loads) / self.row_s
         self.head_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)

@@ -1,21 +1,42 @@
 """Committed rows that are waiting to leave the first stage, in the order in which they should.
 
-A stream's newest token goes before any prompt. Tenants then take turns, so that one's flood of
-prompts delays another's by a step at most.
+A stream's newest token goes first, then streams that need only a few rows to resume, then prompts. Tenants
+take turns, so that one's flood of prompts delays another's by a step at most. A tenant's prompts go oldest first,
+but every other turn is open to a much shorter one. So a short request does not wait for a long one to finish,
+and a long one is never starved.
 """
 
-import heapq
 import math
+from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
 from relay.ring.sequence import Sequence
+from relay.speculation.row_weight import row_weight
 
-# Among one tenant's prompts, each row counts as arriving this much later: a short one passes a long
-# one, but not for ever.
-_ROW_HANDICAP_S = 1e-4
 # Of a step, while stalled streams wait to be prefilled again. Otherwise, on a ring with little to
 # spare, those that are back would leave nothing for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
+_MUCH_SHORTER = 8  # Passing by less would lengthen the longest waits on an overloaded ring by a quarter.
+_NEARLY_RESUMED_ROWS = 128
+_NEARLY_RESUMED_SHARE = 0.75  # Of the room for prompts. Any client can resume, so they may not have it all.
+
+
+class Taken(NamedTuple):
+    rows: dict[Sequence, int]
+    room: float  # What is left.
+
+
+@dataclass(slots=True)
+class _Tenant:
+    prompts: dict[Sequence, None] = field(default_factory=dict)  # Oldest first.
+    may_pass: bool = False  # In this turn, a short prompt may pass the oldest.
+
+    def next_prompt(self) -> Sequence:
+        oldest = next(iter(self.prompts))
+        may_pass, self.may_pass = self.may_pass, not self.may_pass
+        shortest = min(self.prompts, key=lambda each: each.unsent) if may_pass else oldest
+        return shortest if shortest.unsent * _MUCH_SHORTER <= oldest.unsent else oldest
 
 
 class WaitingQueue:
@@ -23,8 +44,7 @@ class WaitingQueue:
         self._row_bytes = row_bytes  # An opening takes the room of as many rows as it has the bytes of.
         self._tokens: dict[Sequence, None] = {}
         self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
-        # Entries of sequences that have left `_prompts` are dropped as they surface.
-        self._turns: dict[str, list[tuple[float, int, Sequence]]] = {}
+        self._tenants: dict[str, _Tenant] = {}  # In the order of their turns.
 
     @property
     def prompts(self) -> int:
@@ -50,31 +70,47 @@ class WaitingQueue:
             return
         self._tokens.pop(sequence, None)
         self._prompts[sequence] = now_s
-        entry = (now_s + sequence.unsent * _ROW_HANDICAP_S, sequence.number, sequence)
-        heapq.heappush(self._turns.setdefault(sequence.job.tenant, []), entry)
+        self._tenants.setdefault(sequence.job.tenant, _Tenant()).prompts[sequence] = None
 
     def discard(self, sequence: Sequence) -> None:
         self._tokens.pop(sequence, None)
-        self._prompts.pop(sequence, None)
+        if self._prompts.pop(sequence, None) is not None:
+            tenant = self._tenants[sequence.job.tenant]
+            del tenant.prompts[sequence]
+            if not tenant.prompts:
+                del self._tenants[sequence.job.tenant]
 
-    def take(self, room: int, max_tokens: int) -> dict[Sequence, int]:
-        """Share out up to `room` rows, which the caller must then send. Returns how many each one gets."""
-        if any(sequence.has_begun for sequence in self._prompts):
+    def take(self, room: float, max_tokens: int, far_share: float) -> Taken:
+        """Share out `room` rows, each counted by its `row_weight`. The caller must then send them."""
+        resuming = [sequence for sequence in self._prompts if sequence.has_begun]
+        if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
-        taken = dict.fromkeys(islice(self._tokens, max(min(max_tokens, room), 0)), 1)
-        for sequence in taken:
+        rows, room = self._take_tokens(room, max_tokens, far_share)
+        kept = room * (1 - _NEARLY_RESUMED_SHARE)
+        for sequence in resuming:
+            if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
+                rows[sequence], room = self._take_chunk(sequence, room, far_share)
+        while self._tenants and room >= 1:
+            name = next(iter(self._tenants))
+            self._tenants[name] = tenant = self._tenants.pop(name)
+            sequence = tenant.next_prompt()
+            rows[sequence], room = self._take_chunk(sequence, room, far_share)
+        return Taken(rows, room)
+
+    def _take_tokens(self, room: float, max_tokens: int, far_share: float) -> Taken:
+        rows = {}
+        for sequence in islice(self._tokens, max(max_tokens, 0)):
+            if room <= 0:
+                break
+            rows[sequence], room = 1, room - row_weight(sequence.slots, far_share)
+        for sequence in rows:
             del self._tokens[sequence]
-        room -= len(taken)
-        while self._turns and room > 0:
-            tenant = next(iter(self._turns))
-            turn = self._turns.pop(tenant)
-            sequence = turn[0][2]
-            if sequence in self._prompts:
-                taken[sequence] = min(sequence.unsent, room)
-                room -= taken[sequence] + sequence.opening_bytes // self._row_bytes
-            if sequence not in self._prompts or taken[sequence] == sequence.unsent:
-                self._prompts.pop(sequence, None)
-                heapq.heappop(turn)
-            if turn:
-                self._turns[tenant] = turn
-        return taken
+        return Taken(rows, room)
+
+    def _take_chunk(self, sequence: Sequence, room: float, far_share: float) -> tuple[int, float]:
+        """How many of its rows go, and the room that is left."""
+        weight = row_weight(sequence.slots, far_share)
+        count = min(sequence.unsent, math.ceil(room / weight))
+        if count == sequence.unsent:
+            self.discard(sequence)
+        return count, room - count * weight - sequence.opening_bytes // self._row_bytes

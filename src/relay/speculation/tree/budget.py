@@ -26,6 +26,7 @@ class Conditions(NamedTuple):
 
     price: float  # The tokens that one more row costs all other streams. At one, no draft can pay.
     load_share: float  # Of the price: due to other streams, and not to queues.
+    far_share: float  # See `row_weight`.
     room: int  # For drafts.
     step_s: float
     fixed_rows: float  # A step's fixed cost, in rows.
@@ -55,8 +56,9 @@ class DraftBudget:
         self._surplus = 0.0  # What the drafter's recent passes gained, or would have, beyond their cost.
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        price, load_share, room, step_s, _, tokens_per_s, now_s = conditions
-        terms = Terms(price, load_share, room, step_s, tokens_per_s / len(forest), False, float(now_s), RULES)
+        price, load_share, far_share, room, step_s, _, tokens_per_s, now_s = conditions
+        mean_speed = tokens_per_s / len(forest)
+        terms = Terms(price, load_share, far_share, room, step_s, mean_speed, False, float(now_s), RULES)
         price = forest.least_price(terms) if price >= _QUERY_PRICE else price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
         has_drafter = may_query and self._surplus > 0

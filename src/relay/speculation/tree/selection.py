@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from relay.backend.kernels.jit import inline, kernel
+from relay.speculation.row_weight import row_weight
 from relay.speculation.tree.nodes import (
     Node,
     Tree,
@@ -26,6 +27,8 @@ from relay.speculation.tree.nodes import (
 
 # Minus its expected gain, so that the best sorts first; its sequence; its parent's slot; its token.
 Candidate = tuple[float, int, int, int]
+
+_row_weight = inline(row_weight)
 
 
 class Rules(NamedTuple):
@@ -44,6 +47,7 @@ class Terms(NamedTuple):
 
     price: float  # The tokens that a draft must be expected to gain.
     load_share: float  # Of the price: due to other streams, and not to queues.
+    far_share: float  # See `row_weight`.
     room: int
     step_s: float
     mean_speed: float  # Tokens a second, of the ring's streams.
@@ -57,8 +61,8 @@ def grow_best_first(trees: Trees, terms: Terms) -> None:
     heaps = _candidates_by_tenant(trees, terms)
     turns = [(heap[0][0], tenant, 0) for tenant, heap in enumerate(heaps) if heap]
     heapq.heapify(turns)
-    room = terms.room
-    while turns and room:
+    room = float(terms.room)
+    while turns and room > 0:
         _, tenant, spent = heapq.heappop(turns)
         heap = heaps[tenant]
         _, sequence, parent, token = heapq.heappop(heap)
@@ -66,7 +70,7 @@ def grow_best_first(trees: Trees, terms: Terms) -> None:
         if _has_room(tree, node_at(tree, parent), terms.rules):
             grow(tree, parent, token, terms.now_s)
             _offer_after(tree, sequence, tree.state[0].stop - 1, terms, heap)
-            room, spent = room - 1, spent + 1
+            room, spent = room - _row_weight(parent, terms.far_share), spent + 1
         if heap:
             heapq.heappush(turns, (heap[0][0] * (1 - spent / terms.room), tenant, spent))
 
@@ -125,9 +129,9 @@ def greatest_favour(trees: Trees, terms: Terms) -> float:
 
 @inline
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
-    """The expected gain of a draft after `parent` that is sure to be right if `parent` is."""
+    """For its weight, the expected gain of a draft after `parent` that is right if `parent` is."""
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
-    favour = _favour(own_speed, terms)
+    favour = _favour(own_speed, terms) / _row_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     least = terms.step_s * max(own_speed, terms.mean_speed)
     return float(parent.survival * favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
