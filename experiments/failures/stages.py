@@ -1,17 +1,21 @@
 """Stages in trouble, and stages that run stale rows as if nothing could spare them."""
 
+import numpy as np
+
+from relay.backend.interface import Rows
+from relay.ring.cache import Ran
 from relay.ring.last_stage import LastStage
-from relay.ring.machine import Step, Work
+from relay.ring.machine import Step
 from relay.ring.stage import Stage
 
 SLOWNESS = 3  # Times the cost of a row.
-PAUSE_STEPS, PAUSE_EVERY_S = 200, 3.0  # Half a second, at 2.5 ms a layer's step.
+PAUSE_ROWS, PAUSE_EVERY_S = 12_500, 3.0  # Half a second, at 40 us a row.
 
 
 class SlowStage(Stage):
     def step(self, now_s):
         step = super().step(now_s)
-        return step and Step(Work(step.work.layer_steps, SLOWNESS * step.work.layer_rows))
+        return step and Step(SLOWNESS * step.rows)
 
 
 class PausingStage(Stage):
@@ -22,7 +26,7 @@ class PausingStage(Stage):
         if step is None or now_s < self._pause_s:
             return step
         self._pause_s = now_s + PAUSE_EVERY_S
-        return Step(step.work.joined(Work(PAUSE_STEPS)))
+        return Step(step.rows + PAUSE_ROWS)
 
 
 class UnskippingTail(LastStage):
@@ -32,12 +36,13 @@ class UnskippingTail(LastStage):
         before = self._gauge.skipped_rows
         if (step := super().step(now_s)) is None:
             return None
-        wrong, layers = self._gauge.skipped_rows - before, self._cache.layers.count
+        wrong = self._gauge.skipped_rows - before
         taken, judgement, ran, began_s = self._running
         computed = len(ran.computed)
-        paid = ran._replace(outputs=range(len(ran.outputs) + wrong), computed=range(computed + wrong))
+        column = np.zeros(len(ran.outputs) + wrong, np.int32)
+        paid = Ran(column, Rows(column, column, column), column[: computed + wrong])
         self._running = taken, judgement, paid, began_s
-        return Step(step.work.joined(Work(0, layers * wrong)) if computed else step.work.plus(layers, wrong))
+        return Step(step.rows + wrong)
 
 
 def unfenced(kind: type) -> type:

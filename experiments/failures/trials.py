@@ -49,7 +49,7 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
     machines, repairs = _later_stages(trial), Repairs(REPAIR_TRIPS.get(trial.arm, 0))
     if trial.arm in REPAIR_TRIPS:
         policy = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
-        speculation = SimpleNamespace(policy=lambda *_: policy)
+        speculation = SimpleNamespace(policy=lambda *_: policy, describe=lambda _: trial.arm)
         machines["FirstStage"] = partial(RepairingHead, repairs)
     else:
         speculation = Speculation.parse(trial.arm)

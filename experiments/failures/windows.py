@@ -5,7 +5,7 @@ It is treated kindly. Its drafts beyond the tail's cost nothing, and its repair 
 
 from dataclasses import dataclass
 
-from experiments.traced.backend import PlayedHead
+from experiments.traced.backend import PlayedDrafter
 from experiments.traced.record import Trace
 from relay.ring.first_stage import FirstStage
 from relay.ring.sequence import Sequence
@@ -21,14 +21,14 @@ class OneWindow:
 
     def plan(self, forest, conditions) -> DraftPlan:
         forest.grow_chains(WINDOW, ANY_ROOM, conditions.now_s)
-        return DraftPlan(forest.drafts(), wants_late_draft=True)
+        return DraftPlan(forest.drafts())
 
 
 class OneSyntheticWindow:
     """Its drafts are a synthetic trace's."""
 
     def __init__(self, traces: list[Trace]) -> None:
-        self._drafter = PlayedHead(traces, "early", 0, 0)
+        self._drafter = PlayedDrafter(traces, 0, 0)
 
     def plan(self, forest, conditions) -> DraftPlan:
         terms = Terms(0.0, 1.0, 0.0, ANY_ROOM, 0.0, 0.0, False, float(conditions.now_s), RULES)

@@ -13,7 +13,7 @@ SHARES = Shares(0.7, 0.1)
 
 def traces(streams: int, rate: float) -> list[Trace]:
     requests = [Request(str(n), n / 50, "tenant", "", 64, 1, 1, n) for n in range(streams)]
-    return coin_flips([Trace(request, [0] * 8, [0] * 64, None, None) for request in requests], rate)
+    return coin_flips([Trace(request, [0] * 8, [0] * 64, None) for request in requests], rate)
 
 
 def measure(arm: str, rate: float, streams: int = 1, **changes: object) -> Figures:

@@ -64,7 +64,7 @@ def test_a_close_call_sends_both_choices_and_a_long_shot_stays():
 
 def test_a_token_that_a_drafter_names_twice_is_sent_once():
     forest = planted(stream((1, 2, 3)))
-    forest.offer_late_drafts(0, [(4, 0.4), (4, 0.4)])
+    forest.take_choices(forest.queries(TERMS, -1.0), Choices(np.array([[4, 4]]), np.array([[0.4, 0.4]])))
     assert next_step(forest).tokens == [4]
 
 

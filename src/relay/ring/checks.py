@@ -30,7 +30,6 @@ def check_batch(batch: Batch, layers: Layers) -> None:
 def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
     for verdict in verdicts.verdicts:
         _check_tokens(verdict.tokens, layers)
-        _require(all(token < layers.vocabulary for token, _ in verdict.drafts), "no such token")
         _check_logprobs(verdict.logprobs, layers.vocabulary)
 
 

@@ -23,8 +23,8 @@ from relay.ring.messages import (
     Verdicts,
     Window,
 )
-from relay.ring.model_runner import ModelRunner
-from relay.ring.scheduler import Scheduler
+from relay.ring.model_runner import ModelRunner, StepResult
+from relay.ring.scheduler import Scheduler, StepPlan
 from relay.ring.speculation import Speculation
 from relay.speculation.interface import Drafter
 
@@ -58,6 +58,7 @@ class FirstStage:
         self.use_drafter(drafter)
         self._gauge = Gauge(costs[0])
         self._running: _Running | None = None
+        self._undrafted: tuple[StepPlan, StepResult] | None = None
         self._sent_s = self._roster_s = now_s - ROSTER_S
         self._tick_s = self._stepped_s = self._reported_s = now_s
         self._retry_s = math.inf
@@ -103,9 +104,18 @@ class FirstStage:
         if not plan:
             return None
         result = self._runner.execute(plan)
-        self._scheduler.update(plan, result.choices, now_s)
-        self._running = _Running(now_s, result.ran, plan.windows)
-        return result.step
+        self._running, self._undrafted = _Running(now_s, result.ran, plan.windows), (plan, result)
+        return Step(len(result.ran.computed))
+
+    def follow_up(self) -> Step:
+        if not self._undrafted:
+            return Step()
+        (plan, result), self._undrafted = self._undrafted, None
+        choices = self._runner.draft(plan, result)
+        self._scheduler.update(plan, choices)
+        return Step(
+            noted=len(result.noted), drafted=len(choices.tokens) + choices.extra_rows if choices else 0
+        )
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running

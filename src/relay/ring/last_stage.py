@@ -4,7 +4,7 @@ from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken
 from relay.ring.later_stage import LaterStage
-from relay.ring.machine import Effect, Forward, Step, Work
+from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Cost
 from relay.ring.verifier import Judgement, Verifier
 
@@ -31,7 +31,7 @@ class LastStage(LaterStage):
         ran = self._cache.run(rows, taken.states(layers)[sources])
         judgement = self._judge.judge(ran.outputs)
         self._running = taken, judgement, ran, now_s
-        return Step(Work().plus(layers.count, len(ran.computed)))
+        return Step(len(ran.computed))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running

@@ -5,7 +5,7 @@ import math
 from relay.ring.cache import Cache
 from relay.ring.gauge import Gauge
 from relay.ring.intake import Intake
-from relay.ring.machine import Effect
+from relay.ring.machine import Effect, Step
 from relay.ring.messages import Batch, Cost, Verdicts
 
 
@@ -20,6 +20,9 @@ class LaterStage:
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
         self._intake.put(message, now_s)
         return []
+
+    def follow_up(self) -> Step:
+        return Step()
 
     def tick(self, now_s: float) -> list[Effect]:
         return []

@@ -1,4 +1,4 @@
-"""The shape that head, stage and tail share, and the effects they ask their shell for."""
+"""The shape that all stages share, and the effects they ask their shell for."""
 
 from typing import NamedTuple, Protocol
 
@@ -8,7 +8,7 @@ GatewayId = int  # One connection from a gateway. The shell numbers them, and ne
 
 
 class Forward(NamedTuple):
-    """To the next stage. The tail's next stage is the head."""
+    """To the next stage. After the last comes the first."""
 
     message: Batch | Verdicts
 
@@ -31,28 +31,18 @@ class Announce(NamedTuple):
 Effect = Forward | ToTwin | Reply | Announce
 
 
-class Work(NamedTuple):
-    """What a step ran, in layers: how many it passed through, and the rows through each, summed."""
-
-    layer_steps: float = 0
-    layer_rows: float = 0
-
-    def plus(self, layers: float, rows: int) -> "Work":
-        return self.joined(Work(layers, layers * rows)) if rows else self
-
-    def joined(self, other: "Work") -> "Work":
-        return Work(self.layer_steps + other.layer_steps, self.layer_rows + other.layer_rows)
-
-
 class Step(NamedTuple):
-    work: Work  # `finish` is due once this has had its time.
-    afterwards: Work = Work()  # The next step waits for this too, but this one's windows need not.
+    """How many rows a step, or its follow-up, has run."""
+
+    rows: int = 0  # Through the stage's layers.
+    noted: int = 0  # Into the drafter's memory.
+    drafted: int = 0  # Through the drafter.
 
 
 class Machine(Protocol):
     """One stage in one generation. Its shell calls `step`, and `finish` once the step's time is up.
 
-    Messages may arrive between the two.
+    Messages may arrive between the two, but only after `follow_up`, which may come before or after `finish`.
     """
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
@@ -60,6 +50,9 @@ class Machine(Protocol):
 
     def step(self, now_s: float) -> Step | None:
         """Run what is waiting. None if nothing is."""
+
+    def follow_up(self) -> Step:
+        """Do the part of the last step that its windows need not wait for, unless that is done."""
 
     def finish(self, now_s: float) -> list[Effect]: ...
 

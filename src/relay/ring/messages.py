@@ -49,7 +49,6 @@ class Window(Struct, frozen=True, omit_defaults=True, gc=False):
     opening: Opening | None = None
     keys_from: Count = 0
     keys: tuple[bytes, ...] = ()  # Prefix-cache keys of committed pages, from page `keys_from` on.
-    wants_draft: bool = False  # The tail's draft at the token after its last sample.
     wants_feedback: bool = False
 
 
@@ -129,7 +128,6 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
     position: Count  # Of tokens[0], counting the prompt.
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
-    drafts: tuple[tuple[Count, Chance], ...] = ()  # At the token after the last of `tokens`.
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):

@@ -8,16 +8,17 @@ import numpy as np
 
 from relay.backend.interface import Ints
 from relay.ring.cache import Cache, Ran, StepRows, pick
-from relay.ring.machine import Step, Work
-from relay.ring.messages import Verdicts
+from relay.ring.messages import Verdicts, Window
 from relay.ring.scheduler import StepPlan
 from relay.speculation.interface import Choices, Drafter
+from relay.speculation.tree.queries import Queries
 
 
 class StepResult(NamedTuple):
+    tokens: Ints
     ran: Ran
-    choices: Choices | None  # The answers to the plan's queries.
-    step: Step
+    noted: Ints  # Indices of the rows that the drafter is to remember...
+    skipped: Ints  # ...and of those that it is to do without.
 
 
 class ModelRunner:
@@ -25,6 +26,7 @@ class ModelRunner:
         self._cache, self._drafter = cache, drafter
 
     def execute(self, plan: StepPlan) -> StepResult:
+        """Run the layers."""
         rows = StepRows()
         for window in plan.windows:
             track = self._cache.admit(window, gaps=[])
@@ -32,36 +34,23 @@ class ModelRunner:
             rows.add(track, window)
         tokens = np.array([token for window in plan.windows for token in window.tokens], np.int32)
         ran = self._cache.run(rows, self._cache.layers.embed(tokens))
-        work = Work().plus(self._cache.layers.count, len(ran.computed))
         if not self._drafter:
-            return StepResult(ran, None, Step(work))
-        work = work.plus(self._drafter.note_share, self._note(self._drafter, plan, tokens, ran))
-        choices = self._draft(self._drafter, plan, tokens, ran)
-        drafting = Work().plus(
-            self._drafter.draft_share, len(choices.tokens) + choices.extra_rows if choices else 0
-        )
-        return StepResult(ran, choices, Step(work, drafting))
-
-    @staticmethod
-    def _note(drafter: Drafter, plan: StepPlan, tokens: Ints, ran: Ran) -> int:
+            return StepResult(tokens, ran, ran.computed[:0], ran.computed[:0])
         wanted = np.repeat(plan.noted, [len(window.tokens) for window in plan.windows])[ran.computed]
-        noted, skipped = ran.computed[wanted], ran.computed[~wanted]
+        return StepResult(tokens, ran, ran.computed[wanted], ran.computed[~wanted])
+
+    def draft(self, plan: StepPlan, result: StepResult) -> Choices | None:
+        """Run the drafter over the layers' output. Returns the answers to the plan's queries."""
+        if not (drafter := self._drafter):
+            return None
+        tokens, ran, noted, skipped = result
         if len(noted):
             drafter.note(pick(ran.rows, noted), tokens[noted], ran.outputs[noted])
         if len(skipped):
             drafter.skip(pick(ran.rows, skipped))
-        return len(noted)
-
-    @staticmethod
-    def _draft(drafter: Drafter, plan: StepPlan, tokens: Ints, ran: Ran) -> Choices | None:
         if not (queries := plan.queries):
             return None
-        firsts = accumulate((len(window.tokens) for window in plan.windows), initial=0)
-        shifts = {
-            window.sequence: row - window.start for window, row in zip(plan.windows, firsts, strict=False)
-        }
-        at = queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)
-        hints = queries.hints._replace(spell_paths=plan.spell_paths)
+        at, hints = _rows_of(queries, plan.windows), queries.hints._replace(spell_paths=plan.spell_paths)
         return drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
 
     def absorb(self, verdicts: Verdicts) -> None:
@@ -81,3 +70,10 @@ class ModelRunner:
         with suppress(ValueError):  # Feedback that makes no sense may cost speed, and no more.
             feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(len(verdicts.verified), -1)
             self._drafter.absorb(handles, slots, feedback[indices].tobytes())
+
+
+def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:
+    """Their indices among the windows' rows."""
+    firsts = accumulate((len(window.tokens) for window in windows), initial=0)
+    shifts = {window.sequence: row - window.start for window, row in zip(windows, firsts, strict=False)}
+    return queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)

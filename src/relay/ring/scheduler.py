@@ -175,6 +175,7 @@ class Scheduler:
         )
         if not windows:
             return None
+        budget.on_step(sum([len(w.tokens) * row_weight(w.start, budget.far_share) for w in windows]), now_s)
         noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
         return StepPlan(windows, noted, drafting.queries, partial(self._spell_paths, drafting.queries))
 
@@ -212,16 +213,12 @@ class Scheduler:
         return sequence.cut_window(
             committed,
             drafting.drafts.get(sequence.number, Drafts()),
-            speculating and drafting.wants_late_draft,
             speculating and drafting.wants_feedback,
             now_s,
         )
 
-    def update(self, plan: StepPlan, choices: Choices | None, now_s: float) -> None:
+    def update(self, plan: StepPlan, choices: Choices | None) -> None:
         """The plan has been run, and the drafter's `choices` are the next step's candidates."""
-        far_share = self.budget.far_share
-        rows = sum([len(window.tokens) * row_weight(window.start, far_share) for window in plan.windows])
-        self.budget.on_step(rows, now_s)
         if plan.queries and choices:
             self._forest.take_choices(plan.queries, choices)
 
@@ -251,7 +248,7 @@ class Scheduler:
             own = verdict.tokens[fresh]
             commit = sequence.commit(own, verdict.logprobs[fresh], islice(outcomes, len(own)), now_s)
             commits[sequence.gateway].append(commit)
-            self._after_commit(sequence, verdict, now_s)
+            self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             self._grow(sequence)
         return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
@@ -270,8 +267,7 @@ class Scheduler:
                     lengths[sequence] = stop
                     yield sequence, verdict, slice(length - verdict.position, stop - verdict.position)
 
-    def _after_commit(self, sequence: Sequence, verdict: Verdict, now_s: float) -> None:
-        self._forest.offer_late_drafts(sequence.number, verdict.drafts)
+    def _after_commit(self, sequence: Sequence, now_s: float) -> None:
         if sequence.finished:
             self._end(sequence)
         elif sequence.unsent:

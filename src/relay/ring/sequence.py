@@ -100,9 +100,7 @@ class Sequence:
         # The windows that this epoch fences may have carried keys.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
-    def cut_window(
-        self, committed: int, drafts: Drafts, wants_draft: bool, wants_feedback: bool, now_s: float
-    ) -> Window:
+    def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:
         """The next so many `committed` rows, and then the `drafts`."""
         assert 0 <= committed <= self.unsent, (committed, self.unsent)
         start, keys, count = self.slots, self.keys(), len(drafts.tokens)
@@ -120,7 +118,6 @@ class Sequence:
             opening=self._opening() if self._opening_due else None,
             keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,
             keys=tuple(keys[self._keys_sent :]),
-            wants_draft=wants_draft,
             wants_feedback=wants_feedback,
         )
         self._tally.windows += count > 0

@@ -20,7 +20,11 @@ class Solo:
         return []  # No other stage is in this ring, so it comes from an older generation.
 
     def step(self, now_s: float) -> Step | None:
-        return self._head.step(now_s)
+        step = self._head.step(now_s)
+        return step and self._head.follow_up()._replace(rows=step.rows)  # The verdicts will not wait for it.
+
+    def follow_up(self) -> Step:
+        return Step()
 
     def finish(self, now_s: float) -> list[Effect]:
         return self._loop_back(self._head.finish(now_s), now_s)

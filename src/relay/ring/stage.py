@@ -3,7 +3,7 @@
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken
 from relay.ring.later_stage import LaterStage
-from relay.ring.machine import Effect, Forward, Step, Work
+from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Batch, Cost
 
 
@@ -22,7 +22,7 @@ class Stage(LaterStage):
             sources += range(first, first + len(window.tokens))
         ran = self._cache.run(rows, taken.states(layers)[sources])
         self._running = taken, ran, now_s
-        return Step(Work().plus(layers.count, len(ran.computed)))
+        return Step(len(ran.computed))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running

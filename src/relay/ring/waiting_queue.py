@@ -1,9 +1,9 @@
 """Committed rows that are waiting to leave the first stage, in the order in which they should.
 
 A stream's newest token goes first, then streams that need only a few rows to resume, then prompts. Tenants
-take turns, so that one's flood of prompts delays another's by a step at most. A tenant's prompts go oldest first,
-but every other turn is open to a much shorter one. So a short request does not wait for a long one to finish,
-and a long one is never starved.
+take turns, so that one's flood of prompts delays another's by a step at most. A tenant's prompts go oldest
+first, but every other turn is open to a much shorter one. So a short request does not wait for a long one to
+finish, and a long one is never starved.
 """
 
 import math

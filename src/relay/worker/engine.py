@@ -92,7 +92,8 @@ class Engine:
     def _work(self) -> None:
         try:
             while True:
-                self._read_inbox()
+                if not self._occupant.is_mid_step:
+                    self._read_inbox()
                 self.task = Task(next(self._numbers))
                 self._emit(self._occupant.advance(time.monotonic()))
         except Exception as error:

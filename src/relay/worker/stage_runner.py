@@ -11,7 +11,7 @@ from relay.control.wire import ToStage
 from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
 from relay.ring.last_stage import LastStage
-from relay.ring.machine import Effect, GatewayId, Machine, Reply, ToTwin, Work
+from relay.ring.machine import Effect, GatewayId, Machine, Reply, ToTwin
 from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, Submit, Verdicts
 from relay.ring.solo import Solo
 from relay.ring.soundness import Soundness
@@ -20,6 +20,7 @@ from relay.ring.stage import Stage
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.mirror import Mirror
+from relay.worker.modelled_cost import least_times
 
 
 class StageRunner:
@@ -40,6 +41,7 @@ class StageRunner:
         self._machine: Machine | None = None
         self._head: FirstStage | None = None
         self._busy_until_s: float | None = None
+        self._began_s: float | None = None  # Of a step whose follow-up is still due.
         self._free_s = -math.inf
         self._may_step = False
         self._mirror: Mirror | None = None
@@ -69,6 +71,7 @@ class StageRunner:
     def change_drafter(self, loaded: Loaded) -> None:
         """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
         if self.loaded and self.loaded.layers is loaded.layers:
+            self._follow_up()
             self.loaded = loaded
             if self._head:
                 self._head.use_drafter(loaded.drafter)
@@ -76,7 +79,7 @@ class StageRunner:
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._machine = self._head = self._mirror = self._busy_until_s = None
+        self._cache = self._machine = self._head = self._mirror = self._busy_until_s = self._began_s = None
 
     def _take_seat(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
@@ -104,6 +107,7 @@ class StageRunner:
 
     def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         """`source` numbers the connection. Raises ProtocolError."""
+        self._follow_up()
         self._may_step = True
         match message:
             case Batch() | Verdicts() if self._machine:
@@ -119,6 +123,7 @@ class StageRunner:
         return []
 
     def disconnect(self, source: GatewayId) -> None:
+        self._follow_up()
         if self._head:
             self._head.drop_gateway(source)
 
@@ -132,29 +137,48 @@ class StageRunner:
     def wake_s(self) -> float:
         if not self._machine:
             return math.inf
+        if self._began_s is not None:
+            return self._began_s
         if self._busy_until_s is not None:
             return min(self._busy_until_s, self._machine.wake_s)
         return min(self._free_s, self._machine.wake_s) if self._may_step else self._machine.wake_s
 
     def advance(self, now_s: float) -> list[Effect]:
         """Do the one thing that is most overdue, so that its effects leave before the next is begun."""
-        if not self._machine or now_s < self.wake_s:
+        if not self._machine:
+            return []
+        if self._busy_until_s is not None and now_s >= self._busy_until_s:
+            self._busy_until_s, self._may_step = None, True
+            return self._machine.finish(now_s)
+        if self.is_mid_step:
+            self._began_s = None
+            self._follow_up()
+            return self._mirror_pages(now_s)
+        if now_s < self.wake_s:
             return []
         self._may_step = True
-        if self._busy_until_s is not None and now_s >= self._busy_until_s:
-            self._busy_until_s = None
-            return self._machine.finish(now_s)
         if now_s >= self._machine.wake_s:
             return self._machine.tick(now_s)
-        if (step := self._machine.step(now_s)) is None:
-            self._may_step = False
-            return []
-        self._busy_until_s = now_s + self._least_s(step.work)
-        self._free_s = self._busy_until_s + self._least_s(step.afterwards)
-        return self._mirror_pages(now_s)
+        self._begin_step(self._machine, now_s)
+        return []
 
-    def _least_s(self, work: Work) -> float:
-        return work.layer_steps * self._layer_cost.step_s + work.layer_rows * self._layer_cost.row_s
+    def _begin_step(self, machine: Machine, now_s: float) -> None:
+        assert self.loaded
+        if (step := machine.step(now_s)) is None:
+            self._may_step = False
+            return
+        least = least_times(step, self.loaded, self._layer_cost)
+        self._busy_until_s = now_s + least.layers_s
+        self._free_s, self._began_s = self._busy_until_s + least.drafter_s, now_s
+
+    @property
+    def is_mid_step(self) -> bool:
+        """The layers have run. A shell that advances before it delivers lets the windows leave sooner."""
+        return self._began_s is not None
+
+    def _follow_up(self) -> None:
+        if self._machine and self.loaded:
+            self._free_s += least_times(self._machine.follow_up(), self.loaded, self._layer_cost).drafter_s
 
     def _mirror_pages(self, now_s: float) -> list[Effect]:
         assert self._cache

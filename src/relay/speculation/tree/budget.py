@@ -12,8 +12,6 @@ from relay.speculation.tree.queries import Queries
 from relay.speculation.tree.selection import Rules, Terms
 
 RULES = Rules()
-_LATE_DRAFT_PRICE = 0.3  # Above this, the last stage's draft saves less than it costs.
-_BOTH_DRAFTERS_PRICE = 0.04  # Likewise, when all that it saves is the wait for the first stage's.
 _QUERY_PRICE = 0.6  # Above this, hardly any of the drafter's tokens could be afforded.
 _NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for drafts long after its queue has gone.
 # A query that averts a reject gains a whole trip, which is worth several of the tokens that `doubt` counts.
@@ -40,7 +38,6 @@ class DraftPlan(NamedTuple):
     drafts: Mapping[int, Drafts] = {}
     queries: Queries | None = None
     noting: bool = False  # The drafter is to remember the step's rows.
-    wants_late_draft: bool = False
     wants_feedback: bool = False
 
 
@@ -61,15 +58,13 @@ class DraftBudget:
         terms = Terms(price, load_share, far_share, room, step_s, mean_speed, False, float(now_s), RULES)
         price = forest.least_price(terms) if price >= _QUERY_PRICE else price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
-        has_drafter = may_query and self._surplus > 0
-        terms = terms._replace(has_drafter=has_drafter)
+        terms = terms._replace(has_drafter=may_query and self._surplus > 0)
         if price < 1 and room > 0:
             forest.grow_best_first(terms)
         return DraftPlan(
             forest.drafts(),
             self._queries(forest, terms, conditions.fixed_rows) if may_query else None,
             noting=price < _NOTE_PRICE,
-            wants_late_draft=price < (_BOTH_DRAFTERS_PRICE if has_drafter else _LATE_DRAFT_PRICE),
             wants_feedback=may_query,
         )
 
@@ -91,4 +86,4 @@ class FixedDepth(NamedTuple):
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         forest.grow_chains(self.depth, conditions.room, conditions.now_s)
-        return DraftPlan(forest.drafts(), wants_late_draft=True)
+        return DraftPlan(forest.drafts())

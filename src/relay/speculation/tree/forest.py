@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from relay.backend.constraint import Constraint, Constraints
 from relay.backend.interface import Draw, Floats, Ints, Sampling
 from relay.backend.kernels.jit import kernel
-from relay.speculation.interface import CHOICES, Choices
+from relay.speculation.interface import Choices
 from relay.speculation.tree import nodes
 from relay.speculation.tree.guide import Guide
 from relay.speculation.tree.nodes import (
@@ -24,7 +24,6 @@ from relay.speculation.tree.nodes import (
     depth,
     node_at,
     plant,
-    pool_late_choices,
     take_choices,
     take_run,
 )
@@ -35,7 +34,6 @@ from relay.speculation.tree.selection import Terms, greatest_favour, grow_best_f
 MAX_QUERIES = 4096
 
 Table = NDArray[np.int64]
-LateDrafts = Sequence[tuple[int, float]]
 
 
 class Drafts(NamedTuple):
@@ -65,7 +63,6 @@ class Forest:
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
-        self._late_drafts: dict[int, LateDrafts] = {}
 
     def __len__(self) -> int:
         return len(self._samplings)
@@ -87,7 +84,6 @@ class Forest:
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
-            self._late_drafts.pop(sequence, None)
             self._guides.pop(sequence, None)
             del self._limits[sequence]
 
@@ -108,23 +104,9 @@ class Forest:
         outcomes = _commit(self._trees, _table(tokens), float(now_s)).tolist()
         return [Outcome(slot if accepted else None, bool(drafted)) for accepted, slot, drafted in outcomes]
 
-    def offer_late_drafts(self, sequence: int, drafts: LateDrafts) -> None:
-        """The last stage's, at the token after the committed text."""
-        if drafts and sequence in self:
-            self._late_drafts[sequence] = drafts
-        else:
-            self._late_drafts.pop(sequence, None)
-
     def begin_step(self, roots: Mapping[int, int], now_s: float) -> None:
         """`roots` has a slot for each sequence whose last committed token leaves in this step."""
-        late = [(sequence, _padded(drafts)) for sequence, drafts in self._late_drafts.items()]
         _begin_step(self._trees, _table(list(roots.items())), float(now_s))
-        if late:
-            sequences = np.array([sequence for sequence, _ in late], np.int64)
-            tokens, chances = np.array([drafts for _, drafts in late]).transpose(2, 0, 1)
-            pooled = _pool(self._trees, sequences, tokens.astype(np.int32, "C"), _probabilities(chances))
-            for sequence in sequences[pooled].tolist():
-                del self._late_drafts[sequence]
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
 
@@ -188,10 +170,6 @@ def _probabilities(chances: Floats) -> Floats:
     return np.ascontiguousarray(np.fmin(np.fmax(chances, 0), 1), np.float32)
 
 
-def _padded(drafts: LateDrafts) -> LateDrafts:
-    return [*drafts, *[(0, 0.0)] * CHOICES][: CHOICES - 1]  # One place is the n-gram's.
-
-
 @kernel
 def _make_trees(sequence: int, tree: Tree) -> Trees:
     return {sequence: tree}
@@ -231,18 +209,6 @@ def _begin_step(trees: Trees, roots: Table, now_s: float) -> None:
     for sequence, root in roots:
         if sequence in trees:
             plant(trees[sequence], root, now_s)
-
-
-@kernel
-def _pool(trees: Trees, sequences: Table, tokens: Ints, chances: Floats) -> NDArray[np.bool_]:
-    """Returns which of the trees had a root to take the drafts."""
-    pooled = np.zeros(len(sequences), np.bool_)
-    for number, sequence in enumerate(sequences):
-        tree = trees[sequence]
-        if tree.state[0].has_root:
-            pool_late_choices(node_at(tree, tree.state[0].root), tokens[number], chances[number])
-            pooled[number] = True
-    return pooled
 
 
 @kernel

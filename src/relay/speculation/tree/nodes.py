@@ -315,22 +315,6 @@ def take_run(node: Node, tokens: Ints, chances: Floats) -> None:
 
 
 @inner
-def pool_late_choices(node: Node, tokens: Ints, chances: Floats) -> None:
-    """Add the last stage's odds to the n-gram's, so that their agreement counts for more than either."""
-    if node.claim:
-        return
-    for choice in range(node.choices):
-        node.chances[choice] /= max(1 - node.chances[choice], _MIN_DOUBT)
-    none_of_them = max(1 - chances.sum(), _MIN_DOUBT)
-    for choice in range(len(tokens)):
-        if chances[choice]:
-            _add_choice(node, tokens[choice], chances[choice] / none_of_them)
-    whole = 1 + node.chances[: node.choices].sum()
-    for choice in range(node.choices):
-        node.chances[choice] /= whole
-
-
-@inner
 def commit(tree: Tree, token: int, now_s: float) -> bool:
     """Take the next true token. A draft that has it becomes the root; without one, the tree has no root.
 

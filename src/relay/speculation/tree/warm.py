@@ -12,7 +12,6 @@ from relay.speculation.tree.selection import Rules, Terms
 def warm() -> None:
     forest = Forest()
     forest.add(0, Stream("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
-    forest.offer_late_drafts(0, [(0, 0.5)])
     forest.begin_step({0: 0}, now_s=0.0)
     terms = Terms(
         0.1, 1.0, 0.0, room=1, step_s=0.0, mean_speed=0.0, has_drafter=False, now_s=0.0, rules=Rules()
