@@ -69,6 +69,7 @@ def test_a_full_link_is_used_but_not_flooded(mbit_s: float, loss_share: float) -
     frames, packets, drops = len(path.far.received), len(path.near.sent_packets), path.near.dropped_by_queue
     path.run(6)
 
+    assert path.near.link.figures.packet_bytes
     assert len(path.far.received) - frames > 0.7 * 6 * 50
     assert path.near.dropped_by_queue - drops < 0.05 * (len(path.near.sent_packets) - packets)
 

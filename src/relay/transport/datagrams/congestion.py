@@ -26,7 +26,6 @@ _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES = 1500
 _MAX_RANDOM_LOSS = 0.25
 _HEAVY_LOSS = 0.08  # More than senders that back off inflict on each other.
-_CROWDED_S, _CROWDED_QUEUE_BYTES, _MAX_CROWDED_LOSS = 10.0, 80 << 10, 0.6
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
 _UNCONFIRMED_SHARE, _UNCONFIRMED_PACKETS = 0.03, 8
@@ -52,6 +51,7 @@ class _BackOff(NamedTuple):
     window_bytes: int
     limit_bytes: float
     lost_share: float
+    queue_s: float
     was_deep: bool  # It went below what had got through, so any loss of our own making should end.
 
 
@@ -60,6 +60,7 @@ class Congestion:
         self.window_bytes = self.bulk_window_bytes = INITIAL_WINDOW_BYTES
         self.round_trip_s = 0.0
         self.queue_s = 0.0
+        self.is_crowded_out = False  # Another sender fills the queue and heeds no loss, as BBR does.
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
         self._round = Round(now_s)
         self._least_delays_s = [math.inf, math.inf]  # In the last span, and in this one.
@@ -68,7 +69,6 @@ class Congestion:
         self._limit_bytes = math.inf  # What the path held when it last overflowed.
         self._backed_off_s = -math.inf
         self._on_trial: _BackOff | None = None  # Until the next round shows what is lost now.
-        self._crowded_until_s = -math.inf
         self._paced_s = now_s  # When all that has been sent would have left, at the pacing rate.
 
     @property
@@ -127,40 +127,31 @@ class Congestion:
         """After an outage, which says little of how much the path can carry."""
         self.window_bytes = max(self.window_bytes // 2, min(self.window_bytes, INITIAL_WINDOW_BYTES))
         self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
+        self.is_crowded_out = False
 
     def _judge(self, ended: Round, now_s: float) -> None:
         trial, self._on_trial = self._on_trial, None
-        if trial and self._was_needless(trial, ended, now_s):
+        if trial and self._was_needless(trial, ended):
             self.window_bytes, self._limit_bytes = trial.window_bytes, trial.limit_bytes
-        elif now_s < self._crowded_until_s and ended.lost_share < _MAX_CROWDED_LOSS:
-            self._hold_our_share(ended)
         else:
             self._adjust(ended, now_s)
         bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if self.queue_s > QUEUE_S else _BULK_GROWTH)
         self.bulk_window_bytes = min(max(int(bulk_bytes), MIN_WINDOW_BYTES), self.window_bytes)
 
-    def _was_needless(self, trial: _BackOff, ended: Round, now_s: float) -> bool:
+    def _was_needless(self, trial: _BackOff, ended: Round) -> bool:
         """Whether the loss, or the queue, has outlasted our backing off. If so, remembers what that shows."""
         if self.queue_s <= QUEUE_S:
             if is_random := trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
                 self._random_loss = min(ended.lost_share, trial.lost_share)
             return is_random
         was_heavy = trial.lost_share > _HEAVY_LOSS + 2 * self._random_loss
-        if is_crowded := was_heavy and trial.was_deep and not self._is_our_queue(ended):
-            self._crowded_until_s, ended.overflowed = now_s + _CROWDED_S, True
-        return is_crowded
+        has_stayed = trial.was_deep and self.queue_s > trial.queue_s - self.round_trip_s / 10 > QUEUE_S
+        self.is_crowded_out = was_heavy and has_stayed and not self._is_our_queue(ended)
+        return False
 
     def _is_our_queue(self, ended: Round) -> bool:
         queued_bytes = ended.peak_bytes * self.queue_s / max(self.round_trip_s, _MIN_PACING_ROUND_S)
         return self.queue_s > QUEUE_S and queued_bytes > _FAIR_QUEUE_BYTES
-
-    def _hold_our_share(self, ended: Round) -> None:
-        """Another sender fills the queue and heeds no loss, as BBR does. Shares then go by bytes queued."""
-        ended.overflowed = True
-        fair_bytes = _CROWDED_QUEUE_BYTES * self.round_trip_s / max(self.queue_s, 2 * QUEUE_S)
-        wanted_bytes = min(fair_bytes, max(2 * ended.peak_bytes, self.window_bytes))
-        self.window_bytes = max(int(self.window_bytes + wanted_bytes) // 2, MIN_WINDOW_BYTES)
-        self._limit_bytes = self.window_bytes
 
     def _adjust(self, ended: Round, now_s: float) -> None:
         has_queue = self.queue_s > QUEUE_S
@@ -191,6 +182,8 @@ class Congestion:
         got_through_bytes = min(ended.peak_bytes, self.window_bytes) * (1 - ended.lost_share)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         was_deep = share * self.window_bytes < got_through_bytes
-        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share, was_deep)
+        self._on_trial = _BackOff(
+            self.window_bytes, self._limit_bytes, ended.lost_share, self.queue_s, was_deep
+        )
         self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)
         self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s
