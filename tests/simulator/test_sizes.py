@@ -40,5 +40,5 @@ def test_many_tiny_prompts_with_long_grammars_fit_their_frames():
     sim = Simulation(stages=3, profile=CHEAP_ROWS, capacity_pages=8192)
     sim.workers[sim.stage(0)].engine.stall(1)  # So that they are all waiting for one step.
     for seed in range(300):
-        sim.submit_job(Job("a", (1,), 1, Sampling(seed, grammar=grammar)))
+        sim.submit_job(Job("a", (1, 2), 1, Sampling(seed, grammar=grammar)))
     assert_exact_with_nothing_lost(sim)

@@ -34,11 +34,11 @@ def layers_of(sim: Simulation, stage: int):
     return sim.workers[sim.stage(stage)].occupant.loaded.layers
 
 
-def spare_calling(sim: Simulation, stage: int):
+def spare_calling(sim: Simulation, stage: int, ring: int = 0):
     """A function that sends that stage a message, from a worker with no seat."""
-    seated = [sim.stage(each) for each in range(sim.stages)]
+    seated = [seat.worker.name for plan in sim.plans.values() for seat in plan.seats]
     spare = next(worker for name, worker in sim.workers.items() if name not in seated)
-    victim = sim.plans[0].seats[stage].worker
+    victim = sim.plans[ring].seats[stage].worker
     spare.links.keep({victim: None})
     return lambda message: (spare.links.send(victim, message), sim.run_for(1))
 
@@ -56,12 +56,17 @@ def test_a_tenant_cannot_name_itself_after_anothers_page():
 
 
 def test_a_page_planted_by_a_spare_changes_no_token():
-    sim = Simulation()
+    sim = Simulation(standby=True)  # A stage with no twin takes no pages at all.
     serve_exactly(sim, other := replace(JOB, prompt=JOB.prompt[::-1]))
+    sim.run_for(1)
     _, contents = layers_of(sim, 1).export_pages(keys_of(other)[:1])
+    assert contents
     seat = sim.plans[0].seats[1]
 
-    spare_calling(sim, 1)(Pages(seat.first_layer, seat.stop_layer, tuple(keys_of(JOB)[:1]), contents))
+    for ring in sim.plans:
+        spare_calling(sim, 1, ring)(
+            Pages(seat.first_layer, seat.stop_layer, tuple(keys_of(JOB)[:1]), contents)
+        )
 
     serve_exactly(sim)
 

@@ -40,7 +40,9 @@ def test_a_nan_is_logged_and_counted_and_a_hung_worker_replaced(tmp_path: Path, 
 
         def counted() -> bool:
             lines = httpx.get(f"{cluster.url}/metrics").text.splitlines()
-            return any(line.startswith("relay:stage_non_finite_steps") and line.endswith(" 1.0") for line in lines)
+            return any(
+                line.startswith("relay:stage_non_finite_steps") and line.endswith(" 1.0") for line in lines
+            )
 
         expected = tokens("sound")
         (tmp_path / f"{victim.pid}.nan").touch()

@@ -49,7 +49,7 @@ from relay.backend.kernels.simd import (
 )
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, threads, together
 from relay.backend.matrix import Matrix
-from relay.backend.sampler import padded, settings
+from relay.backend.sampler import padded, settings, unpack_mask
 from relay.backend.tensors import output_gains
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import EVIDENCE, SHORTLIST
@@ -96,17 +96,21 @@ class Readout:
             logits = np.empty((len(draws[rows]), len(self._tokens)), np.float32)
             self._matrix.multiply(expected[rows], logits)
             _place_hints(logits, self._spare, self.ranks, hints[rows], hint_logits[rows])
-            self._add_biases(logits, hints[rows], draws[rows])
+            self._adjust(logits, hints[rows], draws[rows])
             columns = self._tokens, self._spare, hints[rows]
             _list_rows(logits, columns, settings(draws[rows]), tokens[rows], evidence[rows], threads())
         return tokens, evidence
 
-    def _add_biases(self, logits: Floats, hints: Ints, draws: Sequence[Draw]) -> None:
+    def _adjust(self, logits: Floats, hints: Ints, draws: Sequence[Draw]) -> None:
+        """Apply each draw's bias and grammar."""
         for row, draw in enumerate(draws):
             if draw.sampling.logit_bias:
                 tokens, biases = map(np.array, zip(*draw.sampling.logit_bias, strict=True))
                 scored = (self.ranks[tokens] < self._spare) | (tokens == hints[row])
                 logits[row, self.ranks[tokens[scored]]] += biases[scored]
+            if draw.allowed is not None:
+                allowed = unpack_mask(draw.allowed, len(self.ranks))
+                np.putmask(logits[row, : self._spare], ~allowed[self._tokens[: self._spare]], -np.inf)
 
 
 # Each column's token, the spare column, and each row's hinted token: past the vocabulary if there is none.
