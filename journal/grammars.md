@@ -1,0 +1,66 @@
+# Structured output in a pipelined ring
+
+**Problem.** A grammar masks each token by those before it. In this ring the tokens before it are a tree of drafts, the
+sampler is three cities from the drafter, and a caller chooses the grammar.
+
+**Choice.** The last stage applies the grammar, and so alone decides the output. The first stage follows the same grammar
+only to draft better. Both keep an immutable state for each row, and both charge slow work to its tenant.
+
+## Why it stays exact
+
+A mask is a function of the output so far, as a penalty is. So it rides on the path that penalties already had: an opening
+carries the committed text, and failover, preemption and `resume` need nothing new. Forced tokens are not skipped, as they
+could be on one machine. They travel as drafts with a chance of one, and are sampled like any other.
+
+llguidance offers both `rollback` and `deep_copy`. We copy: a tree has many leaves, and a state that never changes cannot be
+rolled back wrongly. A copy takes about 10 µs, and 65 on average over a 5,000-token output. A mask of an ordinary schema takes
+10 to 50 µs on average, at vocabularies from 4,096 to 128,256 (a busy machine).
+
+It is given our own spelling of each token, not `tokenizer.json`, so that the grammar judges exactly the bytes that a client
+gets, and so that `<tool_call>` is plain text to it.
+
+## What each part of drafting is worth
+
+`python -m experiments.grammar_drafts`: the toy in virtual time, 64 schemas, 8 streams, `harbourline`. The schemas force 57% of
+the tokens. Median tokens a second:
+
+| | | |
+|---|---|---|
+| Speculation off | 5.5 | |
+| Drafts that know nothing of the grammar | 13.0 | 164,543 drafts, of which 2,267 were right |
+| Candidates filtered by it, and forced runs sent at once | 35.6 | 36,520, and 3,023 |
+| The same, with the later and cheaper drafter | 35.2 | |
+| That drafter's readout masked too | **47.8** | |
+
+The last step was larger than we expected. Filtering keeps only those of the drafter's four choices that happen to be
+allowed. Under the shared noise, the best *allowed* token is usually the model's, and is often not among the four.
+
+The tree is grown by compiled code, which cannot call llguidance. Making each level wait for Python would have slowed
+copied runs, which tool calls that edit files are made of, to a token a step. So the tree grows blindly, and the guide then
+cuts the step's new drafts off at the first that is not allowed. None leaves the stage.
+
+## A grammar that is cheap to compile and dear to follow
+
+Our first plan was to refuse costly grammars at the gateway and trust llguidance's limits for the rest. A measurement ended it:
+
+| grammar | to compile | a mask, on average | the slowest |
+|---|---|---|---|
+| A record of two fields | 1 ms | 0.04 ms | 0.13 ms |
+| `(.*a.{200}\|.*e.{199})z` | 1 ms | 2.8 ms | 6 ms |
+| `a: a a \| /[a-z ]/` | 1 ms | 27 ms | 61 ms |
+
+That is SmolLM2's vocabulary; with Llama 3's the last one reached 179 ms. Lower limits would fail honest grammars, and 5 ms
+for each of a hundred rows is still a stall. A thread for masks would make the simulator's runs unrepeatable, and cost every
+honest mask a hand-over. So slow work is charged to its tenant, and a tenant in debt is simply not sampled. The ring
+already treats a missing verdict as lost, and asks again.
+
+One trap: such a row must still be *run*. The verifier skips rows that are known to be wrong, and a row that merely waits may
+be true. Skipping it would leave a hole in a page that is later sealed.
+
+## Drafts from a tenant's earlier requests
+
+Each new request's n-gram index starts with the last 4,096 tokens that its tenant's requests wrote on that ring. It is worth
+little on our workloads, whose requests have little to do with each other: 35.6 against 34.7 on the schemas, and 25.8 against
+25.6 on `steady` at 8 streams. A request that repeats an earlier one has over 50 of its 60 tokens drafted, and under another
+tenant gains nothing. A conversation's last turn is in its next prompt anyway, so the gain should come across conversations.
+We have no recorded agent traffic to measure that on. The history is lost with the generation.
