@@ -49,7 +49,7 @@ Our first plan was to refuse costly grammars at the gateway and trust llguidance
 | `(.*a.{200}\|.*e.{199})z` | 1 ms | 2.8 ms | 6 ms |
 | `a: a a \| /[a-z ]/` | 1 ms | 27 ms | 61 ms |
 
-That is SmolLM2's vocabulary; with Llama 3's the last one reached 179 ms. Lower limits would fail honest grammars, and 5 ms
+That is SmolLM2's vocabulary; with Llama 3's the last one reached 179 ms. Lower limits might fail honest grammars, and 5 ms
 for each of a hundred rows is still a stall. A thread for masks would make the simulator's runs unrepeatable, and cost every
 honest mask a hand-over. So slow work is charged to its tenant, and a tenant in debt is simply not sampled. The ring
 already treats a missing verdict as lost, and asks again.

@@ -16,7 +16,7 @@ a NaN, a thread that hangs beside a beating heart. The tests that came closest e
 |---|---|---|
 | Two tenants share no prefix | Its tenants were `a` and `b`. A name could be the very bytes that hash to another's page. | Each kind of key has its own hash function. |
 | A peer's lies crash no worker | It never looked at the tokens afterwards. | Each message has one rightful sender, known by its certificate. The new tests compare tokens. |
-| Broken logits give a token inside the vocabulary | That *was* the fault: the sampler was praised for hiding a NaN. | Nothing non-finite passes `Cache.run` or the sampler. |
+| Broken logits still give a token | That *was* the fault: the test required the sampler to hide a NaN. | Nothing non-finite passes `Cache.run` or the sampler. |
 | Other weights are refused | Weights were the only thing that it varied. | A fingerprint of named parts. The simulator brings in mismatched workers. |
 | A stage that beats but sends no windows is replaced | It stalled the *link*, and so that link's heartbeats too. | A watchdog on the computing thread. The simulator hangs it. |
 | A stream with no ring ends with its prefix | The deadline asked the ring how it felt. | Only the request's own token resets its deadline. |

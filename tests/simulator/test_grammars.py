@@ -96,7 +96,7 @@ def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
 def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
     def slow_constraints(sim: Simulation) -> Constraints:
         ticks = itertools.count()  # Each piece of work seems to take 50 ms.
-        return Constraints(grammars_of(TOY), Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
+        return Constraints(TOY, Clocks(lambda: sim.clock.now_s, lambda: 0.05 * next(ticks)))
 
     sim = Simulation(checkpoint=TOY, constraints=slow_constraints)
     slow = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 20, "slow")) for seed in range(3)]

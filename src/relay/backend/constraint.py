@@ -9,7 +9,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from relay.backend.grammar import REPLAY_TOKENS, Grammars, GrammarState
+from relay.backend.grammar import REPLAY_TOKENS, Grammars, GrammarState, grammars_of
+from relay.model.checkpoint import Checkpoint
 
 FREE_S = 0.0003  # Of each piece of work.
 TENANT_SHARE = 0.2  # Of the stage's time.
@@ -32,9 +33,18 @@ class Place:
 class Constraints:
     """One worker's grammars, and what each tenant has spent on them."""
 
-    def __init__(self, grammars: Grammars, clocks: Clocks) -> None:
-        self.grammars, self._clocks = grammars, clocks
+    def __init__(self, checkpoint: Checkpoint, clocks: Clocks) -> None:
+        self._checkpoint, self._clocks = checkpoint, clocks
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
+
+    def prepare(self, layers: range) -> None:
+        """Indexing the vocabulary takes seconds and up to 150 MB, so only the ends of a ring do it."""
+        if layers.start == 0 or layers.stop == self._checkpoint.config.layers:
+            grammars_of(self._checkpoint)
+
+    @property
+    def grammars(self) -> Grammars:
+        return grammars_of(self._checkpoint)
 
     def reach(self, tenant: str, work: Callable[[], GrammarState]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError."""

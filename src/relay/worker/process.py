@@ -15,7 +15,6 @@ import structlog
 from msgspec.structs import replace
 
 from relay.backend.constraint import Clocks, Constraints
-from relay.backend.grammar import grammars_of
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
@@ -89,7 +88,7 @@ async def serve(settings: WorkerSettings) -> None:
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
         memory_bytes=settings.memory_bytes,
     )
-    constraints = Constraints(grammars_of(checkpoint), Clocks(time.monotonic, time.thread_time))
+    constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time))
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
         drafting = settings.speculation.mode == "adaptive"

@@ -53,6 +53,7 @@ class StageRunner:
             self._leave()
             self.loaded = self._assignment = None  # So that two sets are never in memory together.
             self.loaded, self._shard = self._load(*shard), shard
+            self._constraints.prepare(shard.layers)
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""

@@ -7,7 +7,6 @@ import tempfile
 from pathlib import Path
 
 from relay.backend.constraint import Clocks, Constraints
-from relay.backend.grammar import grammars_of
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
@@ -38,4 +37,4 @@ def unsplit(checkpoint: Checkpoint, job: Job) -> list[int]:
 
 def timeless_constraints(checkpoint: Checkpoint) -> Constraints:
     """Grammars take no time here, so that a run is a function of its seed."""
-    return Constraints(grammars_of(checkpoint), Clocks(wall_s=lambda: 0, processor_s=lambda: 0))
+    return Constraints(checkpoint, Clocks(wall_s=lambda: 0, processor_s=lambda: 0))
