@@ -24,6 +24,7 @@ from tests.gateway.readings import (
 pytestmark = pytest.mark.xdist_group("gateway-failover")
 
 KEY, OPERATORS_KEY = "open-sesame", "master-key"
+PHONE = {"width": 375, "height": 740}
 TOKENS = 120  # Without speculation that many trips, so a fault ordered at the first token lands mid-stream.
 
 
@@ -147,3 +148,45 @@ def test_the_live_page_asks_for_a_key_and_races_through_a_failover(guarded):
         expect(page.locator("#timeline rect.accepted")).not_to_have_count(0)
     assert not errors
     assert all(url.startswith(guarded.url) for url in urls)
+
+
+def test_on_a_phone_the_live_page_fits_chats_and_kills_a_stage(guarded, capsys):
+    if (chromium := shutil.which("chromium") or shutil.which("google-chrome")) is None:
+        pytest.skip("Chromium is not installed")
+    expect.set_options(timeout=TIMEOUT_S * 1000)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium).new_page(viewport=PHONE)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.goto(guarded.url)
+        page.get_by_label("API key").fill(KEY)
+        page.get_by_role("button", name="Connect").click()
+
+        page.get_by_label("Message").fill("def add(a, b):")
+        page.get_by_role("button", name="Send").click()
+        expect(page.locator("#chat-note")).to_contain_text("a second")
+        expect(page.locator("#ring")).to_be_hidden()
+
+        page.get_by_role("button", name="give an operator's key").click()
+        page.get_by_label("API key").fill(OPERATORS_KEY)
+        page.get_by_role("button", name="Connect").click()
+        expect(page.locator("#emulation")).to_contain_text("These cities are emulated")
+        page.get_by_label("Which stage").select_option(victim := guarded.stage(1))
+        page.get_by_role("button", name="Kill this stage").click()
+        expect(page.locator("#kill output")).to_contain_text(f"{victim} was killed")
+        expect(page.locator("#ring")).not_to_contain_text(victim)
+
+        assert page.evaluate("document.documentElement.scrollWidth") <= PHONE["width"]
+        snippet = page.locator("#snippet").text_content()
+    assert not errors
+    guarded.wait_until(guarded.is_whole)
+    exec(snippet.replace("YOUR_KEY", KEY).replace("max_tokens=100", "max_tokens=100, seed=1"), {})
+    assert capsys.readouterr().out
+
+
+def test_only_an_operators_key_reads_the_status_or_kills(guarded, http):
+    assert http.get("/status").status_code == 403
+    assert http.post("/fault/kill", params={"node": guarded.stage(1)}).status_code == 403
+    assert http.get("/v1/models", headers={"Authorization": "", "x-api-key": KEY}).status_code == 200
+    with connect(guarded.url, OPERATORS_KEY) as operator:
+        assert operator.get("/status").json()["ready"]

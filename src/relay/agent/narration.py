@@ -10,6 +10,7 @@ class Narrator:
     def __init__(self, terminal: Terminal, when_serving: str) -> None:
         self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
         self._terminal, self._when_serving = terminal, when_serving
+        self._place = ""
         self._own_wait: tuple[str, int, int] | None = None  # It comes first, since it may be why.
 
     def on_news(self, problem: str | None) -> None:
@@ -21,15 +22,18 @@ class Narrator:
     def on_worker_event(self, event: Event) -> None:
         match event:
             case {"event": "starting"}:
-                self._own_wait = STARTING, 0, 0
-            case {"event": "joined" | "fetched"}:
+                self._own_wait, self._place = (STARTING, 0, 0), ""
+            case {"event": "joined"}:
+                self._own_wait = None
+                self._take_place(self._place or "ready, and a spare until it is given a stage")
+            case {"event": "fetched"}:
                 self._own_wait = None
             case {"event": "fetching", "done_bytes": int(done_bytes), "total_bytes": int(total_bytes)}:
                 self._own_wait = "Fetching this machine's layers", done_bytes, total_bytes
             case {"event": "assigned", "role": "spare"}:
-                self._terminal.say("This machine is now a spare")
+                self._take_place("a spare")
             case {"event": "assigned", "ring": ring, "stage": stage}:
-                self._terminal.say(f"This machine is stage {stage} of ring {ring}")
+                self._take_place(f"stage {stage} of ring {ring}")
             case {"event": "ended", "reason": reason}:
                 self._own_wait = f"About to try again: {reason}", 0, 0
                 self._terminal.say(_sentence(reason))
@@ -42,6 +46,11 @@ class Narrator:
     def on_leaving(self) -> None:
         self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0
         self._show()
+
+    def _take_place(self, place: str) -> None:
+        if place != self._place:
+            self._place = place
+            self._terminal.say(f"This machine is {place}")
 
     def _show(self) -> None:
         if self._own_wait:

@@ -26,6 +26,7 @@ def gateway(
     stages: Annotated[int, Option(min=1, help="Stages in a ring.")] = 4,
     rings: options.MostRings = None,
     sites: Annotated[str, Option(help="The preferred order of sites, separated by commas.")] = "",
+    emulated: Annotated[str | None, Option(help="What is not real about the cluster, to show.")] = None,
     drain_s: Annotated[float, Option(min=0, help="How long SIGTERM waits for open streams.")] = 600,
 ) -> None:
     """Serve the OpenAI-compatible API in front of a cluster."""
@@ -58,6 +59,7 @@ def gateway(
         speculating=serving.speculation != "off",
         stall_s=serving.stall_s,
         suspect_after_s=serving.suspect_after_s,
+        emulated=emulated,
     )
     with open_listener(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated

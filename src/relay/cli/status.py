@@ -39,6 +39,8 @@ def status(
         console.width = PIPE_COLUMNS
     readiness = "[green]ready[/]" if cluster.ready else "[red]not ready[/]"
     console.print(f"[bold]{cluster.model}[/] is {readiness}. Streams recovered here: {cluster.recoveries}.")
+    if cluster.emulated:
+        console.print(f"Its cities are emulated: {cluster.emulated}.")
     if cluster.problem:
         console.print(f"Why: {cluster.problem}", markup=False)
     for drafter in sorted({ring.report["drafter"] for ring in cluster.rings if ring.report}):

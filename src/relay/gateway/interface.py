@@ -75,6 +75,10 @@ class Cluster(Protocol):
         """None if it is ready."""
 
     @property
+    def emulated(self) -> str | None:
+        """What is not real about it, if it is `relay up`'s."""
+
+    @property
     def view(self) -> View: ...
 
     @property

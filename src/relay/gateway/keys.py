@@ -26,7 +26,7 @@ from relay.transport.tcp import is_loopback, is_own
 
 UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
 OPERATOR = "operator"
-OPERATORS_PATHS = ("/status",)
+OPERATORS_PATHS = ("/status", "/fault/kill")
 
 Options = TypeVar("Options", bound=ApiOptions)
 
@@ -63,9 +63,7 @@ class KeyGate:
         if tenant is None and scope["path"] != "/health":
             error = ApiError(401, "invalid_api_key", "Send a valid API key, as 'Authorization: Bearer KEY'.")
         elif tenant != OPERATOR and scope["path"] in OPERATORS_PATHS:
-            error = ApiError(
-                403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may read the status."
-            )
+            error = ApiError(403, "operator_only", f"Only a key of the tenant '{OPERATOR}' may do that.")
         else:
             await self._app({**scope, "tenant": tenant}, receive, send)
             return

@@ -54,6 +54,7 @@ class GatewaySettings:
     drafter: Path | None = None
     draft_model: Path | None = None
     speculating: bool = True
+    emulated: str | None = None
 
 
 class Reader:
@@ -89,6 +90,7 @@ class Rings:
     def __init__(
         self, settings: GatewaySettings, fingerprint: str, vocabulary: int, planning: Settings
     ) -> None:
+        self.emulated = settings.emulated
         self._vocabulary, self._planning = vocabulary, planning
         credentials = self._credentials = Credentials.load(settings.tls_dir, settings.name)
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)

@@ -99,4 +99,8 @@ class Layout:
 
     def _gateway_flags(self, node: Node) -> list[str]:
         rings = flags(stages=self.stages, rings=self.options.rings, sites=",".join(self.sites))
-        return [*flags(port=node.port), *rings, *arguments(self.options, ApiOptions)]
+        return [
+            *flags(port=node.port, emulated=self.profile.summary),
+            *rings,
+            *arguments(self.options, ApiOptions),
+        ]

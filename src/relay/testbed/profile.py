@@ -39,6 +39,15 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
         numbered = (f"site{index + 1}" for index in range(len(CITIES), len(self.hops_ms)))
         return self.site_names or (*CITIES, *numbered)[: len(self.hops_ms)]
 
+    @property
+    def summary(self) -> str:
+        parts = [
+            f"links of {self.link_mbit_s:g} Mbit/s, delayed by {', '.join(f'{ms:g}' for ms in self.hops_ms)} ms"
+        ]
+        if self.layer_step_ms or self.layer_row_us:
+            parts.append("layers slowed to cost what a large model's would")
+        return ", and ".join(parts)
+
     def delay_ms(self, source: str, target: str) -> float:
         """One way. Sites that are not neighbours on the ring are as far apart as its longest hop."""
         here, there = self.sites.index(source), self.sites.index(target)

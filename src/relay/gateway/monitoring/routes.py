@@ -8,6 +8,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, gener
 from relay.gateway.errors import not_serving
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import OPERATOR
+from relay.gateway.monitoring.kill_button import kill_router
 from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
 
@@ -19,9 +20,8 @@ def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistr
     @router.get("/health")
     async def health(request: Request) -> Response:
         if problem := cluster.problem:
-            return not_serving(
-                problem, to_operator=request.scope.get("tenant", OPERATOR) == OPERATOR
-            ).response()
+            is_operator = request.scope.get("tenant", OPERATOR) == OPERATOR  # With no keys, everyone is.
+            return not_serving(problem, to_operator=is_operator).response()
         return JSONResponse({"status": "ok"})
 
     @router.get("/status")
@@ -36,4 +36,6 @@ def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistr
     async def page() -> Response:
         return HTMLResponse(live_page())
 
+    if cluster.emulated:
+        router.include_router(kill_router(cluster))
     return router

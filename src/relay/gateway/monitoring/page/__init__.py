@@ -3,7 +3,7 @@
 from functools import cache
 from importlib.resources import files
 
-_SCRIPTS = ("dom.js", "gateway.js", "ring.js", "figures.js", "timeline.js", "race.js", "main.js")
+_SCRIPTS = ("dom", "gateway", "chart", "ring", "figures", "emulation", "timeline", "race", "chat", "main")
 
 
 @cache
@@ -11,5 +11,5 @@ def live_page() -> str:
     def read(name: str) -> str:
         return (files(__name__) / name).read_text(encoding="utf-8")
 
-    script = "\n".join(map(read, _SCRIPTS))
+    script = "\n".join(read(f"{name}.js") for name in _SCRIPTS)
     return read("index.html").replace("/* styles */", read("page.css")).replace("/* scripts */", script)

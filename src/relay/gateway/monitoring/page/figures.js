@@ -1,54 +1,67 @@
-// Tokens a second over the last minute, and the figures beside it. Rates come from the heads' running totals.
+// Tokens a trip, tokens a second, and the figures beside them. Rates come from the rings' running totals.
 
 const HISTORY_S = 60;
-const SMOOTHING_S = 1.5;
-const CHART = { width: 600, height: 120 };
+const SMOOTHING_S = 2;
+const GAIN_OVER_S = 10;
+const MIN_TRIPS = 5; // Over fewer, tokens a trip is noise, and the last figure stands.
 
-const samples = []; // { atS, committed, speed, down }, oldest first.
-let lastReports = new Map(); // By generation, since a head's totals start again with each.
+const samples = []; // { atS, committed, trips, plainTrips, speed, down }, oldest first. Counts are totals.
+let lastReports = new Map(); // By generation, since a ring's totals start again with each.
+let plainStreams = 0; // Of this page's own race. They gain one token a trip by design, so they are left out.
 
 function sample(status) {
-  const reporting = status.rings.filter((ring) => ring.report);
-  const gained = (ring) => {
-    const before = lastReports.get(ring.generation) ?? ring.report;
-    return ring.report.tally.committed - before.tally.committed;
-  };
+  const reporting = status.rings.filter((ring) => ring.state !== "down" && ring.report.trip_s);
   const atS = performance.now() / 1000;
-  const committed = (samples.at(-1)?.committed ?? 0) + sum(reporting.map(gained));
+  const last = samples.at(-1) ?? { atS, committed: 0, trips: 0, plainTrips: 0 };
+  const gained = ({ generation, report }) => report.tally.committed - (lastReports.get(generation) ?? report).tally.committed;
+  const tripsOf = (streams, report) => (streams * (atS - last.atS)) / report.trip_s;
+  const decoding = ({ report }) => Math.max(0, report.sequences - report.waiting_prompts);
+  const now = {
+    atS,
+    committed: last.committed + sum(reporting.map(gained)),
+    trips: last.trips + sum(reporting.map((ring) => tripsOf(decoding(ring), ring.report))),
+    plainTrips: last.plainTrips + (reporting.length && tripsOf(plainStreams, reporting[0].report)),
+    down: status.rings.some((ring) => ring.state === "down"),
+  };
   lastReports = new Map(reporting.map((ring) => [ring.generation, ring.report]));
-  const earlier = samples.findLast((past) => past.atS <= atS - SMOOTHING_S) ?? samples[0];
-  const speed = earlier ? (committed - earlier.committed) / (atS - earlier.atS) : 0;
-  samples.push({ atS, committed, speed, down: status.rings.some((ring) => ring.state === "down") });
+  const since = (agoS, count) => now[count] - (samples.findLast((past) => past.atS <= atS - agoS) ?? samples[0] ?? now)[count];
+  samples.push({ ...now, speed: since(SMOOTHING_S, "committed") / (since(SMOOTHING_S, "atS") || 1) });
   while (samples[0].atS < atS - HISTORY_S) samples.shift();
+  const [tokens, trips] = ["committed", "trips"].map((count) => since(GAIN_OVER_S, count) - since(GAIN_OVER_S, "plainTrips"));
+  const isSpeculating = sum(reporting.map(decoding)) > plainStreams;
+  if (isSpeculating && trips >= MIN_TRIPS) byId("gain").value = (tokens / trips).toFixed(1);
 }
 
 function drawThroughput() {
   const latest = samples.at(-1);
-  const ceiling = 1.05 * Math.max(10, ...samples.map(({ speed }) => speed));
-  const x = ({ atS }) => CHART.width * (1 - (latest.atS - atS) / HISTORY_S);
-  const curve = samples.map((point) => `${x(point)},${CHART.height * (1 - point.speed / ceiling)}`).join(" ");
+  const { x, y, axes } = chart(
+    byId("throughput"),
+    { span: HISTORY_S, title: "seconds ago", label: (s) => HISTORY_S - s },
+    { span: 1.05 * Math.max(10, ...samples.map(({ speed }) => speed)), title: "tokens a second", label: compact },
+  );
+  const at = ({ atS }) => x(HISTORY_S - (latest.atS - atS));
+  const curve = samples.map((point) => `${at(point)},${y(point.speed)}`).join(" ");
   const outages = samples.slice(1).flatMap((point, before) => {
-    const left = x(samples[before]);
-    return point.down ? [svg("rect", { x: left, width: x(point) - left, height: CHART.height, class: "down" })] : [];
+    const [left, top] = [at(samples[before]), y(Infinity)];
+    return point.down ? [svg("rect", { x: left, width: at(point) - left, y: top, height: y(0) - top, class: "down" })] : [];
   });
   byId("speed").value = whole(latest.speed);
   byId("throughput").replaceChildren(
+    ...axes,
     ...outages,
-    svg("polygon", { class: "area", points: `${x(samples[0])},${CHART.height} ${curve} ${x(latest)},${CHART.height}` }),
+    svg("polygon", { class: "area", points: `${at(samples[0])},${y(0)} ${curve} ${at(latest)},${y(0)}` }),
     svg("polyline", { class: "curve", points: curve }),
   );
 }
 
 function drawFigures(status, report) {
-  const figures = {
-    "streams": report && whole(report.sequences),
-    "drafts accepted": report?.tally.drafts ? percent(report.tally.accepted / report.tally.drafts) : null,
-    "price of a draft": report?.price.toFixed(2),
-    "cache reserved": report && percent(report.reserved_pages / report.capacity_pages),
-    "windows fenced": report && whole(sum(report.loads.map((load) => load.fenced_windows))),
-    "streams recovered": whole(status.recoveries),
-  };
+  const figures = [
+    ["streams", report && whole(report.sequences), "being decoded on this ring"],
+    ["KV cache", report && percent(report.reserved_pages / report.capacity_pages), "held by those streams"],
+    ["streams recovered", whole(status.recoveries), "moved after a failure, with no token lost"],
+  ];
   byId("figures").replaceChildren(
-    ...Object.entries(figures).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"))),
+    ...figures.map(([name, value, meaning]) =>
+      html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"), html("small", {}, meaning))),
   );
 }

@@ -1,14 +1,14 @@
 // Talking to the gateway that served the page. An API key lasts as long as the tab.
 
 const KEY_SLOT = "relay-api-key";
-const STATUS_TIMEOUT_MS = 3000;
+const POLL_TIMEOUT_MS = 3000;
 
 async function call(path, options) {
   const key = sessionStorage.getItem(KEY_SLOT);
   const headers = { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) };
   const response = await fetch(path, { ...options, headers });
-  if ([401, 403].includes(response.status)) askForKey();
-  if (!response.ok) throw new Error((await response.json()).error.message);
+  if (response.status === 401) askForKey();
+  if (!response.ok) throw Object.assign(new Error((await response.json()).error.message), { status: response.status });
   return response;
 }
 
@@ -19,13 +19,13 @@ function askForKey() {
   if (!dialog.open) dialog.showModal();
 }
 
-async function fetchStatus() {
-  return (await call("status", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) })).json();
+async function fetchJson(path) {
+  return (await call(path, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) })).json();
 }
 
-async function* streamCompletion(request, signal) {
+async function* stream(path, request, signal) {
   const body = JSON.stringify({ ...request, stream: true, return_token_ids: true });
-  const response = await call("v1/completions", { method: "POST", body, signal });
+  const response = await call(path, { method: "POST", body, signal });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let unfinished = "";
   for (;;) {

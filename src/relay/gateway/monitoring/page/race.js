@@ -14,9 +14,10 @@ async function race(form) {
   };
   const timeline = new Timeline();
   announce("", "");
+  plainStreams++;
   try {
     const [off, on] = await Promise.all([
-      runLane(byId("lane-off"), { ...request, speculation: "off" }, signal, null),
+      runLane(byId("lane-off"), { ...request, speculation: "off" }, signal, null).finally(() => plainStreams--),
       runLane(byId("lane-on"), { ...request, trace: true }, signal, timeline),
     ]);
     if (String(off.tokens) !== String(on.tokens)) announce("The outputs differ. That is a bug.", "down");
@@ -32,7 +33,7 @@ async function runLane(lane, request, signal, timeline) {
   const result = { tokens: [], elapsedS: 0 };
   speed.value = text.textContent = "";
   progress.value = 0;
-  for await (const choice of streamCompletion(request, signal)) {
+  for await (const choice of stream("v1/completions", request, signal)) {
     result.tokens.push(...choice.token_ids);
     result.elapsedS = (performance.now() - startedMs) / 1000;
     speed.value = `${(result.tokens.length / result.elapsedS).toFixed(1)} tokens/s`;

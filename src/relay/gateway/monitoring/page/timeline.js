@@ -1,10 +1,8 @@
 // One request's windows: time runs right and position runs up, so steeper is faster.
 
-const PLOT = { left: 44, right: 1290, top: 10, bottom: 228 };
 const KINDS = ["abandoned", "rejected", "accepted", "sent"]; // In the order that they are painted.
 const NOUNS = { sent: "windows sent", accepted: "accepted", rejected: "rejected", abandoned: "abandoned" };
 const HEADROOM_ROWS = 10;
-const TICKS = 8;
 
 class Timeline {
   #marks = []; // { kind, position, rows, fromMs, toMs }
@@ -46,31 +44,20 @@ function drawTimeline(marks, spanMs) {
   );
   const judged = [...byKind.accepted, ...byKind.rejected].map((mark) => mark.position);
   if (!judged.length) {
-    const hint = marks.length ? "No draft has come back yet." : "Start a race to see its windows.";
-    byId("timeline").replaceChildren(svg("text", { x: 650, y: 125, "text-anchor": "middle" }, hint));
+    const hint = marks.length ? "No draft has come back yet." : "Start a race to see its drafts.";
+    byId("timeline").replaceChildren(svg("text", { x: "50%", y: "50%", "text-anchor": "middle" }, hint));
     return;
   }
   const first = Math.min(...judged);
   const height = Math.max(...judged, byKind.sent.at(-1).position) - first + HEADROOM_ROWS;
-  const x = (ms) => PLOT.left + ((PLOT.right - PLOT.left) * ms) / spanMs;
-  const y = (row) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * Math.min(Math.max(row, 0), height)) / height;
+  const { x, y, axes } = chart(
+    byId("timeline"),
+    { span: spanMs, title: "seconds since the request began", label: (ms) => ms / 1000 },
+    { span: height, title: "position in the reply", label: whole },
+  );
   const drawMark = ({ kind, position, rows, fromMs, toMs }) => {
     const [top, bottom] = [y(position - first + rows), y(position - first)];
     return svg("rect", { class: kind, x: x(fromMs), width: Math.max(1.5, x(toMs) - x(fromMs)), y: top, height: 0.9 * (bottom - top) });
   };
-  byId("timeline").replaceChildren(
-    ...ticks(spanMs).map((ms) => svg("text", { x: x(ms), y: PLOT.bottom + 17, "text-anchor": "middle" }, `${ms / 1000} s`)),
-    ...ticks(height).flatMap((row) => [
-      svg("line", { x1: PLOT.left, x2: PLOT.right, y1: y(row), y2: y(row) }),
-      svg("text", { x: PLOT.left - 8, y: y(row) + 4, "text-anchor": "end" }, row),
-    ]),
-    ...KINDS.flatMap((kind) => byKind[kind].map(drawMark)),
-  );
-}
-
-// Round numbers from zero up to `span`.
-function ticks(span) {
-  const power = 10 ** Math.max(0, Math.floor(Math.log10(span / TICKS)));
-  const step = [1, 2, 5, 10].map((factor) => factor * power).find((size) => span / size <= TICKS);
-  return Array.from({ length: Math.ceil(span / step) }, (_, index) => index * step);
+  byId("timeline").replaceChildren(...axes, ...KINDS.flatMap((kind) => byKind[kind].map(drawMark)));
 }

@@ -1,0 +1,117 @@
+"""`relay serve` on one machine: where its model comes from, who may call it, and what it says if it cannot."""
+
+import hashlib
+import json
+import re
+import shutil
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import httpx
+import pytest
+
+from relay.model.checkpoint import TOY
+from relay.processes import LOOPBACK, RELAY
+from relay.testbed.machines import Machines
+from relay.transport.certificates import issue
+from relay.transport.tls import trusting
+from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
+
+REPOSITORY, COMMIT = "someone/toy", "c" * 40
+
+
+class Hub(BaseHTTPRequestHandler):
+    """As much of the Hugging Face Hub as a download takes. Its one repository is the toy's folder."""
+
+    def do_GET(self) -> None:
+        self.wfile.write(self.do_HEAD())
+
+    def do_HEAD(self) -> bytes:
+        path, files = self.path.partition("?")[0], [file for file in TOY.iterdir() if file.is_file()]
+        if "/resolve/" in path:
+            content = (TOY / path.rpartition("/")[2]).read_bytes()
+        elif "/tree/" in path:
+            entries = [{"type": "file", "path": f.name, "size": f.stat().st_size, "oid": COMMIT} for f in files]
+            content = json.dumps(entries).encode()
+        else:
+            siblings = [{"rfilename": file.name} for file in files]
+            content = json.dumps({"id": REPOSITORY, "sha": COMMIT, "siblings": siblings}).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(content)))
+        self.send_header("ETag", f'"{hashlib.sha256(content).hexdigest()}"')
+        self.send_header("X-Repo-Commit", COMMIT)
+        self.end_headers()
+        return content
+
+
+@contextmanager
+def running_hub() -> Iterator[str]:
+    with ThreadingHTTPServer((LOOPBACK, 0), Hub) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://{LOOPBACK}:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_that_reload(tmp_path: Path) -> None:
+    site = issue(tmp_path / "tls", "site")
+    https = [f"--ssl-certfile={site.certificate}", f"--ssl-keyfile={site.key}"]
+    environment = {"HF_HOME": str(tmp_path / "hub"), "HF_HUB_OFFLINE": "0", "NO_PROXY": LOOPBACK}
+    with running_hub() as hub, closing(Machines(tmp_path, environment | {"HF_ENDPOINT": hub})) as machines:
+        assert "--stages must be from 1 to 8" in machines.serve(REPOSITORY, "--stages=9").refusal()
+
+    with closing(Machines(tmp_path, environment | {"HF_ENDPOINT": hub})) as machines:
+        machine = machines.serve(REPOSITORY, "--host=0.0.0.0", *https)
+        machines.wait_until(lambda: machine.has_said("Serving at https://"))
+        key, operators_key = re.findall(r"relay-[0-9a-f]{32}", machine.log.read_text())
+        url, trust = machine.url.replace("http:", "https:"), trusting(site.authority.read_bytes())
+
+        def status_of(path: str, key: str) -> int:
+            return httpx.get(url + path, headers={"x-api-key": key}, verify=trust, trust_env=False).status_code
+
+        headers = {"Authorization": f"Bearer {key}"}
+        with httpx.Client(base_url=url, headers=headers, verify=trust, timeout=TIMEOUT_S) as http:
+            assert Reading(http, model=REPOSITORY, max_tokens=20).until().tokens == reference(20)
+        assert [status_of("/status", each) for each in ("none", key, operators_key)] == [401, 403, 200]
+
+        machine.folder.api_keys.write_text("fresh bob\n")
+        machines.wait_until(lambda: status_of("/v1/models", "fresh") == 200)
+        assert status_of("/v1/models", key) == 401
+        machine.folder.api_keys.unlink()
+        machines.wait_until(lambda: status_of("/v1/models", "fresh") == 401)
+
+
+def test_a_model_that_does_not_fit_says_so_in_the_terminal_the_status_and_the_503(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        machine = machines.serve("toy", "--memory-gb=0.001")
+
+        machines.wait_until(lambda: machine.has_said("GB more than its workers offer"))
+
+        status = subprocess.run([*RELAY, "status", f"--url={machine.url}"], capture_output=True, text=True)
+        assert "the model does not fit" in status.stdout
+        with connect(machine.url) as http:
+            refusal = http.post("/v1/completions", json=request())
+        assert (refusal.status_code, "Retry-After" in refusal.headers) == (503, True)
+        assert "the model does not fit" in refusal.json()["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    ("content", "advice"),
+    [(slice(2**20), "cut short"), (b"version https://git-lfs.github.com/spec/v1\noid sha256:0\nsize 1\n", "LFS")],
+    ids=["truncated", "pointer"],
+)
+def test_a_file_that_is_not_all_there_gets_a_line_of_advice(content: slice | bytes, advice: str, tmp_path: Path) -> None:
+    weights = shutil.copytree(TOY, tmp_path / "model") / "model.safetensors"
+    weights.write_bytes(weights.read_bytes()[content] if isinstance(content, slice) else content)
+
+    with closing(Machines(tmp_path)) as machines:
+        machine = machines.serve(str(weights.parent))
+
+        assert advice in machine.refusal()
+        assert not machine.has_said("Traceback")
+        assert "no gateway has started" in machine.operate("token").stderr
