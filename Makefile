@@ -6,7 +6,12 @@ BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet
 KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
 
-.PHONY: help setup run test lint format wheel plots clean
+# $(call slowly,WHAT,COMMAND): no wait is silent. A terminal gets one line that counts, and a log a line a second.
+slowly = @echo "$(1)"; end='\n'; [ -t 1 ] && end='\r'; \
+	(s=0; while sleep 1 && kill -0 $$$$ 2>/dev/null; do printf "  %d s$$end" $$((s += 1)); done) & ticker=$$!; \
+	$(2); status=$$?; kill $$ticker; exit $$status
+
+.PHONY: help setup run test test-wheel lint format wheel plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
@@ -30,30 +35,31 @@ wheel: $(VENV)/.installed  ## Build the wheel, in build/.
 	rm -f build/relay_wan-*.whl
 	$(BIN)/python -m pip --disable-pip-version-check wheel --quiet --no-deps --wheel-dir build .
 
-plots: setup  ## Measure and redraw docs/plots. ARGS go to `python -m experiments.failures`.
+test-wheel: wheel  ## Install the wheel with no pins, in each Python that is here, and serve from it.
+	$(BIN)/python tests/installed_wheel.py build/relay_wan-*.whl
+
+plots: setup $(VENV)/.tools  ## Measure and redraw docs/plots. ARGS go to `python -m experiments.failures`.
 	$(BIN)/python -m experiments.failures $(ARGS)
 
 clean:  ## Remove what was installed, and the local clusters' state.
 	rm -rf $(VENV) .relay
 
 help:  ## List these.
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-8s%s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-12s%s\n", $$1, $$2 }' Makefile
 
 $(VENV)/.created:
 	@$(PYTHON) -c 'import sys; sys.exit("Relay needs Python 3.11: try make PYTHON=python3.11" if sys.version_info < (3, 11) else 0)'
-	$(PYTHON) -m venv $(VENV)
+	$(call slowly,Making $(VENV),$(PYTHON) -m venv $(VENV))
 	@touch $@
 
 $(VENV)/.installed: $(VENV)/.created requirements.txt pyproject.toml
-	$(PIP) --requirement requirements.txt
-	$(PIP) --no-deps --editable .
+	$(call slowly,Installing what serving needs,$(PIP) --requirement requirements.txt && $(PIP) --no-deps --editable .)
 	@touch $@
 
 $(VENV)/.tools: $(VENV)/.installed requirements-test.txt
-	$(PIP) --requirement requirements-test.txt
+	$(call slowly,Installing what the tests need,$(PIP) --requirement requirements-test.txt)
 	@touch $@
 
 $(VENV)/.compiled: $(VENV)/.installed $(KERNELS)
-	@echo "Compiling the kernels for this processor"
-	@$(BIN)/python -c 'from relay.worker.warm import warm; warm()'
+	$(call slowly,Compiling the kernels for this processor,$(BIN)/python -c 'from relay.worker.warm import warm; warm()')
 	@touch $@

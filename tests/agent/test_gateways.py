@@ -42,8 +42,17 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
     with closing(Machines(tmp_path)) as machines:
         first = machines.serve("toy", "--stages=2", "--rings=1", "--site=a", "--suspect-after-s=5")
         token = first.token("--gateway")
+        first.folder.api_keys.write_text("early alice\n")
+        machines.wait_until(lambda: first.folder.roster.api_keys.text)
         second, third = (machines.join(site, token, "--gateway", f"--site={site}") for site in "bc")
         machines.wait_until(lambda: is_whole([first, second, third]))
+
+        # Keys are the same on every gateway, wherever they are edited.
+        assert second.folder.api_keys.read_text() == "early alice\n"
+        second.folder.api_keys.write_text("late bob\n")
+        machines.wait_until(
+            lambda: {each.folder.api_keys.read_text() for each in (first, third)} == {"late bob\n"}
+        )
 
         # The third machine comes back with a disk from before a token was revoked.
         shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))

@@ -1,4 +1,4 @@
-"""`relay serve` on one machine: where its model comes from, who may call it, and what it says if it cannot."""
+"""`relay serve` on one machine: where its model comes from, who may call it, and what it says if stuck."""
 
 import hashlib
 import json
@@ -35,7 +35,9 @@ class Hub(BaseHTTPRequestHandler):
         if "/resolve/" in path:
             content = (TOY / path.rpartition("/")[2]).read_bytes()
         elif "/tree/" in path:
-            entries = [{"type": "file", "path": f.name, "size": f.stat().st_size, "oid": COMMIT} for f in files]
+            entries = [
+                {"type": "file", "path": f.name, "size": f.stat().st_size, "oid": COMMIT} for f in files
+            ]
             content = json.dumps(entries).encode()
         else:
             siblings = [{"rfilename": file.name} for file in files]
@@ -58,7 +60,9 @@ def running_hub() -> Iterator[str]:
             server.shutdown()
 
 
-def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_that_reload(tmp_path: Path) -> None:
+def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_that_reload(
+    tmp_path: Path,
+) -> None:
     site = issue(tmp_path / "tls", "site")
     https = [f"--ssl-certfile={site.certificate}", f"--ssl-keyfile={site.key}"]
     environment = {"HF_HOME": str(tmp_path / "hub"), "HF_HUB_OFFLINE": "0", "NO_PROXY": LOOPBACK}
@@ -72,7 +76,9 @@ def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_tha
         url, trust = machine.url.replace("http:", "https:"), trusting(site.authority.read_bytes())
 
         def status_of(path: str, key: str) -> int:
-            return httpx.get(url + path, headers={"x-api-key": key}, verify=trust, trust_env=False).status_code
+            return httpx.get(
+                url + path, headers={"x-api-key": key}, verify=trust, trust_env=False
+            ).status_code
 
         headers = {"Authorization": f"Bearer {key}"}
         with httpx.Client(base_url=url, headers=headers, verify=trust, timeout=TIMEOUT_S) as http:
@@ -102,10 +108,15 @@ def test_a_model_that_does_not_fit_says_so_in_the_terminal_the_status_and_the_50
 
 @pytest.mark.parametrize(
     ("content", "advice"),
-    [(slice(2**20), "cut short"), (b"version https://git-lfs.github.com/spec/v1\noid sha256:0\nsize 1\n", "LFS")],
+    [
+        (slice(2**20), "cut short"),
+        (b"version https://git-lfs.github.com/spec/v1\noid sha256:0\nsize 1\n", "LFS"),
+    ],
     ids=["truncated", "pointer"],
 )
-def test_a_file_that_is_not_all_there_gets_a_line_of_advice(content: slice | bytes, advice: str, tmp_path: Path) -> None:
+def test_a_file_that_is_not_all_there_gets_a_line_of_advice(
+    content: slice | bytes, advice: str, tmp_path: Path
+) -> None:
     weights = shutil.copytree(TOY, tmp_path / "model") / "model.safetensors"
     weights.write_bytes(weights.read_bytes()[content] if isinstance(content, slice) else content)
 

@@ -36,7 +36,7 @@ def write_charter(
     paths |= {named(option, path): path for option in given for path in _files_at(roots[option])}
     paths[named(*drafter)] = drafter[1]
     files = _describe({name: path for name, path in paths.items() if path.exists()}, tensors, terminal)
-    terminal.wait(f"Checking the weights of {checkpoint.name}")
+    terminal.wait("Checking the model's weights")
     charter = Charter(
         stamp=next_stamp(last_stamp, time.time()),
         model=named("model", checkpoint.path),

@@ -64,6 +64,7 @@ def enrol(
     for name, content in admission.secrets.items():
         write_whole(folder.secrets / name, content)
     if admission.roster:
+        write_whole(folder.api_keys, admission.roster.api_keys.text.encode())
         folder.save_roster(admission.roster)
     identity = Identity(admission.name, token.pin, gateway)
     folder.save_identity(identity)

@@ -30,6 +30,7 @@ from relay.terminal import Terminal
 from relay.transport.tcp import split_address
 
 PROBE_S = 0.25
+SETTLE_S = 0.5
 PROBE_TIMEOUT_S = 5.0
 # A gateway that believes itself alone may have an old disk. Any others call twice in this time.
 LISTEN_FIRST_S = 3 * gossip.EVERY_S
@@ -83,7 +84,11 @@ class GatewayDuties:
             context = self._folder.registrar.server_context(clients=self._folder.worker.authority)
             await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
             chores = [self.gossiper.run(), self._watch(door, child), self._folder.registrar.keep_fresh()]
-            chores += [self._folder.gateway.keep_fresh(), *([] if outside else [self._run_member(member)])]
+            chores += [
+                self._share_keys(),
+                self._folder.gateway.keep_fresh(),
+                *([] if outside else [self._run_member(member)]),
+            ]
             for chore in chores:
                 stack.callback(tasks.create_task(chore).cancel)
             yield listeners.from_here(registrar_port)
@@ -131,8 +136,7 @@ class GatewayDuties:
             )
 
     async def _watch(self, door: EtcdDoor, etcd: Child) -> None:
-        keys = Watched(self.keys_to_share, str)
-        shared, began_s = self.gossiper.roster.api_keys.text, time.monotonic()
+        began_s = time.monotonic()
         operator = own_headers(self._api.url(LOOPBACK))
         # The API's certificate names the host that its clients use, which we may not.
         async with httpx.AsyncClient(
@@ -140,18 +144,24 @@ class GatewayDuties:
         ) as http:
             while True:
                 self.gossiper.charter_stamp = self.replica.charter.stamp
-                if (text := keys()) != shared:
-                    self._share_keys(shared := text)
                 problem = await _health(http, self._api.url(LOOPBACK))
                 if problem and time.monotonic() - began_s > PATIENCE_S and not await door.has_quorum():
                     problem = self._why_no_quorum(etcd)
                 self._problem = problem
                 await asyncio.sleep(PROBE_S)
 
-    def _share_keys(self, text: str) -> None:
+    async def _share_keys(self) -> None:
         """An edit on this machine reaches every gateway, so a key that is removed is removed everywhere."""
-        if text != (last := self.gossiper.roster.api_keys).text:
-            self.gossiper.merge(Roster(api_keys=KeysFile(next_stamp(last.stamp, time.time()), text)))
+        keys, shared = Watched(self.keys_to_share, str), self.gossiper.roster.api_keys.text
+        while True:
+            seen = keys()
+            await asyncio.sleep(SETTLE_S)
+            if keys() == seen != shared:  # Twice the same, so not an edit that is half written.
+                shared, last = seen, self.gossiper.roster.api_keys
+                if seen != last.text:
+                    # Writing it back to where it came from could undo the operator's next edit.
+                    change = Roster(api_keys=KeysFile(next_stamp(last.stamp, time.time()), seen))
+                    self.gossiper.merge(change, keys_are_on_disk=self.keys_to_share == self._folder.api_keys)
 
     def _why_no_quorum(self, etcd: Child) -> str:
         if outside := self.replica.charter.layout.etcd:

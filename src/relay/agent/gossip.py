@@ -49,11 +49,11 @@ class Gossiper:
             at: heard.gossip for at, heard in self._heard.items() if at in others and heard.at_s > since_s
         }
 
-    def merge(self, roster: Roster) -> None:
+    def merge(self, roster: Roster, *, keys_are_on_disk: bool = False) -> None:
         """It is on disk by the time this returns."""
         before, merged = self.roster, self.roster.merge(roster)
         if merged != before:
-            if merged.api_keys != before.api_keys:
+            if merged.api_keys != before.api_keys and not keys_are_on_disk:
                 write_whole(self._folder.api_keys, merged.api_keys.text.encode())
             self._folder.save_roster(merged)
             self.roster = merged

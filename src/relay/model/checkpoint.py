@@ -19,6 +19,7 @@ from relay.model.stored import Extent
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint", "write_random_checkpoint"]
 
 TOY = Path(__file__).parent / "toy"
+LFS_POINTER = b"version https://git-lfs"
 
 
 class Checkpoint:
@@ -91,9 +92,21 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
 
 
 def _read(path: Path) -> Source:
+    for each in path.iterdir() if path.is_dir() else [path]:
+        if each == path or each.match("model*.safetensors") or each.name == "tokenizer.json":
+            _refuse_pointer(each)
     if path.is_dir():
         return read_folder(path)
     with path.open("rb") as file:
         if file.read(4) != b"GGUF":
             raise unsupported(f"the file {path.name}")
     return read_gguf(path)
+
+
+def _refuse_pointer(file: Path) -> None:
+    """A clone made without Git LFS has a few lines of text in place of each large file."""
+    with file.open("rb") as stream:
+        if stream.read(len(LFS_POINTER)) == LFS_POINTER:
+            raise CheckpointError(
+                f"{file} is a Git LFS pointer, not the file itself: run `git lfs pull` there"
+            )

@@ -41,9 +41,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def summary(self) -> str:
-        parts = [
-            f"links of {self.link_mbit_s:g} Mbit/s, delayed by {', '.join(f'{ms:g}' for ms in self.hops_ms)} ms"
-        ]
+        delays = ", ".join(f"{ms:g}" for ms in self.hops_ms)
+        parts = [f"links of {self.link_mbit_s:g} Mbit/s, delayed by {delays} ms"]
         if self.layer_step_ms or self.layer_row_us:
             parts.append("layers slowed to cost what a large model's would")
         return ", and ".join(parts)

@@ -1,6 +1,7 @@
 """What a benchmark leaves: a table to read, JSON and plots to keep, and a line an arm to grep."""
 
 from collections.abc import Iterator, Sequence
+from importlib.util import find_spec
 from pathlib import Path
 
 import msgspec
@@ -9,7 +10,6 @@ from rich.console import Console
 from rich.table import Table
 
 from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR, FIRST_TOKEN_SLACK_S, FLOOR, FLOORED
-from relay.testbed.bench.plots import plot
 from relay.testbed.bench.results import Arm, Comparison, Run, compare
 from relay.testbed.profile import profile_label
 
@@ -39,15 +39,25 @@ def report(runs: Sequence[Run], out: Path, console: Console) -> None:
     comparisons = compare(runs)
     for comparison in comparisons:
         console.print(_table(comparison))
-        plot(comparison, out / f"{comparison.workload}-{profile_label(comparison.profile)}.png")
+    _plot(comparisons, out, console)
     for run in runs:
         if run.exact < run.requests:
             console.out(f"{run.trial.name} ended: {run.ends}")
         for breach in run.breaches[:MAX_BREACHES_SHOWN]:
             console.out(breach)
-    console.out(f"JSON, plots, records and logs are in {out}")
+    console.out(f"JSON, records, logs and any plots are in {out}")
     for comparison in comparisons:
         console.out(*_summary(comparison), sep="\n", highlight=False)
+
+
+def _plot(comparisons: Sequence[Comparison], out: Path, console: Console) -> None:
+    if find_spec("matplotlib") is None:
+        console.out("For plots too, install the extra `plot`, or matplotlib.")
+        return
+    from relay.testbed.bench.plots import plot
+
+    for comparison in comparisons:
+        plot(comparison, out / f"{comparison.workload}-{profile_label(comparison.profile)}.png")
 
 
 def _table(comparison: Comparison) -> Table:
