@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import threading
+from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -14,11 +15,13 @@ from pathlib import Path
 import httpx
 import pytest
 
+from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
+from relay.testbed.etcd import running_etcd
 from relay.testbed.machines import Machines
 from relay.transport.certificates import issue
-from relay.transport.tls import trusting
+from relay.transport.tls import Credentials, trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 
 REPOSITORY, COMMIT = "someone/toy", "c" * 40
@@ -126,3 +129,15 @@ def test_a_file_that_is_not_all_there_gets_a_line_of_advice(
         assert advice in machine.refusal()
         assert not machine.has_said("Traceback")
         assert "no gateway has started" in machine.operate("token").stderr
+
+
+def test_an_etcd_of_the_operators_own_can_be_used(tmp_path: Path, credentials: Credentials) -> None:
+    with running_etcd(tmp_path, credentials) as etcd, closing(Machines(tmp_path)) as machines:
+        etcd.members[0].kill()
+        outside = [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
+
+        machine = machines.serve("toy", *outside)
+
+        machines.wait_until(machine.is_serving)
+        assert "kvs" in etcd.ask(etcd.members[1], "kv/range", {"key": b64encode(keys.plan_key(0)).decode()})
+        assert not machine.folder.etcd.exists()

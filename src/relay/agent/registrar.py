@@ -19,6 +19,7 @@ from relay.agent.etcd_door import EtcdDoor
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.folder import Folder
 from relay.agent.gossip import Gossiper
+from relay.agent.network import listen_on
 from relay.control.etcd import EtcdError
 from relay.control.joining.client import REFUSED
 from relay.control.joining.messages import Application, Gossip, News, Readmission
@@ -26,6 +27,7 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.transport.certificates import Authority
+from relay.transport.tcp import ask_for_bbr
 from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
@@ -73,7 +75,8 @@ class Registrar:
         )
         await runner.setup()
         try:
-            await web.TCPSite(runner, host, port, ssl_context=context).start()
+            ask_for_bbr(listener := listen_on(host, port))  # Every connection that it accepts has the same.
+            await web.SockSite(runner, listener, ssl_context=context).start()
             yield
         finally:
             await runner.cleanup()

@@ -32,11 +32,15 @@ def tune(sock: socket.socket) -> None:
     """Settings of this socket alone, so they need no root. A kernel that lacks one goes without."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # Ends links to vanished machines.
-    # CUBIC takes every lost packet for a full link: at 0.1% loss a ring keeps a seventh of its speed.
-    with suppress(OSError, AttributeError):
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    ask_for_bbr(sock)
     with suppress(OSError, AttributeError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+
+
+def ask_for_bbr(sock: socket.socket) -> None:
+    """CUBIC takes every lost packet for a full link: at 0.1% loss a ring keeps a seventh of its speed."""
+    with suppress(OSError, AttributeError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
 
 def join_address(host: str, port: int) -> str:
