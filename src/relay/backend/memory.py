@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 Number = TypeVar("Number", bound=np.generic)
 
-HUGE_FROM_BYTES = 4 * 2**20
+HUGE_PAGE_BYTES = 2 * 2**20
 # Linux otherwise refuses an array that is larger than the machine, however little of it is used.
 _NO_RESERVE = 0x4000 if sys.platform == "linux" else 0
 
@@ -27,6 +27,6 @@ def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
 
 def use_huge_pages(mapped: mmap.mmap) -> None:
     """Where the system has them. Streaming through small pages is slower, above all in a virtual machine."""
-    if len(mapped) >= HUGE_FROM_BYTES and sys.platform == "linux":
+    if len(mapped) >= 2 * HUGE_PAGE_BYTES and sys.platform == "linux":
         with suppress(OSError):
             mapped.madvise(mmap.MADV_HUGEPAGE)

@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 
 from relay.backend.formats import Bytes
-from relay.backend.memory import reserve, use_huge_pages
+from relay.backend.memory import HUGE_PAGE_BYTES, reserve, use_huge_pages
 from relay.model.disk_cache import cache_folder, replacing
 
 KEPT_FROM_BYTES = 2**19  # Smaller tensors are packed in a millisecond or two.
@@ -58,11 +58,15 @@ def _write(file: Path, size_bytes: int, pieces: Iterable[Bytes]) -> None:
     with replacing(file) as stream:
         if shutil.disk_usage(file.parent).free < size_bytes + SPARE_DISK_BYTES:
             raise OSError("the disk is nearly full")
-        checksum = 0
+        checksum, unwritten = 0, bytearray()
         for piece in pieces:
-            stream.write(piece.data)
             checksum = zlib.crc32(piece.data, checksum)
-        stream.write(checksum.to_bytes(CHECKSUM_BYTES))
+            unwritten += piece.data
+            # Linux keeps a file in huge pages only if it was written in whole ones.
+            whole_bytes = len(unwritten) - len(unwritten) % HUGE_PAGE_BYTES
+            stream.write(memoryview(unwritten)[:whole_bytes])
+            del unwritten[:whole_bytes]
+        stream.write(unwritten + checksum.to_bytes(CHECKSUM_BYTES))
 
 
 def _map(file: Path, size_bytes: int, resident: bool) -> Bytes:
