@@ -16,6 +16,7 @@ from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
 from relay.backend.tiles.attention import attention_tiles
 from relay.backend.tiles.compiler import Processor
+from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
 
@@ -65,7 +66,10 @@ def _load_matrices(checkpoint: Checkpoint, layers: range, processor: Processor) 
         mlp = [*(f"{role}_exps" for role in mlp), "ffn_gate_inp"]
     roles = ["attn_q", "attn_k", "attn_v", "attn_output", *mlp]
     names = [f"blk.{layer}.{role}.weight" for layer in layers for role in roles]
-    checkpoint.digests()  # Or each thread would compute them.
+    # Both are remembered. Left to the threads, each would compute them.
+    checkpoint.digests()
+    for name in names:
+        product_tile(checkpoint.tensors[name].kind, processor)
     weight_cache.sweep()
     with ThreadPoolExecutor(min(cores(), MAX_LOADING_THREADS)) as pool:
         return list(pool.map(lambda name: Matrix.load(checkpoint, name, processor), names))

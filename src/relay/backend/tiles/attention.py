@@ -99,6 +99,7 @@ def _mix(
     rows = [code.step(code.pointer(weights), query, weights_bytes) for query in range(QUERIES)]
     last = code.udiv(code.sub(stop, I64(1)), I64(PAGE_SLOTS))
     for column in range(0, head.width, head.lanes):
+        size, columns = KINDS[head.kind].size_bytes, min(head.lanes, head.width - column)
         with (
             _summing(code, head, sums, QUERIES, column) as add,
             code.loop(code.udiv(start, I64(PAGE_SLOTS)), code.add(last, I64(1))) as page,
@@ -107,7 +108,7 @@ def _mix(
             ahead = head.part(code, code.least(code.add(page, I64(VALUES_AHEAD_PAGES)), last), VALUES)
             first = code.sub(start, code.least(start, origin))
             with code.loop(first, code.least(code.sub(stop, origin), I64(PAGE_SLOTS))) as offset:
-                code.prefetch(code.step(ahead, offset, head.slot_bytes), 0, 0 if column else head.slot_bytes)
+                code.prefetch(code.step(ahead, offset, head.slot_bytes), column * size, columns * size)
                 slot = code.add(origin, offset)
                 add(code.step(values, offset, head.slot_bytes), [code.step(row, slot, 4) for row in rows])
 
