@@ -174,12 +174,12 @@ def test_two_callers_may_share_the_threads(toy):
 BUILD_REPORT = """
 from relay.model.checkpoint import open_checkpoint
 from relay.backend.interface import Sampling
-from relay.backend.kernels.dense import TILE_COLUMNS
+from relay.backend.tiles.compiler import NATIVE
 from relay.backend.probe import fingerprint
 from relay.backend.reference import decode, whole_model
 from tests.model.shapes import CONFIGS, mixed
 toy = open_checkpoint()
-print(TILE_COLUMNS, fingerprint(toy))
+print(NATIVE.name, fingerprint(toy))
 model = whole_model(toy)
 print(decode(model, range(200), Sampling(seed=1, top_p=0.9), 100))
 print(model.cache.slots.outputs[:18].tobytes().hex())
@@ -201,12 +201,12 @@ def build_report(**environment):
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is x86's")
 def test_an_avx2_build_has_the_bits_of_the_native_one(toy, pytestconfig):
-    tile, avx2 = build_report(
+    processor, avx2 = build_report(
         NUMBA_CPU_NAME="haswell",
-        NUMBA_CPU_FEATURES="+avx,+avx2,+fma,+sse4.2",
+        NUMBA_CPU_FEATURES="+avx,+avx2,+fma,+f16c,+sse4.2",
         NUMBA_CACHE_DIR=str(pytestconfig.cache.mkdir("avx2-kernels")),
         NPY_DISABLE_CPU_FEATURES="X86_V4 AVX512_ICL AVX512_SPR",
     )
 
-    assert tile == "16"
+    assert processor == "haswell"
     assert avx2 == build_report()[1]

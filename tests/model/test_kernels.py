@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend import specification
-from relay.backend.formats import FORMATS, pack, to_floats
+from relay.backend.formats import FORMATS, to_floats
 from relay.backend.kernels.maths import float16_bits
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.matrix import Matrix
@@ -37,7 +37,7 @@ def processor(request):
 
 def multiply(kind, stored, x, processor=NATIVE):
     out = np.empty((len(x), len(stored)), np.float32)
-    Matrix(kind, len(stored), x.shape[1], pack(kind, stored), processor).multiply(x, out)
+    Matrix.pack(kind, stored, processor).multiply(x, out)
     return out
 
 

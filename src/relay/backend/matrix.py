@@ -12,6 +12,7 @@ from relay.backend.formats import FORMATS, PANEL, Bytes, pack, panel_bytes
 from relay.backend.interface import Floats
 from relay.backend.kernels.products import MATRIX, multiply_plain
 from relay.backend.kernels.thread_pool import threads
+from relay.backend.memory import reserve
 from relay.backend.tensors import read_rows
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.backend.tiles.products import product_tile
@@ -26,7 +27,7 @@ class Matrix:
         self, kind: str, outputs: int, inputs: int, packed: Bytes, processor: Processor = NATIVE
     ) -> None:
         """`packed` may hold several experts' panels, one after another."""
-        self._packed = packed  # Kernels know it only by its address.
+        self.packed = packed  # `record` has only its address.
         tile = product_tile(kind, processor)
         fields = (
             tile.address,
@@ -37,6 +38,16 @@ class Matrix:
             kind in FORMATS,
         )
         self.record, self._inputs = np.array([fields], MATRIX), inputs
+
+    @staticmethod
+    def pack(kind: str, stored: Bytes, processor: Processor = NATIVE) -> "Matrix":
+        """From the stored bytes of each output."""
+        panels, block = pack(kind, stored), KINDS[kind]
+        packed = reserve(panels.shape, np.uint8)  # Vectors must not straddle cache lines.
+        packed[:] = panels
+        return Matrix(
+            kind, len(stored), stored.shape[1] // block.size_bytes * block.weights, packed, processor
+        )
 
     @staticmethod
     def load(checkpoint: Checkpoint, name: str, processor: Processor = NATIVE) -> "Matrix":

@@ -41,12 +41,6 @@ def rotary(config: Config, rope: Rope) -> Rotary:
     return Rotary(rope, config.head_width, config.context)
 
 
-def rotary_table(config: Config) -> Floats:
-    """The whole of it."""
-    rotary(config, config.rope).reach(config.context)
-    return rotary(config, config.rope).table
-
-
 def _frequencies(rope: Rope, head_width: int) -> Floats:
     exponents = [Decimal(pair / head_width) for pair in range(0, head_width, 2)]
     periods = [float(Context(prec=30).power(Decimal(rope.theta), power)) for power in exponents]

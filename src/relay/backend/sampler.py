@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from relay.backend.formats import PANEL
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.dense import rms_norm
+from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
 from relay.backend.memory import reserve

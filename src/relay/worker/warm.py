@@ -1,22 +1,54 @@
 """Loads every compiled kernel, compiling it the first time, so that no step has to wait for one."""
 
+import fcntl
+import hashlib
+import os
+import sys
+from contextlib import closing, suppress
+from pathlib import Path
+
 import numpy as np
 
+import relay
 from relay.backend import probe
+from relay.backend.cores import cores
 from relay.backend.drafter.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
+from relay.backend.kernels.forward import forward
+from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
+from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
+from relay.processes import ProcessGroup
 from relay.speculation.distilled import DistilledDrafter
 from relay.speculation.interface import Hints
 from relay.speculation.tree import warm as draft_trees
 
 
 def warm() -> None:
-    probe.warm()
-    draft_trees.warm()
-    _warm_drafter()
+    with suppress(OSError):
+        _compile_side_by_side()
+    for part in PARTS:
+        part()
+
+
+def _compile_side_by_side() -> None:
+    """Fill Numba's cache, a part in each process, unless it is full. Others who want it meanwhile wait."""
+    folder, package = Path(forward.stats.cache_path), Path(relay.__file__).parent  # type: ignore[attr-defined]
+    sources = sorted(file for name in ("backend", "speculation") for file in (package / name).rglob("*.py"))
+    version = hashlib.sha256(b"".join([repr(NATIVE).encode(), *map(Path.read_bytes, sources)])).hexdigest()
+    with (folder / "compiled").open("a+") as versions, closing(ProcessGroup()) as group:
+        fcntl.flock(versions, fcntl.LOCK_EX)
+        versions.seek(0)
+        if cores() == 1 or version in versions.read():
+            return
+        scripts = [f"from {__name__} import PARTS; PARTS[{index}]()" for index in range(len(PARTS))]
+        environment, log = {"PYTHONPATH": str(package.parent)}, Path(os.devnull)
+        # Whatever fails there fails again in this process, where it is seen.
+        for process in [group.spawn([sys.executable, "-c", script], log, environment) for script in scripts]:
+            process.wait()
+        print(version, file=versions)
 
 
 def _warm_drafter() -> None:
@@ -29,8 +61,13 @@ def _warm_drafter() -> None:
         DistilledDrafter(file, layers),
         Rows(zero + layers.open(PAGE_SLOTS, [])[0], zero, zero + 1),
     )
-    states = layers.run(rows, layers.embed(zero))
+    states = layers.embed(zero)
+    layers.cache.reach(rows)
+    link_rows(layers.cache.slots, rows, 1)
     drafter.skip(rows)
     drafter.note(rows, zero, states)
     drafter.draft(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
     drafter.absorb(rows.sequences, rows.slots, encode_feedback(states))
+
+
+PARTS = (probe.warm, draft_trees.warm, _warm_drafter)  # They share few kernels, and take about as long.

@@ -13,9 +13,9 @@ from relay.backend.drafter.memory import HEAD_WORDS, Layout, read, write
 from relay.backend.drafter.parts import Linear, normed, project
 from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
-from relay.backend.kernels.dense import add
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import largest
+from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.model.drafter import HEAD_WIDTH, QUERIES_A_HEAD, WINDOW

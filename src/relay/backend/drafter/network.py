@@ -19,8 +19,8 @@ from relay.backend.drafter.memory import Layout, clear
 from relay.backend.drafter.parts import Linear, normed, project
 from relay.backend.drafter.readout import Readout
 from relay.backend.interface import Draw, Floats, Ints, Rows
-from relay.backend.kernels.dense import add
 from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.layers import LayerRange, kernel_rows

@@ -5,26 +5,31 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.drafter.constants import EPSILON
+from relay.backend.formats import Bytes
 from relay.backend.interface import Floats
-from relay.backend.kernels.dense import matmul, pack, rms_norm
 from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.products import Matrices, multiply_plain
+from relay.backend.kernels.rowwise import rms_norm
+from relay.backend.matrix import Matrix
 from relay.model.drafter import Tensors
 
 
 class Linear(NamedTuple):
-    packed: Floats
+    record: Matrices
+    packed: Bytes  # Keeps alive what the record points to.
     bias: Floats
 
     @staticmethod
     def load(tensors: Tensors, name: str) -> "Linear":
-        matrix = tensors[name]
-        return Linear(pack(matrix), tensors.get(f"{name}_bias", np.zeros(len(matrix), np.float32)))
+        weights = np.ascontiguousarray(tensors[name], np.float32)
+        matrix, no_bias = Matrix.pack("F32", weights.view(np.uint8)), np.zeros(len(weights), np.float32)
+        return Linear(matrix.record, matrix.packed, tensors.get(f"{name}_bias", no_bias))
 
 
 @kernel
 def project(linear: Linear, x: Floats, threads: int) -> Floats:
     out = np.empty((len(x), len(linear.bias)), np.float32)
-    matmul(x, linear.packed, out, threads)
+    multiply_plain(linear.record, x, out, threads)
     for row in range(len(out)):
         for at in range(out.shape[1]):
             out[row, at] += linear.bias[at]

@@ -19,7 +19,7 @@ from relay.backend.drafter.constants import (
     UNIT,
     YOUTH,
 )
-from relay.backend.formats import BLOCK, pack, to_q8_0
+from relay.backend.formats import BLOCK, to_q8_0
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.kernels.gumbel import (
     GREEDY_BELOW,
@@ -72,7 +72,7 @@ class Readout:
         self._tokens = np.pad(tokens, (0, padded(len(tokens) + 1) - len(tokens)))
         self._output_rows, self._rows = output_rows, (rows := output_rows(self._tokens))
         kind, stored = ("F32", rows.view(np.uint8)) if rows.shape[1] % BLOCK else ("Q8_0", to_q8_0(rows))
-        self._matrix = Matrix(kind, len(rows), rows.shape[1], pack(kind, stored))
+        self._matrix = Matrix.pack(kind, stored)
 
     def rows(self, tokens: Ints) -> Floats:
         """Of the model's output matrix. Unpacking them is slow, so those of ranked tokens are kept."""

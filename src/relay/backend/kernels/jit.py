@@ -1,4 +1,4 @@
-"""How kernels are compiled and cached, and how their memory is aligned."""
+"""How kernels are compiled and cached."""
 
 import hashlib
 from collections.abc import Callable
@@ -8,15 +8,19 @@ from typing import Any, TypeVar, cast
 
 import numba
 import numba.extending
-import numpy as np
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, IndexDataCacheFile
 from numba.core.dispatcher import Dispatcher
+from numba.core.types import unliteral
 
-from relay.backend.interface import Floats
+from relay.backend.formats import BLOCK, PANEL
+from relay.backend.interface import PAGE_SLOTS
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
-CACHE_LINE_BYTES = 64
+
+# Any kernel may have their functions or their constants compiled into it.
+_SHARED = (Path(__file__).parent, Path(__file__).parents[1] / "tiles")
+_LAYOUT = PAGE_SLOTS, BLOCK, PANEL
 
 
 @cache
@@ -24,23 +28,46 @@ def _digest(folder: Path) -> bytes:
     return hashlib.sha256(b"".join(map(Path.read_bytes, sorted(folder.glob("*.py"))))).digest()
 
 
+class _FileForEachKey(IndexDataCacheFile):
+    """Numba numbers a function's files in an index. Two processes that compile at once can take the same
+    number for different code, and a third then runs the wrong code. So we name each file for its key.
+    """
+
+    def save(self, key: Any, data: Any) -> None:
+        self._save_data(self._name(key), data)
+
+    def load(self, key: Any) -> Any:
+        try:
+            return self._load_data(self._name(key))
+        except OSError:
+            return None
+
+    def _name(self, key: Any) -> str:
+        digest = hashlib.sha256(repr((numba.__version__, key)).encode()).hexdigest()[:32]
+        return f"{Path(self._index_name).stem}.{digest}.nbc"
+
+
 class _KernelCache(FunctionCache):
     """Numba notices a change to a function's own file only, but kernels inline code from their neighbours."""
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
+        self._cache_file = _FileForEachKey(self._cache_path, self._impl.filename_base, None)
         called: list[Any] = [each for each in function.__globals__.values() if isinstance(each, Dispatcher)]
-        own = {Path(__file__).parent, Path(function.__code__.co_filename).parent}
+        own = {*_SHARED, Path(function.__code__.co_filename).parent}
         self.folders: set[Path] = own.union(*(each._cache.folders for each in called))
 
     def _index_key(self, sig: Any, codegen: Any) -> Any:
-        return (*super()._index_key(sig, codegen), *map(_digest, sorted(self.folders)))
+        return (*super()._index_key(sig, codegen), _LAYOUT, *map(_digest, sorted(self.folders)))
 
 
 def _compile(function: Function, **options: bool) -> Function:
     njit: Any = numba.njit  # Its stubs lack most options.
     dispatcher = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
     dispatcher._cache = _KernelCache(function)
+    # Or a call with a constant argument would compile the function once more, for that constant.
+    resolve = dispatcher.get_call_template
+    dispatcher.get_call_template = lambda given, named: resolve(tuple(map(unliteral, given)), named)
     return cast(Function, dispatcher)
 
 
@@ -63,11 +90,3 @@ def intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
     """Callable from kernels only. `definition` maps argument types to a signature and a code emitter."""
     function: Callable[..., Any] = numba.extending.intrinsic(prefer_literal=True)(definition)
     return function
-
-
-def aligned(*shape: int) -> Floats:
-    """An unwritten array that starts on a cache line. Its memory is not resident until it is touched."""
-    size_bytes = 4 * int(np.prod(shape))
-    raw = np.empty(size_bytes + CACHE_LINE_BYTES, np.uint8)
-    start = -raw.ctypes.data % CACHE_LINE_BYTES
-    return raw[start : start + size_bytes].view(np.float32).reshape(shape)

@@ -1,9 +1,9 @@
-"""What is done to one row between matrix products. Widths are whole vectors."""
+"""What is done to each row between matrix products. Widths are whole vectors."""
 
 import numpy as np
 
 from relay.backend.interface import Floats
-from relay.backend.kernels.jit import inner
+from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import gelu, silu
 from relay.backend.kernels.simd import LANES, fma, load, splat, store, sum_lanes
 
@@ -24,6 +24,21 @@ def norm(x: Floats, start: int, gains: Floats, epsilon: float, out: Floats) -> N
     scale = 1.0 / np.sqrt(np.float64(sum_lanes(squares)) / len(gains) + epsilon)
     for at in range(0, len(gains), LANES):
         store(out, start + at, load(x, start + at, LANES) * scale * load(gains, at, LANES))
+
+
+@kernel
+def rms_norm(x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
+    for row in range(len(x)):
+        norm(x, row * x.shape[1], gains, epsilon, out)
+
+
+@kernel
+def add(x: Floats, addend: Floats) -> None:
+    """`x += addend`, which has a row for each of `x`'s or one for them all."""
+    for row in range(x.shape[0]):
+        source = min(row, addend.shape[0] - 1)
+        for column in range(x.shape[1]):
+            x[row, column] += addend[source, column]
 
 
 @inner

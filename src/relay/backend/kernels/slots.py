@@ -78,17 +78,6 @@ def write_output(cache: Slots, page: int, offset: int, row: Floats) -> None:
 
 
 @inner
-def read_output(cache: Slots, page: int, offset: int, out: Floats) -> None:
-    """What the range returned for this slot."""
-    stored = cache.outputs[page, offset]
-    for at in range(len(out)):
-        if cache.number_bytes == 2:
-            store(out, at, np.uint32(peek_as(stored, 2 * at, np.uint16) << 16))
-        else:
-            out[at] = peek_as(stored, 4 * at, np.float32)
-
-
-@inner
 def _move_head(old: Bytes, old_offset: int, new: Bytes, offset: int, size: int) -> None:
     """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
     width = new.shape[1] // (PAGE_SLOTS * size)

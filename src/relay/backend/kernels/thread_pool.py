@@ -71,6 +71,7 @@ def together(tasks: Callable[..., None]) -> Callable[[int, tuple[Any, ...]], Non
     dispatcher: Any = kernel(tasks)
 
     def define(typing: Any, threads: Any, arguments: Any) -> Any:
+        arguments = _plain(arguments)
         dispatcher.compile(arguments.types)
 
         def emit(context: Any, builder: Any, signature: Any, values: Any) -> None:
@@ -91,6 +92,7 @@ def for_each(task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]],
     dispatcher: Any = inner(task)
 
     def define(typing: Any, threads: Any, count: Any, arguments: Any) -> Any:
+        arguments = _plain(arguments)
         signature = (types.int64, *arguments.types)
         dispatcher.compile(signature)
 
@@ -113,6 +115,11 @@ def for_each(task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]],
         return types.none(types.int64, types.int64, arguments), emit
 
     return intrinsic(define)
+
+
+def _plain(arguments: Any) -> Any:
+    """The type of a tuple, whether or not some of its members are constants."""
+    return types.BaseTuple.from_types([types.unliteral(each) for each in arguments])
 
 
 @contextmanager

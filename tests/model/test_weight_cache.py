@@ -1,0 +1,111 @@
+"""Packed weights are mapped from disk at the next start, and nothing on that disk can change an answer."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psutil
+import pytest
+
+from relay.backend import weight_cache
+from relay.backend.footprint import layer_bytes, slot_bytes
+from relay.backend.layers import LayerRange
+from relay.backend.reference import whole_model
+from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from tests.model.steps import alone, feed, same_bits
+
+WIDTH = 1024  # Its matrices are large enough to be kept, and its tensors' digests too.
+MATRICES = 7
+
+
+@pytest.fixture
+def kept(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    return tmp_path / "cache/relay/weights"
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return write_random_checkpoint(tmp_path / "model", layers=1, width=WIDTH, context=200_000)
+
+
+def answer(folder):
+    return alone(whole_model(open_checkpoint(folder)), [1, 2, 3])
+
+
+def test_a_second_start_reads_no_matrix_of_the_checkpoint(kept, folder):
+    first, checkpoint = answer(folder), open_checkpoint(folder)
+    checkpoint.digests()
+    for tensor in checkpoint.tensors.values():
+        if tensor.size_bytes >= weight_cache.KEPT_FROM_BYTES:
+            with tensor.extents[0].file.open("r+b") as stream:
+                stream.seek(tensor.extents[0].start)
+                stream.write(bytes(100))
+
+    assert same_bits(alone(whole_model(checkpoint), [1, 2, 3]), first)
+    assert sum(file.stat().st_size for file in kept.iterdir()) == pytest.approx(
+        layer_bytes(checkpoint, 0), 0.01
+    )
+
+
+def test_files_that_are_cut_short_damaged_or_gone_are_made_again(kept, folder):
+    expected = answer(folder)
+    files = sorted(kept.iterdir())
+    contents = [file.read_bytes() for file in files]
+
+    os.truncate(files[0], 0)
+    os.truncate(files[1], len(contents[1]) - 1)
+    files[2].write_bytes(contents[2][:5000] + bytes(4096) + contents[2][9096:])
+    files[3].unlink()
+
+    assert same_bits(answer(folder), expected)
+    assert [file.read_bytes() for file in files] == contents
+
+
+def test_a_checkpoint_that_is_overwritten_is_not_served_from_the_old_files(kept, folder, tmp_path):
+    weights, old = folder / "model.safetensors", answer(folder)
+    other = write_random_checkpoint(tmp_path / "other", seed=1, layers=1, width=WIDTH, context=200_000)
+    before = weights.stat()
+
+    weights.write_bytes((other / "model.safetensors").read_bytes())
+    os.utime(weights, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    assert same_bits(answer(folder), answer(other)) and not same_bits(answer(folder), old)
+
+
+def test_several_may_pack_the_same_model_at_once(kept, folder):
+    with ThreadPoolExecutor(4) as pool:
+        answers = list(pool.map(answer, [folder] * 4))
+
+    assert all(same_bits(each, answer(folder)) for each in answers)
+    assert len(list(kept.iterdir())) == MATRICES
+
+
+def test_without_a_writable_disk_the_weights_stay_in_memory(kept, folder, monkeypatch):
+    expected = answer(folder)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(folder / "config.json"))
+
+    assert same_bits(answer(folder), expected)
+
+
+def test_what_is_long_unused_or_half_written_is_deleted(kept, folder):
+    answer(folder)
+    for name in ("unused", "abandoned.partial"):
+        (kept / name).touch()
+        os.utime(kept / name, (0, 0))
+
+    answer(folder)
+
+    assert len(list(kept.iterdir())) == MATRICES
+
+
+def test_the_kv_cache_takes_memory_only_as_it_is_used(kept, folder):
+    checkpoint = open_checkpoint(folder)
+    slots = 4 * psutil.virtual_memory().total // slot_bytes(checkpoint.config, 1)
+    LayerRange(checkpoint, range(1), 16)
+    before = psutil.Process().memory_info().rss
+
+    model = LayerRange(checkpoint, range(1), slots)
+    states = feed(model, model.open(200_000, [])[0], 0, [1] * 100)
+
+    assert np.isfinite(states).all() and psutil.Process().memory_info().rss - before < 100 * 2**20
