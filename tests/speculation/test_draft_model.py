@@ -81,10 +81,10 @@ def test_a_model_that_drafts_for_itself_is_always_right_however_the_vocabulary_i
 
 
 @pytest.mark.parametrize(("true_token", "rises"), [(7, True), (8, False)])
-def test_the_boost_follows_how_often_hints_come_true(true_token, rises):
+def test_the_boost_follows_the_hints_that_were_misjudged(true_token, rises):
     boost, text = HintBoost(), [1]
     before = boost.logits
-    boost.expect(path_of(text, (2,)), token=7, strength=2.0, chance=0.5)
+    boost.expect(path_of(text, (2,)), token=7, strength=2.0, drafted=not rises)
     boost.learn()
     assert boost.logits == before
 

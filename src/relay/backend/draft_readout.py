@@ -16,7 +16,6 @@ LOGIT_LIMIT = 1e4
 class Shortlist(NamedTuple):
     tokens: Ints  # Best first.
     chances: Floats
-    hint_chances: Floats  # Of each row's hinted token, whether or not it is listed.
 
 
 class DraftReadout:
@@ -31,11 +30,8 @@ class DraftReadout:
         most_rows, parts = max(1, BATCH_LOGITS // self._vocabulary), []
         for rows in (slice(start, start + most_rows) for start in range(0, len(draws), most_rows)):
             logits = self._logits(states[rows])
-            hints = np.arange(len(logits)), hinted[rows]
-            logits[hints] += boosts[rows]
-            chances = _chances(logits, self._vocabulary, draws[rows])
-            hint_chances = chances[hints]
-            parts.append((*_take_best(chances, count), hint_chances))
+            logits[np.arange(len(logits)), hinted[rows]] += boosts[rows]
+            parts.append(_take_best(_chances(logits, self._vocabulary, draws[rows]), count))
         return Shortlist(*map(np.concatenate, zip(*parts, strict=True)))
 
     def _logits(self, states: Floats) -> Floats:

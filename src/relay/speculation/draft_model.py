@@ -20,7 +20,7 @@ from relay.speculation.path_cache import PathCache
 
 EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
 MAX_PENDING_HINTS = 4096
-LEARNING_RATE = 0.002
+LEARNING_RATE = 0.004
 MAX_BOOST = 3.0
 
 
@@ -31,31 +31,31 @@ class _Hinted(NamedTuple):
     start: int  # The position of tokens[0].
     tokens: list[int]  # The path's drafts, and then the hinted token.
     strength: float
-    chance: float
+    drafted: bool  # It was the first choice.
 
 
 class HintBoost:
     """How many logits the n-gram index's hint gains for each doubling of its match.
 
     A model that copies poorly needs a large boost, and one that copies well needs none. So it is learned:
-    it rises when a hint comes true more often than its chance said.
+    it rises when a hint that was passed over comes true, and falls when one that was drafted does not.
     """
 
     def __init__(self) -> None:
         self.logits = 0.5
         self._pending: deque[_Hinted] = deque(maxlen=MAX_PENDING_HINTS)
 
-    def expect(self, path: Path, token: int, strength: float, chance: float) -> None:
+    def expect(self, path: Path, token: int, strength: float, drafted: bool) -> None:
         if strength:
-            self._pending.append(_Hinted(path.text, len(path.text), [*path.drafts, token], strength, chance))
+            self._pending.append(_Hinted(path.text, len(path.text), [*path.drafts, token], strength, drafted))
 
     def learn(self) -> None:
         """From the oldest hints, up to the first that a stream has yet to reach or to leave behind."""
         while self._pending:
-            text, start, tokens, strength, chance = self._pending[0]
+            text, start, tokens, strength, drafted = self._pending[0]
             truth = list(text[start : start + len(tokens)])
             if len(truth) == len(tokens) and truth[:-1] == tokens[:-1]:
-                step = LEARNING_RATE * strength * ((truth[-1] == tokens[-1]) - chance)
+                step = LEARNING_RATE * strength * ((truth[-1] == tokens[-1]) - drafted)
                 self.logits = min(max(self.logits + step, 0), MAX_BOOST)
             elif truth == tokens[: len(truth)] and len(self._pending) < MAX_PENDING_HINTS // 2:
                 return
@@ -71,7 +71,7 @@ class DraftModel:
         self.description = f"the draft model {draft.name}"
         self.draft_share = work_in_layers(draft.config, served)
         self._layers = LayerRange(draft, range(draft.config.layers), capacity_pages * PAGE_SLOTS)
-        self._paths, self._boost = PathCache(self._layers), HintBoost()
+        self._paths, self.boost = PathCache(self._layers), HintBoost()
         self._readout = DraftReadout(self._layers.sampler, served.vocabulary)
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None: ...
@@ -88,11 +88,12 @@ class DraftModel:
         paths = hints.spell_paths()
         reached, finals, rows_run = self._paths.run(paths)
         if reached:
-            self._boost.learn()
+            self.boost.learn()
             hinted, strengths = hints.tokens[reached], np.log2(1 + hints.lengths[reached].astype(np.float32))
-            boosts, asked = np.float32(self._boost.logits) * strengths, [draws[row] for row in reached]
+            boosts, asked = np.float32(self.boost.logits) * strengths, [draws[row] for row in reached]
             listed = self._readout.shortlist(finals, hinted, boosts, asked, CHOICES)
             chosen[reached], chances[reached] = listed.tokens, listed.chances
-            for row, *hint in zip(reached, hinted, strengths, listed.hint_chances, strict=True):
-                self._boost.expect(paths[row], *hint)
+            firsts = (listed.tokens[:, 0] == hinted).tolist()
+            for row, *hint in zip(reached, hinted.tolist(), strengths.tolist(), firsts, strict=True):
+                self.boost.expect(paths[row], *hint)
         return Choices(chosen, chances, extra_rows=rows_run - len(draws))
