@@ -18,6 +18,7 @@ MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 24 << 10, 64 << 20
 QUEUE_S = 0.015  # Less than this may be jitter.
 
 _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
+_TIMER_S = 0.002  # Pacing cannot be finer than the shell's timer.
 _MIN_ROUND_S = 0.025
 _MIN_PACING_ROUND_S = 0.005
 _BASE_SPAN_S = 15.0  # The least delay is remembered for this long, or up to twice as long.
@@ -82,7 +83,7 @@ class Congestion:
     @property
     def burst_bytes(self) -> int:
         share_bytes = self.paced_window_bytes // (32 if self.is_bulk or self._is_near_limit else 4)
-        return min(max(share_bytes, _MIN_BURST_BYTES), _MAX_BURST_BYTES)
+        return min(max(share_bytes, int(_TIMER_S * self._bytes_per_s), _MIN_BURST_BYTES), _MAX_BURST_BYTES)
 
     @property
     def release_s(self) -> float:
