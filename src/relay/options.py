@@ -30,6 +30,7 @@ DraftModel = Annotated[
 ]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
+TcpOnly = Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")]
 ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
 Threads = Annotated[int | None, Option(min=1, help="For a worker's kernels.", show_default="by the cores")]
 
@@ -42,7 +43,7 @@ class ServingOptions:
     drafter: Drafter = None
     draft_model: DraftModel = None
     standby: Standby = False
-    tcp_only: Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")] = False
+    tcp_only: TcpOnly = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
     served_model_name: Annotated[

@@ -35,6 +35,7 @@ def bench(
     rings: options.Rings = 1,
     gateways: Annotated[int, Option(min=1, help="Of each cluster.")] = 1,
     standby: options.Standby = False,
+    tcp_only: options.TcpOnly = False,
     model: options.Model = None,
     drafter: options.Drafter = None,
     draft_model: options.DraftModel = None,
@@ -77,6 +78,7 @@ def bench(
             rings=rings,
             gateways=gateways,
             standby=standby,
+            tcp_only=tcp_only,
         )
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     oracle = prepared_oracle(model, [r for load in loads.values() for r in load.requests], reference)

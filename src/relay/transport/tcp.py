@@ -5,10 +5,11 @@ import ipaddress
 import re
 import socket
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 MAX_PROXY_REPLY_BYTES = 4096
 MAX_PORT = 65535
+CONNECT_AGAIN_S, MAX_CONNECT_TRIES = 0.25, 16
 # What the kernel may hold unsent. The rest waits with us, where it can be counted.
 MAX_UNSENT_BYTES = 128 << 10
 # A proxy that will pass datagrams to the same peer says where, as the link emulator does.
@@ -77,21 +78,40 @@ async def connect(address: str, proxy: str | None) -> Stream:
 async def _connect_directly(address: str) -> socket.socket:
     loop = asyncio.get_running_loop()
     failure = OSError(f"{address} has no address")
-    for family, kind, protocol, _, target in await loop.getaddrinfo(
-        *split_address(address), type=socket.SOCK_STREAM
-    ):
-        sock = socket.socket(family, kind, protocol)
-        sock.setblocking(False)
+    for family, _, _, _, target in await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM):
         try:
-            await loop.sock_connect(sock, target)
-        except BaseException as error:
-            sock.close()
-            if not isinstance(error, OSError):
-                raise
+            return await _connect_insistently(family, target)
+        except OSError as error:
             failure = error
-        else:
-            return sock
     raise failure
+
+
+async def _connect_insistently(family: int, target: tuple[Any, ...]) -> socket.socket:
+    """The kernel waits a second or more to replace a lost SYN. We try again sooner, and the tries race."""
+    tries: list[asyncio.Task[socket.socket]] = []
+    winner = None
+    try:
+        while winner is None:
+            if len(tries) < MAX_CONNECT_TRIES:
+                tries.append(asyncio.create_task(_connect_once(family, target)))
+            done, _ = await asyncio.wait(tries, timeout=CONNECT_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
+            winner = next(iter(done), None)
+        return winner.result()
+    finally:
+        for loser in tries:
+            if loser is not winner and not loser.cancel() and not loser.exception():
+                loser.result().close()
+
+
+async def _connect_once(family: int, target: tuple[Any, ...]) -> socket.socket:
+    sock = socket.socket(family)
+    sock.setblocking(False)
+    try:
+        await asyncio.get_running_loop().sock_connect(sock, target)
+    except BaseException:
+        sock.close()
+        raise
+    return sock
 
 
 async def _open_tunnel(sock: socket.socket, address: str) -> int | None:
