@@ -124,7 +124,7 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", IN_GGUF)
-def test_a_wide_model_of_all_ten_types_in_three_parts_is_near_transformers(name, tmp_path):
+def test_a_wide_model_of_all_types_in_three_parts_is_near_transformers(name, tmp_path):
     # Every expert is used, since rounding may swap two whose scores are close. Float32 tests the choosing.
     oracle = random_model(name, 0.02, **WIDE, query_pre_attn_scalar=64, num_experts_per_tok=5)
     write_gguf(tmp_path / "wide.gguf", oracle, list(KINDS), parts=3)
@@ -144,6 +144,7 @@ def test_a_missing_part_and_a_cut_file_are_named(tmp_path):
     write_gguf(tmp_path / "m.gguf", random_model("llama"), parts=2)
     first, second = sorted(tmp_path.iterdir())
 
+    assert open_checkpoint(first).name == open_checkpoint(second).name == "m"
     os.truncate(second, second.stat().st_size - 100)
     with pytest.raises(CheckpointError, match=r"00002\.gguf is cut short"):
         open_checkpoint(first)

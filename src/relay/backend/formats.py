@@ -86,9 +86,9 @@ def _q4(raw: Bytes) -> Blocks:
     return Blocks(_fields(raw[..., -16:], 16, 4), _halves(raw[..., :-16]))
 
 
-def _q5_0(raw: Bytes) -> Blocks:
-    fifth = np.unpackbits(raw[:, :, None, 2:6], axis=-1, bitorder="little")
-    return Blocks(_join(_fields(raw[..., 6:], 16, 4), fifth), _halves(raw[..., :2]))
+def _q5(raw: Bytes) -> Blocks:
+    fifth = np.unpackbits(raw[:, :, None, -20:-16], axis=-1, bitorder="little")
+    return Blocks(_join(_fields(raw[..., -16:], 16, 4), fifth), _halves(raw[..., :-20]))
 
 
 def _q4_k(raw: Bytes) -> Blocks:
@@ -116,7 +116,8 @@ FORMATS = {
     "Q8_0": Format(_q8_0, (8,), offset=128),
     "Q4_0": Format(_q4, (4,), offset=8),
     "Q4_1": Format(_q4, (4,), has_minimum=True),
-    "Q5_0": Format(_q5_0, (4, 1), offset=16),
+    "Q5_0": Format(_q5, (4, 1), offset=16),
+    "Q5_1": Format(_q5, (4, 1), has_minimum=True),
     "Q4_K": Format(_q4_k, (4,), has_minimum=True, group_blocks=8),
     "Q5_K": Format(_q5_k, (4, 1), has_minimum=True, group_blocks=8),
     "Q6_K": Format(_q6_k, (4, 2), offset=32, group_blocks=8),

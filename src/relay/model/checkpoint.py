@@ -10,7 +10,7 @@ from tokenizers import Tokenizer
 from relay.model.config import Config
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.gguf_file import read_gguf
+from relay.model.gguf_file import model_name, read_gguf
 from relay.model.hugging_face import read_folder
 from relay.model.random_model import write_random_checkpoint
 from relay.model.source import Source
@@ -25,7 +25,7 @@ LFS_POINTER = b"version https://git-lfs"
 class Checkpoint:
     def __init__(self, path: Path, source: Source, digests: Digests | None = None) -> None:
         self.path = path
-        self.name = path.name.removesuffix(".gguf")
+        self.name = model_name(path)
         self.config = source.config
         self.tensors = source.tensors
         self.header_extents = source.header_extents

@@ -23,6 +23,11 @@ ROPE_DIVISORS = "rope_freqs.weight"
 PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 
 
+def model_name(path: Path) -> str:
+    """The same for each of its parts."""
+    return match[1] if (match := PART_NAME.fullmatch(path.name)) else path.name.removesuffix(".gguf")
+
+
 def read_gguf(path: Path) -> Source:
     """`path` may be any of the parts."""
     headers = _headers(path)
