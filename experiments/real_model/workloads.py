@@ -15,7 +15,6 @@ from human_eval.data import read_problems
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import Task, decode_all
-from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.model.checkpoint import open_checkpoint
 from relay.testbed.traffic.workload import Request
@@ -50,7 +49,7 @@ def main(model: Path, folder: Path, every: int = 8, processes: int | None = None
     problems = list(read_problems().values())[::every]
     folder.mkdir(parents=True, exist_ok=True)
     for name, (ask, temperature) in WORKLOADS.items():
-        chats = [[Message(role="user", content=ask(problem))] for problem in problems]
+        chats = [[{"role": "user", "content": ask(problem)}] for problem in problems]
         prompts = [template.render(chat, add_generation_prompt=True) for chat in chats]
         jobs = [
             Task(tokenizer.encode(prompt).ids, Sampling(seed, temperature, 1.0), MAX_ANSWER_TOKENS)

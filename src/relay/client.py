@@ -118,7 +118,7 @@ class Client:
                 if "error" in event:
                     raise _Broken(event["error"]["message"])
                 for choice in event["choices"]:
-                    text = choice["delta"]["content"] if "delta" in choice else choice["text"]
+                    text = choice["delta"].get("content", "") if "delta" in choice else choice["text"]
                     yield Chunk(
                         text,
                         choice["token_ids"],

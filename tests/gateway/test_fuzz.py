@@ -5,6 +5,7 @@ import schemathesis
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from relay.gateway.api.routes import ROUTES
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 
 fuzz = settings(max_examples=60, deadline=None, suppress_health_check=list(HealthCheck))
@@ -20,7 +21,7 @@ def nothing_crashes(cluster):
     assert "Traceback" not in cluster.log("gateway-1").read_text()
 
 
-@pytest.mark.parametrize("path", ["/v1/completions", "/v1/chat/completions", "/tokenize", "/detokenize"])
+@pytest.mark.parametrize("path", ROUTES)
 def test_schemathesis_finds_no_server_error(cluster, path):
     operation = schemathesis.openapi.from_url(f"{cluster.url}/openapi.json")[path]["POST"]
 
@@ -30,6 +31,8 @@ def test_schemathesis_finds_no_server_error(cluster, path):
         if isinstance(case.body, dict) and "completions" in path:
             # Nearly every body would be refused for its model's name, or else write thousands of tokens.
             case.body |= {"model": None, "max_tokens": 2, "max_completion_tokens": None}
+        elif isinstance(case.body, dict) and path in ("/v1/responses", "/v1/messages"):
+            case.body |= {"model": None, "max_output_tokens" if "responses" in path else "max_tokens": 2}
         assert case.call(timeout=TIMEOUT_S).status_code < 500
 
     send()

@@ -2,12 +2,10 @@
 
 import asyncio
 import json
-import shutil
 
 import pytest
 from transformers import AutoTokenizer
 
-from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects.chat import ChatBody, order_chat
@@ -17,6 +15,7 @@ from relay.gateway.api.prediction import count_accepted
 from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import TOY, open_checkpoint
+from tests.gateway.templates import write_coder
 
 MODEL = ServedModel(open_checkpoint())
 
@@ -52,9 +51,20 @@ def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: objec
         ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "n": 2}),
         ("resume", {"seed": 1, "resume": {"token_ids": [1], "system_fingerprint": "fp_another"}}),
         ("suffix", {"suffix": "return"}),
-        ("echo", {"echo": True}),
-        ("guided_json", {"guided_json": {}}),
-        ("response_format", {"response_format": {"type": "json_object"}}),
+        ("best_of", {"best_of": 2}),
+        ("bad_words", {"bad_words": ["pass"]}),
+        ("stream_options", {"stream_options": {"novel": True}}),
+        ("min_tokens", {"min_tokens": 17}),
+        ("truncate_prompt_tokens", {"truncate_prompt_tokens": 0}),
+        ("prompt", {"prompt": "a b " * 100_000, "truncate_prompt_tokens": 10}),
+        ("guided_json", {"guided_json": {"type": "no such type"}}),
+        ("guided_json", {"guided_json": "{"}),
+        ("guided_regex", {"guided_regex": "("}),
+        ("guided_grammar", {"guided_grammar": "root ::= missing"}),
+        ("guided_choice", {"guided_regex": "a", "guided_choice": ["a"]}),
+        ("structured_outputs", {"structured_outputs": {"json": {"type": "array", "uniqueItems": True}}}),
+        ("response_format", {"response_format": {"type": "json_schema"}}),
+        ("resume", {"seed": 1, "resume": {"token_ids": [1]}, "guided_choice": ["yes"]}),
     ],
 )
 def test_a_bad_request_is_refused_by_the_name_of_its_field(field, fields):
@@ -96,21 +106,13 @@ def test_a_key_outranks_the_user_field_as_the_tenant():
     assert order(tenant="proven", user="claimed").prompts[0].job.tenant == "proven"
 
 
-def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path):
-    folder = shutil.copytree(TOY, tmp_path / "coder")
-    marks = {"<|fim_prefix|>": 4093, "<|fim_suffix|>": 4094, "<|fim_middle|>": 4095}
-    spec = json.loads((folder / "tokenizer.json").read_text())
-    spec["model"]["vocab"] = {text: at for text, at in spec["model"]["vocab"].items() if at < 4093} | marks
-    spec["model"]["merges"] = spec["model"]["merges"][:-3]
-    spec["added_tokens"] += [
-        spec["added_tokens"][0] | {"id": at, "content": mark} for mark, at in marks.items()
-    ]
-    (folder / "tokenizer.json").write_text(json.dumps(spec))
-    coder = ServedModel(open_checkpoint(folder))
+@pytest.mark.parametrize("suffix", ["):", ""])
+def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path, suffix):
+    coder = ServedModel(open_checkpoint(write_coder(tmp_path / "coder")))
 
-    job = order(coder, prompt="def f(", suffix="):").prompts[0].job
+    job = order(coder, prompt="def f(", suffix=suffix).prompts[0].job
 
-    assert job.prompt == (4093, *coder.encode("def f("), 4094, *coder.encode("):"), 4095)
+    assert job.prompt == (4093, *coder.encode("def f("), 4094, *coder.encode(suffix), 4095)
 
 
 def test_a_chat_becomes_the_prompt_that_transformers_makes():
@@ -126,7 +128,7 @@ def test_a_chat_becomes_the_prompt_that_transformers_makes():
 @pytest.mark.parametrize("source", ["{{ cycler.__init__.__globals__.os }}", "{{ raise_exception('No.') }}"])
 def test_a_chat_template_that_escapes_or_objects_gives_a_refusal(source):
     with pytest.raises(ApiError, match="chat template refuses"):
-        ChatTemplate(source, {}).render([Message(role="user", content="hi")], add_generation_prompt=True)
+        ChatTemplate(source, {}).render([{"role": "user", "content": "hi"}], add_generation_prompt=True)
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 import numpy as np
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper, regex_to_lark
 
 from relay.model.checkpoint import Checkpoint
 from relay.model.spelling import spell_tokens
@@ -31,13 +31,18 @@ class GrammarError(ValueError):
 
 
 def json_grammar(schema: Mapping[str, object]) -> str:
-    """Spaced as `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens."""
+    return f"start: {json_rule(schema)}"
+
+
+def json_rule(schema: Mapping[str, object], *, lenient: bool = False) -> str:
+    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
+    # As `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens.
     spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
-    return f"start: %json {json.dumps({**schema, 'x-guidance': spacing})}"
+    return f"%json {json.dumps({**schema, 'x-guidance': {**spacing, 'lenient': lenient}})}"
 
 
 def regex_grammar(pattern: str) -> str:
-    return LLMatcher.grammar_from_regex(pattern)
+    return f"start: /{regex_to_lark(pattern, '')}/"
 
 
 def choice_grammar(choices: Sequence[str]) -> str:

@@ -93,14 +93,13 @@ def _check_writable(out: Path) -> None:
 
 def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     """A user's request as the model's chat template lays it out, if it has one."""
-    from relay.gateway.api.bodies import Message
     from relay.gateway.api.chat_template import ChatTemplate
     from relay.speculation.distill.corpus import REQUEST
 
     if checkpoint.chat_template is None:
         return None
     template = ChatTemplate(checkpoint.chat_template, checkpoint.special_tokens)
-    return template.render([Message(role="user", content=REQUEST)], add_generation_prompt=True)
+    return template.render([{"role": "user", "content": REQUEST}], add_generation_prompt=True)
 
 
 @contextmanager

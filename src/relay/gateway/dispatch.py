@@ -127,6 +127,8 @@ class Dispatcher:
         record = placement.record
         if admission.outcome == "admitted":
             self.admissions[placement.purpose if record.admitted else "start"] += 1
+            if not record.admitted:
+                record.cached_tokens = admission.cached_tokens
             record.admitted, record.full_rings = True, set()
             return [Wake(record)]
         effects = self.placements.withdraw(placement)

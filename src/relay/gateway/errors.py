@@ -1,9 +1,10 @@
-"""Every way in which the gateway tells a client no, in the shape of OpenAI's error object."""
+"""Every way in which the gateway tells a client no, as OpenAI's error object or as Anthropic's."""
 
 from collections.abc import Mapping
 
 import msgspec
 from starlette.responses import Response
+from starlette.types import Receive, Scope, Send
 
 from relay.gateway.interface import Problem, Reason
 
@@ -16,6 +17,15 @@ _TYPES = {
     429: "rate_limit_error",
     500: "server_error",
     503: "server_error",
+}
+_ANTHROPIC_TYPES = {
+    401: "authentication_error",
+    403: "permission_error",
+    404: "not_found_error",
+    413: "request_too_large",
+    429: "rate_limit_error",
+    500: "api_error",
+    503: "overloaded_error",
 }
 _REASONS = {
     Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
@@ -43,18 +53,45 @@ class ApiError(Exception):
         error = {"message": str(self), "type": kind, "code": self.code, "param": self.param}
         return {"error": {**error, **(extra or {})}}
 
+    def anthropic_body(self, extra: Mapping[str, object] | None = None) -> dict[str, object]:
+        # Anthropic's clients know other words for this.
+        lead = "prompt is too long: " if self.code == "context_length_exceeded" else ""
+        kind = _ANTHROPIC_TYPES.get(self.status, "invalid_request_error")
+        error = {"type": kind, "message": f"{lead}{self}", "code": self.code}
+        return {"type": "error", "error": {**error, **(extra or {})}}
+
     @property
     def headers(self) -> dict[str, str]:
         if self.status == 401:
             return {"WWW-Authenticate": "Bearer"}
         return {"Retry-After": str(RETRY_AFTER_S)} if self.status in (429, 503) else {}
 
-    def response(self, extra: Mapping[str, object] | None = None) -> Response:
-        return Response(msgspec.json.encode(self.body(extra)), self.status, self.headers, "application/json")
+    def response(self) -> Response:
+        return _Refusal(self)
+
+
+class _Refusal(Response):
+    """It takes its shape from the request's path, so that whoever refuses need not know the dialect."""
+
+    def __init__(self, error: ApiError) -> None:
+        super().__init__(msgspec.json.encode(error.body()), error.status, error.headers, "application/json")
+        self._anthropic_body = msgspec.json.encode(error.anthropic_body())
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["path"].startswith("/v1/messages"):
+            self.body = self._anthropic_body
+            self.headers["content-length"] = str(len(self.body))
+        await super().__call__(scope, receive, send)
 
 
 def bad_field(field: str, problem: str, code: str = "invalid_value") -> ApiError:
     return ApiError(400, code, f"{field}: {problem}", field)
+
+
+def context_exceeded(field: str, context: int, prompt_tokens: int | str, advice: str = "") -> ApiError:
+    # Clients know these words of OpenAI's, and shorten the conversation when they see them.
+    problem = f"This model's maximum context length is {context} tokens, and the prompt has {prompt_tokens}."
+    return bad_field(field, f"{problem} {advice}".strip(), "context_length_exceeded")
 
 
 def error_for(reason: Reason) -> ApiError:

@@ -51,6 +51,10 @@ class PlacementCounts(NamedTuple):
 
 
 class Stream(Protocol):
+    @property
+    def cached_tokens(self) -> int:
+        """How many of its tokens the first ring to admit it found in the prefix cache."""
+
     async def read(self, wait_s: float) -> Progress:
         """All that was committed since the last read; empty after `wait_s` of nothing.
 

@@ -34,6 +34,7 @@ class Record:
     logprobs: list[Logprobs] = field(default_factory=list)  # These two, until the reader takes them.
     trace: list[TraceEvent] = field(default_factory=list)
     admitted: bool = False  # Once it has been, it may stall but is never refused.
+    cached_tokens: int = 0  # As it was first admitted.
     failure: Reason | None = None
     ring: int | None = None  # Where it is, or last was.
     placements: list[Placement] = field(default_factory=list)  # The older first.

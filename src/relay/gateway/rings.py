@@ -65,6 +65,10 @@ class Reader:
         self._rings, self._record = rings, record
         self._read = len(record.tokens)
 
+    @property
+    def cached_tokens(self) -> int:
+        return self._record.cached_tokens
+
     async def read(self, wait_s: float) -> Progress:
         record = self._record
         if self._read == len(record.tokens) and not record.failure:

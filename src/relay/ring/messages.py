@@ -205,6 +205,7 @@ class Admission(Struct, frozen=True, tag=True):
 
     ticket: Id
     outcome: Literal["admitted", "full", "stale", "too_large", "spoiled", "too_costly"]
+    cached_tokens: Count = 0  # Of its text, in the first stage's prefix cache.
 
 
 class TraceEvent(Struct, frozen=True):

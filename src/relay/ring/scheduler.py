@@ -94,9 +94,10 @@ class Scheduler:
         sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
         if pages_for(sequence.total) > self.kv.capacity_pages:
             return Admission(submit.ticket, "too_large")
+        cached_rows = self.tally.cached_rows
         if self.preempted.bars(submit.job.tenant) or not self._start(sequence, now_s):
             return Admission(submit.ticket, "full")
-        return Admission(submit.ticket, "admitted")
+        return Admission(submit.ticket, "admitted", cached_tokens=self.tally.cached_rows - cached_rows)
 
     def _start(self, sequence: Sequence, now_s: float) -> bool:
         """Give it the next number and its first pages, if it has a right to them."""

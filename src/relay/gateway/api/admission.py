@@ -7,6 +7,9 @@ So each tenant has only a few tokens' worth of jobs unanswered, and the rest que
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.api.order import Order
 from relay.gateway.api.shares import Ledger, Turns
 from relay.gateway.errors import ApiError
@@ -35,6 +38,16 @@ class Admissions:
             or self._prompt_tokens.held(order.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
+
+    def fit(self, order: Order) -> Order:
+        """On small machines a ring's whole KV cache may be shorter than the model's context."""
+        pages = max((plan.capacity_pages for plan in self._cluster.view.plans.values()), default=0)
+        prompt = order.prompts[0]
+        room = pages * PAGE_SLOTS - len(prompt.job.prompt)
+        if not (order.cuts_to_fit and len(order.resumed) < room < prompt.job.max_tokens):
+            return order
+        job, ending = replace(prompt.job, max_tokens=room), replace(prompt.ending, max_tokens=room)
+        return replace(order, prompts=(replace(prompt, job=job, ending=ending),))
 
     @contextmanager
     def counting(self, order: Order) -> Iterator[None]:

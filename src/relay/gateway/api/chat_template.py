@@ -1,45 +1,67 @@
-"""A checkpoint's chat template, rendered as `transformers` renders it.
+"""A chat template, rendered as `transformers` renders it.
 
-A template is a stranger's code, so it runs in a sandbox. It is given no clock: a stream resumed on
-another day must get the same prompt.
+A template is a stranger's code, so it runs in a sandbox. Its clock stands still unless the request sets it:
+a stream resumed on another day must get the same prompt.
 """
 
 import json
 from collections.abc import Mapping, Sequence
-from typing import NoReturn
+from datetime import datetime
+from typing import Any, NoReturn
 
 import jinja2
+from jinja2.ext import Extension
+from jinja2.nodes import Node
+from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
-from relay.gateway.api.bodies import Message, flatten
+from relay.errors import UserError
+from relay.gateway.api.tools.syntax import END_THINK, format_of
 from relay.gateway.errors import bad_field
+
+DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
+
+Turn = dict[str, Any]  # A message, in the form that templates expect.
+
+
+class _GenerationTags(Extension):
+    """`{% generation %}` marks the text that training learns from. It changes nothing of a prompt."""
+
+    tags = {"generation"}  # noqa: RUF012
+
+    def parse(self, parser: Parser) -> list[Node]:
+        next(parser.stream)
+        return parser.parse_statements(("name:endgeneration",), drop_needle=True)
 
 
 class ChatTemplate:
     def __init__(self, source: str, special_tokens: Mapping[str, str]) -> None:
+        self.call_format = format_of(source)
+        self.has_reasoning = END_THINK in source
         sandbox = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
+            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
         )
         sandbox.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
-        self._template = sandbox.from_string(source, {"raise_exception": _refuse, **special_tokens})
-
-    def render(self, messages: Sequence[Message], *, add_generation_prompt: bool) -> str:
-        turns = [_turn(message) for message in messages]
         try:
-            return self._template.render(messages=turns, add_generation_prompt=add_generation_prompt)
-        except jinja2.TemplateError as error:
+            self._template = sandbox.from_string(source, {"raise_exception": _refuse, **special_tokens})
+        except jinja2.TemplateSyntaxError as error:
+            problem = f"Line {error.lineno} of the chat template is wrong: {error}"
+            raise UserError(f"{problem} Give another with --chat-template.") from None
+
+    def render(self, turns: Sequence[Turn], /, **variables: object) -> str:
+        try:
+            now = datetime.fromisoformat(str(variables.get("now", DEFAULT_NOW)))
+        except ValueError:
+            raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
+        try:
+            return self._template.render({**variables, "messages": turns, "strftime_now": now.strftime})
+        except (jinja2.TemplateError, TypeError, ValueError, LookupError, ArithmeticError) as error:
             raise bad_field("messages", f"the model's chat template refuses them: {error}") from None
-
-
-def _turn(message: Message) -> dict[str, str]:
-    role = "system" if message.role == "developer" else message.role
-    named = {"name": message.name} if message.name else {}
-    return {"role": role, "content": flatten(message.content), **named}
 
 
 def _refuse(reason: str) -> NoReturn:
     raise jinja2.TemplateError(reason)
 
 
-def _to_json(value: object, indent: int | None = None) -> str:
-    return json.dumps(value, ensure_ascii=False, indent=indent)
+def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:
+    return json.dumps(value, ensure_ascii=ensure_ascii, **options)

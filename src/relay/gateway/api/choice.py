@@ -1,5 +1,6 @@
 """One of a request's outputs: what a ring is asked for, and what has come of it so far."""
 
+import hashlib
 from collections.abc import Sequence
 from itertools import product
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from relay.backend.interface import Logprobs
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.order import Order, Prompt
 from relay.gateway.api.served import ServedModel
+from relay.gateway.api.tools.parser import Delta, OutputParser, joined
 from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
 
@@ -17,38 +19,72 @@ from relay.ring.messages import TraceEvent
 class Piece(NamedTuple):
     """A choice's latest output."""
 
-    tokens: Sequence[int] = ()
-    text: str = ""
-    offsets: Sequence[int] = ()  # Where in the whole text each token begins.
-    logprobs: Sequence[Logprobs] = ()
-    trace: Sequence[TraceEvent] = ()
+    tokens: Sequence[int]
+    deltas: Sequence[Delta]
+    offsets: Sequence[int]  # Where in the whole text each token begins.
+    logprobs: Sequence[Logprobs]
+    trace: Sequence[TraceEvent]
+
+    @property
+    def text(self) -> str:
+        return "".join(delta.text for delta in self.deltas if delta.kind == "text")
 
 
 class Choice:
-    def __init__(self, index: int, seed: int, prompt: Prompt, spellings: Sequence[bytes]) -> None:
+    def __init__(self, index: int, seed: int, prompt: Prompt, order: Order, model: ServedModel) -> None:
         self.index = index
         self.seed = seed  # A request for one choice with this seed gives the same output.
         self.job = replace(prompt.job, sampling=replace(prompt.job.sampling, seed=seed % 2**64))
+        spellings = model.plain_spellings if order.wording.skip_special_tokens else model.spellings
         self.output = Detokenizer(spellings, prompt.ending)
+        self.cached_tokens = self.reasoning_tokens = 0
+        self._parser = OutputParser(order.syntax) if order.syntax else None
+        self._call_salt = order.call_salt
+        self._echo_chars = len(prompt.echo)
+        # What goes before its first piece: an echo, or the start of a call that a resumed stream was in.
+        self.lead = [Delta("text", prompt.echo)] if prompt.echo and not order.resumed else []
 
     @property
     def finish_reason(self) -> FinishReason | None:
-        return self.output.finish_reason
+        return self.output.finish_reason or ("stop" if self._parser and self._parser.is_done else None)
+
+    @property
+    def calls(self) -> int:
+        """How many it has begun."""
+        return self._parser.calls if self._parser else 0
+
+    def call_id(self, call: int) -> str:
+        """A function of the request, so that a resumed stream names its calls as the broken one did."""
+        return hashlib.sha256(b"%b/%d/%d" % (self._call_salt, self.job.sampling.seed, call)).hexdigest()[:24]
 
     def take(self, progress: Progress) -> Piece:
         """What these tokens add. Any past the choice's end are dropped."""
         offsets: list[int] = []
-        text = ""
+        deltas, self.lead = self.lead, []
         for token in progress.tokens:
             if self.finish_reason is not None:
                 break
-            offsets.append(self.output.decoded_chars)
-            text += self.output.take_one(token)
+            offsets.append(self._echo_chars + self.output.decoded_chars)
+            deltas += self._parse(self.output.take_one(token))
         taken = len(offsets)
-        return Piece(progress.tokens[:taken], text, offsets, progress.logprobs[:taken], progress.trace)
+        return Piece(
+            progress.tokens[:taken], joined(deltas), offsets, progress.logprobs[:taken], progress.trace
+        )
+
+    def pass_over(self, resumed: Progress) -> None:
+        """Take tokens that the client has already."""
+        for delta in self.take(resumed).deltas if resumed.tokens else ():
+            self.lead = [*self.lead, delta] if delta.kind in ("call", "arguments") else []
+
+    def _parse(self, text: str) -> list[Delta]:
+        if self._parser is None:
+            return [Delta("text", text)] if text else []
+        was_reasoning = self._parser.is_reasoning
+        deltas = self._parser.feed(text, is_last=self.output.finish_reason is not None)
+        self.reasoning_tokens += was_reasoning or self._parser.is_reasoning
+        return deltas
 
 
 def make_choices(order: Order, model: ServedModel) -> list[Choice]:
-    spellings = model.plain_spellings if order.wording.skip_special_tokens else model.spellings
     pairs = product(order.prompts, order.seeds)
-    return [Choice(index, seed, prompt, spellings) for index, (prompt, seed) in enumerate(pairs)]
+    return [Choice(index, seed, prompt, order, model) for index, (prompt, seed) in enumerate(pairs)]

@@ -25,13 +25,14 @@ class Ending(Struct, frozen=True):
     stop_tokens: frozenset[int] = frozenset()
     stops: tuple[str, ...] = ()
     keep_stop: bool = False
+    min_tokens: int = 0  # Stop strings within these do not count. The ring draws no stop token there.
 
 
 class Detokenizer:
     def __init__(self, spellings: Sequence[bytes], ending: Ending) -> None:
         self.tokens: list[int] = []
         self.decoded_chars = 0
-        self.finish_reason: FinishReason | None = None
+        self.finish_reason: FinishReason | None = None if ending.max_tokens else "length"
         self.stop_string: str | None = None  # That ended it.
         self._spellings = spellings
         self._ending = ending
@@ -59,7 +60,7 @@ class Detokenizer:
             self.finish_reason = "length"
         text = self._decoder.decode(spelling, final=self.finish_reason is not None)
         self.decoded_chars += len(text)
-        if self._ending.stops:
+        if self._ending.stops and len(self.tokens) > self._ending.min_tokens:
             text = self._until_stop(text)
         self._released += text.encode()
         return text

@@ -13,7 +13,7 @@ from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from relay.gateway.api.admission import Admissions
-from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.choice import Choice
 from relay.gateway.api.order import Order
 from relay.gateway.api.outbox import Outbox
 from relay.gateway.api.pacing import paced
@@ -109,16 +109,17 @@ class Exchange(Response):
 
     async def _admit(self, choice: Choice) -> None:
         resumed = self._order.resumed
-        async for part in paced(_in_parts(Progress(resumed, (), ()))):
-            choice.take(part)
+        async for part in paced(_in_parts(Progress(resumed, (), ())), self._order.tenant):
+            choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if choice.finish_reason is None:
-            self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
+            stream = self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
+            choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
     async def _relay(self, choice: Choice, writer: Writer, outbox: Outbox) -> None:
-        if choice.index not in self._streams:  # The tokens that it resumed from were all there is.
-            writer.put(choice, Piece())
+        if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
+            writer.put(choice, choice.take(Progress((), (), ())))
             return
         stream = self._streams[choice.index]
         stopwatch = Stopwatch(self._metrics, len(choice.job.prompt), self._arrived_s)

@@ -20,7 +20,7 @@ WRITE_BYTES = 64 * 2**10  # A reply that holds less than this is not the one tha
 
 class Outbox:
     def __init__(self, send: Send, ledger: Ledger, tenant: str) -> None:
-        self._send, self._ledger, self._tenant = send, ledger, tenant
+        self._send, self._ledger, self.tenant = send, ledger, tenant
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
         self._head: dict[str, object] = {}
@@ -28,14 +28,14 @@ class Outbox:
         self._news = asyncio.Event()
 
     def check_share(self) -> None:
-        if self._held_bytes > WRITE_BYTES and self._ledger.is_over_share(self._tenant, ALL_REPLIES_BYTES):
+        if self._held_bytes > WRITE_BYTES and self._ledger.is_over_share(self.tenant, ALL_REPLIES_BYTES):
             advice = "Stream them and read as they come, or ask for fewer choices or log-probabilities."
             raise ApiError(413, "reply_too_large", f"Your unsent replies have grown too large. {advice}")
 
     def hold(self, size_bytes: int) -> None:
         """Count bytes that are kept elsewhere for this reply."""
         self._held_bytes += size_bytes
-        self._ledger.add(self._tenant, size_bytes)
+        self._ledger.add(self.tenant, size_bytes)
 
     def release(self) -> None:
         self._parts.clear()

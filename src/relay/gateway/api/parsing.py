@@ -5,12 +5,14 @@ import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from relay.backend.grammar import GrammarError
 from relay.backend.interface import Sampling
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, flatten
 from relay.gateway.api.detokenizer import Ending
 from relay.gateway.api.order import Order, Prompt, Wording
 from relay.gateway.api.served import ServedModel
-from relay.gateway.errors import bad_field
+from relay.gateway.api.structured import Constraint
+from relay.gateway.errors import bad_field, context_exceeded
 from relay.ring.messages import Job
 
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.
@@ -18,32 +20,38 @@ DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back anothe
 
 @dataclass(frozen=True, slots=True)
 class Ask:
-    """What the dialects word differently."""
+    """What completions and chat word differently."""
 
     prompts: Sequence[Sequence[int]]
     prompt_field: str
     max_tokens: int | None
     logprobs: int | None
+    constraint: Constraint | None
+    cuts_to_fit: bool = False  # A limit on output that passes the context is lowered, not refused.
 
 
 def make_order(body: GenerationBody, ask: Ask, model: ServedModel, tenant: str | None) -> Order:
     _check(body, ask, model)
+    resumed = tuple(body.resume.token_ids) if body.resume else ()
+    if ask.constraint:
+        _check_grammar(ask.constraint, resumed, model)
     seed = secrets.randbits(DRAWN_SEED_BITS) if body.seed is None else body.seed
     prediction = model.encode(flatten(body.prediction.content))[: model.context] if body.prediction else []
     prompts: list[Prompt] = []
-    for tokens in ask.prompts:
+    for whole in ask.prompts:
+        tokens = _truncated(whole, body, ask, model.context)
+        ending = _ending(body, _token_limit(len(tokens), ask, model.context), model)
         job = Job(
             tenant=body.user if tenant is None else tenant,
-            prompt=tuple(tokens),
-            max_tokens=_token_limit(len(tokens), ask, model.context),
-            sampling=_sampling(body, seed, ask.logprobs),
+            prompt=tokens,
+            max_tokens=ending.max_tokens,
+            sampling=_sampling(body, ask, seed, ending, len(tokens)),
             prediction=tuple(prediction),
             speculate=body.speculation == "on",
             trace=body.trace,
         )
-        prompts.append(Prompt(job, _ending(body, job.max_tokens, model)))
-    resumed = tuple(body.resume.token_ids) if body.resume else ()
-    return Order(tuple(prompts), _seeds(seed, body.n), _wording(body), resumed)
+        prompts.append(Prompt(job, ending))
+    return Order(tuple(prompts), _seeds(seed, body.n), _wording(body), resumed, ask.cuts_to_fit)
 
 
 def _check(body: GenerationBody, ask: Ask, model: ServedModel) -> None:
@@ -71,17 +79,39 @@ def _check(body: GenerationBody, ask: Ask, model: ServedModel) -> None:
         raise bad_field("seed", "is needed to resume; every chunk of the stream carried it")
 
 
+def _check_grammar(constraint: Constraint, resumed: Sequence[int], model: ServedModel) -> None:
+    try:
+        model.grammars.check(constraint.grammar)
+    except GrammarError as error:
+        raise bad_field(constraint.field, f"the output cannot be held to this: {error}") from None
+    try:
+        if resumed:
+            model.grammars.check(constraint.grammar, resumed)
+    except GrammarError as error:
+        raise bad_field("resume", f"it does not follow {constraint.field}: {error}") from None
+
+
+def _truncated(prompt: Sequence[int], body: GenerationBody, ask: Ask, context: int) -> tuple[int, ...]:
+    """As in vLLM: its last tokens, and with -1 as many as leave room for the output."""
+    if (kept := body.truncate_prompt_tokens) is None:
+        return tuple(prompt)
+    if kept == -1:
+        kept = context - (ask.max_tokens or 1)
+    if not 0 < kept <= context:
+        raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
+    return tuple(prompt[-kept:])
+
+
 def _token_limit(prompt_tokens: int, ask: Ask, context: int) -> int:
     if prompt_tokens == 0:
         raise bad_field(ask.prompt_field, "must hold at least one token")
-    room = context - prompt_tokens
-    # Clients know these words of OpenAI's, and shorten the conversation when they see them.
-    problem = f"This model's maximum context length is {context} tokens, and the prompt has {prompt_tokens}."
-    if room < 1:
-        raise bad_field(ask.prompt_field, problem, "context_length_exceeded")
-    if ask.max_tokens is not None and ask.max_tokens > room:
-        raise bad_field("max_tokens", f"{problem} Ask for at most {room}.", "context_length_exceeded")
-    return ask.max_tokens or room
+    if (room := context - prompt_tokens) < 1:
+        raise context_exceeded(ask.prompt_field, context, prompt_tokens)
+    if ask.max_tokens is None:
+        return room
+    if ask.max_tokens > room and not ask.cuts_to_fit:
+        raise context_exceeded("max_tokens", context, prompt_tokens, f"Ask for at most {room}.")
+    return min(ask.max_tokens, room)
 
 
 def _seeds(seed: int, count: int) -> tuple[int, ...]:
@@ -90,7 +120,7 @@ def _seeds(seed: int, count: int) -> tuple[int, ...]:
     return seed, *(int.from_bytes(digest) % 2**DRAWN_SEED_BITS for digest in digests)
 
 
-def _sampling(body: GenerationBody, seed: int, logprobs: int | None) -> Sampling:
+def _sampling(body: GenerationBody, ask: Ask, seed: int, ending: Ending, prompt_tokens: int) -> Sampling:
     biases = {int(token): bias for token, bias in body.logit_bias.items()}
     return Sampling(
         seed=seed % 2**64,
@@ -102,23 +132,31 @@ def _sampling(body: GenerationBody, seed: int, logprobs: int | None) -> Sampling
         frequency_penalty=body.frequency_penalty,
         repetition_penalty=body.repetition_penalty,
         logit_bias=tuple(sorted(biases.items())),
-        logprobs=logprobs,
+        logprobs=ask.logprobs,
+        grammar=ask.constraint.grammar if ask.constraint else None,
+        stop_tokens=tuple(sorted(ending.stop_tokens)) if body.min_tokens else (),
+        stop_from=prompt_tokens + body.min_tokens if body.min_tokens else 0,
     )
 
 
 def _ending(body: GenerationBody, max_tokens: int, model: ServedModel) -> Ending:
+    if body.min_tokens > max_tokens:
+        raise bad_field("min_tokens", f"is more than the {max_tokens} tokens that the output may have")
     return Ending(
         max_tokens,
         stop_tokens=frozenset(body.stop_token_ids).union(() if body.ignore_eos else model.end_tokens),
         stops=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
         keep_stop=body.include_stop_str_in_output,
+        min_tokens=body.min_tokens,
     )
 
 
 def _wording(body: GenerationBody) -> Wording:
     return Wording(
         stream=body.stream,
-        include_usage=bool(body.stream_options.include_usage),
+        include_usage=body.stream_options.include_usage,
+        continuous_usage=body.stream_options.continuous_usage_stats,
+        tokens_as_ids=body.return_tokens_as_token_ids,
         return_token_ids=body.return_token_ids,
         skip_special_tokens=body.skip_special_tokens,
     )

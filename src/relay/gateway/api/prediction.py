@@ -14,19 +14,21 @@ ANCHOR_TOKENS = 3  # After a difference, this many tokens must agree for the pre
 Places = Mapping[tuple[int, ...], Sequence[int]]
 
 
-async def count_accepted(prediction: Sequence[int], outputs: Iterable[Sequence[int]]) -> int:
+async def count_accepted(
+    prediction: Sequence[int], outputs: Iterable[Sequence[int]], tenant: str = ""
+) -> int:
     """The predicted tokens that appear in an output, each counted once, summed over the outputs."""
     places: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
-    async for place in paced(range(len(prediction))):
+    async for place in paced(range(len(prediction)), tenant):
         places[tuple(prediction[place : place + ANCHOR_TOKENS])].append(place)
-    return sum([len(await _align(prediction, places, output)) for output in outputs])
+    return sum([len(await _align(prediction, places, output, tenant)) for output in outputs])
 
 
-async def _align(prediction: Sequence[int], places: Places, output: Sequence[int]) -> set[int]:
+async def _align(prediction: Sequence[int], places: Places, output: Sequence[int], tenant: str) -> set[int]:
     # In one pass: `difflib` is quadratic or worse on repetitive text, which a client can choose.
     accepted: set[int] = set()
     cursor = 0
-    async for position, token in paced(enumerate(output)):
+    async for position, token in paced(enumerate(output), tenant):
         if cursor == len(prediction) or prediction[cursor] != token:
             candidates = places.get(tuple(output[position : position + ANCHOR_TOKENS]))
             if not candidates:

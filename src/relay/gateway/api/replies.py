@@ -23,12 +23,18 @@ def event(data: Json) -> bytes:
     return b"data: %b\n\n" % encode(data)
 
 
+def named_event(data: Json) -> bytes:
+    return b"event: %b\n%b" % (data["type"].encode(), event(data))
+
+
 class Reply(ABC):
     id_prefix: ClassVar[str]
 
     def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
-        self.headers = {"x-request-id": self.id}
+        self.headers = {"x-request-id": self.id, "request-id": self.id}
+        if order.wording.ignored:
+            self.headers["x-relay-ignored"] = ", ".join(order.wording.ignored)
         self._created = int(time.time())
         self._order, self._choices, self._model = order, choices, model
 
@@ -63,7 +69,7 @@ class Reply(ABC):
         """What an error carries, so that its stream can be resumed."""
         prefixes = [
             msgspec.Raw(encode({"text": choice.output.text, "token_ids": choice.output.tokens}))
-            async for choice in paced(self._choices)
+            async for choice in paced(self._choices, self._order.tenant)
         ]
         fields: Json = {"committed": prefixes[0], "seed": self._order.seeds[0]}
         fields["system_fingerprint"] = self._model.system_fingerprint
@@ -73,6 +79,15 @@ class Reply(ABC):
                 for choice in self._choices
             ]
         return fields
+
+    @property
+    def _cached_tokens(self) -> int:
+        """Of the prompts. Each counts once, as its first choice found it."""
+        return sum(choice.cached_tokens for choice in self._choices[:: len(self._order.seeds)])
+
+    @property
+    def _reasoning_tokens(self) -> int:
+        return sum(choice.reasoning_tokens for choice in self._choices)
 
     @property
     def _output_tokens(self) -> int:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
 from fastapi import APIRouter, Request, Response
@@ -10,7 +11,7 @@ from fastapi.responses import JSONResponse
 from relay.gateway.api.admission import Admissions
 from relay.gateway.api.bodies import Body
 from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects import chat, completions, tokens
+from relay.gateway.api.dialects import chat, completions, infill, messages, response_events, responses, tokens
 from relay.gateway.api.exchange import Exchange
 from relay.gateway.api.intake import Intake
 from relay.gateway.api.order import Answer, Order
@@ -35,6 +36,11 @@ ROUTES = {
         completions.CompletionBody, completions.order_completion, completions.CompletionReply
     ),
     "/v1/chat/completions": Route(chat.ChatBody, chat.order_chat, chat.ChatReply),
+    "/v1/responses": Route(responses.ResponsesBody, responses.order_response, response_events.ResponseReply),
+    "/v1/responses/input_tokens": Route(responses.InputTokensBody, responses.count_input_tokens),
+    "/v1/messages": Route(messages.MessagesBody, messages.order_message, messages.MessageReply),
+    "/v1/messages/count_tokens": Route(messages.CountTokensBody, messages.count_tokens),
+    "/infill": Route(infill.InfillBody, infill.order_infill, infill.InfillReply),
     "/tokenize": Route(tokens.TokenizeBody, tokens.tokenize),
     "/detokenize": Route(tokens.DetokenizeBody, tokens.detokenize),
 }
@@ -61,7 +67,9 @@ class Api:
         return router
 
     async def models(self) -> Response:
-        return JSONResponse({"object": "list", "data": [self._card(name) for name in self._model.names]})
+        cards = [self._card(name) for name in self._model.names]
+        paging = {"has_more": False, "first_id": cards[0]["id"], "last_id": cards[-1]["id"]}
+        return JSONResponse({"object": "list", "data": cards, **paging})
 
     async def model(self, name: str) -> Response:
         self._model.check_name(name)
@@ -69,7 +77,14 @@ class Api:
 
     def _card(self, name: str) -> Json:
         card = {"id": name, "object": "model", "created": self._started, "owned_by": "relay"}
-        return card | {"max_model_len": self._model.context}
+        created_at = datetime.fromtimestamp(self._started, UTC).isoformat()
+        for_anthropic = {
+            "type": "model",
+            "display_name": name,
+            "created_at": created_at,
+            "lifecycle": "active",
+        }
+        return card | for_anthropic | {"max_model_len": self._model.context}
 
     def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
         async def handle(request: Request) -> Response:
@@ -79,6 +94,7 @@ class Api:
                 return HeldAnswer(order.json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
             assert route.reply is not None
             self._admissions.check_share(order)
+            order = self._admissions.fit(order)
             choices = make_choices(order, self._model)
             reply = route.reply(order, choices, self._model)
             return Exchange(order, choices, reply, self._admissions, self._metrics, arrived_s)

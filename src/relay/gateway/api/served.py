@@ -3,18 +3,17 @@
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from relay.backend.grammar import grammars_of
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
-from relay.gateway.api.bodies import Message
 from relay.gateway.api.chat_template import ChatTemplate
-from relay.gateway.errors import ApiError, bad_field
+from relay.gateway.api.special_tokens import SpecialTokens
+from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK
+from relay.gateway.errors import ApiError, bad_field, context_exceeded
 from relay.model.checkpoint import Checkpoint
 from relay.model.spelling import spell_tokens
 
-# The marks before the prefix, the suffix and the middle: Qwen's, then StarCoder's.
-_FILL_IN_MARKS = (
-    ("<|fim_prefix|>", "<|fim_suffix|>", "<|fim_middle|>"),
-    ("<fim_prefix>", "<fim_suffix>", "<fim_middle>"),
-)
+MIN_TOKENIZED_LIMIT = 2**16
+COUNTED_CHARS = 2**14
 
 
 class ServedModel:
@@ -27,13 +26,14 @@ class ServedModel:
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
         self.spellings = spell_tokens(self._tokenizer, checkpoint.config.vocabulary)
-        added = self._tokenizer.get_added_tokens_decoder()
-        self.plain_spellings = [
-            b"" if token in added and added[token].special else spelling
-            for token, spelling in enumerate(self.spellings)
-        ]
+        specials = SpecialTokens(self._tokenizer)
+        self.disarm = specials.disarm
+        # The parser needs its tags, even where a tokenizer counts them special.
+        hidden = specials.ids - set(map(self.token_named, (THINK, END_THINK, CALL, END_CALL)))
+        self.plain_spellings = [b"" if token in hidden else each for token, each in enumerate(self.spellings)]
+        self.grammars = grammars_of(checkpoint)
         source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
-        self._chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
+        self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
         self.fingerprint = gateway_fingerprint(checkpoint, source)
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
@@ -46,21 +46,20 @@ class ServedModel:
             raise bad_field(field, f"token ids must be below {len(self.spellings)}")
 
     def encode(self, text: str, *, add_special_tokens: bool = False) -> list[int]:
-        # Unlike `encode`, the batch form lets go of the interpreter's lock.
+        self._check_length(text)
         (encoding,) = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)
         return list(encoding.ids)
+
+    def _check_length(self, text: str) -> None:
+        """Count a long text's tokens a part at a time. All at once, they could take hundreds of megabytes."""
+        most, count = max(2 * self.context, MIN_TOKENIZED_LIMIT), 0
+        for start in range(0, len(text) if len(text.encode()) > most else 0, COUNTED_CHARS):
+            (encoding,) = self._tokenizer.encode_batch_fast([text[start : start + COUNTED_CHARS]])
+            if (count := count + len(encoding)) > most:
+                raise context_exceeded("prompt", self.context, f"over {most}")
 
     def decode(self, tokens: Sequence[int]) -> str:
         return str(self._tokenizer.decode(tokens, skip_special_tokens=False))
 
-    def encode_chat(self, messages: Sequence[Message], *, add_generation_prompt: bool) -> list[int]:
-        if self._chat_template is None:
-            raise bad_field("messages", f"'{self.name}' has no chat template; use /v1/completions")
-        return self.encode(self._chat_template.render(messages, add_generation_prompt=add_generation_prompt))
-
-    def fill_in(self, prefix: str, suffix: str) -> str:
-        """The prompt that asks for what lies between the two."""
-        for marks in _FILL_IN_MARKS:
-            if all(self._tokenizer.token_to_id(mark) is not None for mark in marks):
-                return f"{marks[0]}{prefix}{marks[1]}{suffix}{marks[2]}"
-        raise bad_field("suffix", f"'{self.name}' has no fill-in tokens", "unsupported_parameter")
+    def token_named(self, text: str) -> int | None:
+        return self._tokenizer.token_to_id(text)

@@ -65,7 +65,7 @@ class WholeWriter:
 
     async def _respond(self, status: int, headers: Mapping[str, str], parts: Iterable[bytes]) -> None:
         length = 0
-        async for part in paced(parts):
+        async for part in paced(parts, self._outbox.tenant):
             self._outbox.put(part)
             length += len(part)
         content = {"content-type": "application/json", "content-length": str(length)}

@@ -77,6 +77,45 @@ def _tiny_chunks() -> list[bytes]:
     return [head("POST /tokenize", "Transfer-Encoding: chunked") + b"1\r\n \r\n" * 200_000]
 
 
+def _costly_schemas() -> list[bytes]:
+    """Too costly to compile, each in its own way."""
+    nested: dict[str, object] = {"type": "integer"}
+    for _ in range(60):
+        nested = {"anyOf": [{"type": "array", "items": nested}, {"type": "null"}]}
+    crossed = [{"anyOf": [{"required": [f"a{i}"]}, {"required": [f"b{i}"]}]} for i in range(40)]
+    schemas = [
+        nested,
+        {"allOf": crossed},
+        {"type": "array", "minItems": 10**7},
+        {"type": "string", "pattern": "^(a|b)*a(a|b){900}$", "minLength": 5000},
+    ]
+    return [post(prompt="a", max_tokens=200, guided_json=schema) for schema in schemas]
+
+
+def _costly_grammars() -> list[bytes]:
+    """Cheap to compile and dear to follow, and all different, so that no stage has seen one before."""
+    ambiguous = 'start: s\ns: s s | s s s | /[a-z ]/ | "%d"'
+    return [
+        post(prompt="a", n=8, max_tokens=2000, min_tokens=1999, grammar=ambiguous % i) for i in range(400)
+    ]
+
+
+def _many_tools() -> list[bytes]:
+    def tools(seed: int, count: int) -> list[object]:
+        parameters = {"properties": {f"p{seed}": {"type": "string", "maxLength": 200 + seed}}}
+        return [{"function": {"name": f"f{i}", "parameters": parameters}} for i in range(count)]
+
+    forced: dict[str, Any] = {"messages": HELLO, "tool_choice": "required", "max_tokens": 100}
+    return [post(CHAT, tools=tools(seed, 512 if seed % 2 else 60), **forced) for seed in range(200)]
+
+
+def _nested_kwargs() -> list[bytes]:
+    deep: object = "<|endoftext|>"
+    for _ in range(150):
+        deep = [deep]
+    return [post(CHAT, messages=HELLO, max_tokens=1, chat_template_kwargs={"a": [deep] * 3000})]
+
+
 ATTACKS = {
     "none": Attack(0, lambda: [b""]),
     "stop-strings": Attack(1, _stop_strings),
@@ -95,6 +134,10 @@ ATTACKS = {
     "fresh-prompts": Attack(200, lambda: [post(prompt=_noise(seed), max_tokens=1) for seed in range(400)]),
     "long-resumes": Attack(100, _long_resumes),
     "many-messages": Attack(30, lambda: [post(CHAT, messages=HELLO * 30_000)]),
+    "template-kwargs": Attack(30, _nested_kwargs),
+    "costly-schemas": Attack(40, _costly_schemas),
+    "costly-grammars": Attack(16, _costly_grammars),
+    "many-tools": Attack(40, _many_tools),
     "tiny-requests": Attack(1000, lambda: [post(prompt="a", max_tokens=1)]),
     "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close")]),
 }

@@ -1,32 +1,132 @@
-"""OpenAI's `/v1/chat/completions`, with vLLM's fields."""
+"""OpenAI's `/v1/chat/completions`, with vLLM's fields. Responses and Messages are turned into this."""
 
+import hashlib
 from collections.abc import Mapping, Sequence
+from typing import Annotated, Literal
 
-from relay.gateway.api.bodies import GenerationBody, LogprobCount, Messages, TokenLimit
+from msgspec.structs import replace
+from pydantic import Field
+
+from relay.gateway.api.bodies import (
+    Body,
+    Conversation,
+    Function,
+    GenerationBody,
+    LogprobCount,
+    TokenLimit,
+    flatten,
+)
 from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.conversation import Rendered, render
 from relay.gateway.api.dialects.chunks import ChunkedReply
 from relay.gateway.api.order import Order
 from relay.gateway.api.parsing import Ask, make_order
-from relay.gateway.api.replies import Json
+from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served import ServedModel
+from relay.gateway.api.structured import Constraint, constraint_of
+from relay.gateway.api.tools import grammars, schemas
+from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.errors import bad_field
 
 
-class ChatBody(GenerationBody):
-    messages: Messages
+class ToolReference(Body):
+    name: str
+
+
+class NamedTool(Body):
+    type: Literal["function"]
+    function: ToolReference
+
+
+class ToolSubset(Body):
+    mode: Literal["auto", "required"]
+    tools: list[NamedTool]
+
+
+class AllowedTools(Body):
+    type: Literal["allowed_tools"]
+    allowed_tools: ToolSubset
+
+
+class ChatBody(Conversation, GenerationBody):
     max_completion_tokens: TokenLimit | None = None
     logprobs: bool = False
     top_logprobs: LogprobCount = 0
-    add_generation_prompt: bool = True
+    tool_choice: (
+        Literal["none", "auto", "required"] | Annotated[NamedTool | AllowedTools, Field(discriminator="type")]
+    ) = "auto"
+    parallel_tool_calls: bool = True
+    include_reasoning: bool = True
 
 
 def order_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Order:
     if body.top_logprobs and not body.logprobs:
         raise bad_field("top_logprobs", "needs logprobs to be true")
-    prompt = model.encode_chat(body.messages, add_generation_prompt=body.add_generation_prompt)
-    max_tokens = body.max_completion_tokens or body.max_tokens
-    logprobs = body.top_logprobs if body.logprobs else None
-    return make_order(body, Ask([prompt], "messages", max_tokens, logprobs), model, tenant)
+    model.check_name(body.model)
+    tools, rendered = _callable(body), render(body, model)
+    ask = Ask(
+        [rendered.tokens],
+        "messages",
+        max_tokens=body.max_completion_tokens or body.max_tokens,
+        logprobs=body.top_logprobs if body.logprobs else None,
+        constraint=_constraint(body, tools, rendered),
+        cuts_to_fit=True,
+    )
+    order = make_order(body, ask, model, tenant)
+    last = body.messages[-1]
+    echo = flatten(last.content) if body.echo and last.role == "assistant" else ""
+    return replace(
+        order.worded(include_reasoning=body.include_reasoning),
+        prompts=(replace(order.prompts[0], echo=echo),),
+        syntax=_syntax(body, tools, rendered),
+        call_salt=hashlib.sha256(encode(rendered.tokens)).digest(),
+    )
+
+
+def _callable(body: ChatBody) -> list[Function]:
+    """The tools that `tool_choice` lets the model call. It sees them all, so its prompt stays cached."""
+    tools = {tool.function.name: tool.function for tool in body.tools}
+    match body.tool_choice:
+        case NamedTool(function=named):
+            names = [named.name]
+        case AllowedTools(allowed_tools=subset):
+            names = [tool.function.name for tool in subset.tools]
+        case mode:
+            names = [] if mode == "none" else [*tools]
+    if unknown := set(names) - tools.keys():
+        raise bad_field("tool_choice", f"'{min(unknown)}' is not among the tools")
+    if _must_call(body) and not names:
+        raise bad_field("tool_choice", "asks for a call, but there is no tool")
+    return [tools[name] for name in dict.fromkeys(names)]
+
+
+def _must_call(body: ChatBody) -> bool:
+    if isinstance(body.tool_choice, AllowedTools):
+        return body.tool_choice.allowed_tools.mode == "required"
+    return body.tool_choice not in ("none", "auto")
+
+
+def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Constraint | None:
+    form, answer = rendered.call_format, constraint_of(body)
+    if tools and (answer or _must_call(body)):
+        one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
+        instead = answer.grammar if answer and not _must_call(body) else None
+        grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
+        answer = Constraint(answer.field if answer and instead else "tools", grammar)
+    elif any(tool.strict for tool in tools) or 0 < len(tools) < len({t.function.name for t in body.tools}):
+        answer = Constraint("tools", grammars.optional_calls(form, tools))
+    if answer and body.continue_final_message and flatten(body.messages[-1].content):
+        raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
+    return answer and Constraint(answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning))
+
+
+def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Syntax | None:
+    if not tools and rendered.reasoning == "none":
+        return None
+    is_xml = rendered.call_format is CallFormat.XML
+    types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
+    form = rendered.call_format if tools else None
+    return Syntax(rendered.reasoning, form, types, one_call=not body.parallel_tool_calls)
 
 
 class ChatReply(ChunkedReply):
@@ -34,19 +134,39 @@ class ChatReply(ChunkedReply):
     whole_object = "chat.completion"
     chunk_object = "chat.completion.chunk"
 
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
-        super().__init__(order, choices, model)
-        self._introduced: set[int] = set()  # Clients join the deltas, so a role is sent only once.
+    def first_events(self) -> bytes:
+        if self._order.resumed:  # A client joins a call's deltas by their index, so it needs no repeat.
+            self._choices[0].lead.clear()
+        return b""
 
     def _delta(self, choice: Choice, piece: Piece) -> Json:
-        delta = {"content": piece.text}
-        if choice.index not in self._introduced:
-            self._introduced.add(choice.index)
-            delta["role"] = "assistant"
-        return {"delta": delta}
+        # Clients join the deltas, so a role is sent only once.
+        said: Json = {} if choice.index in self._begun else {"role": "assistant"}
+        calls: dict[int, Json] = {}
+        for kind, text, call in piece.deltas:
+            if kind == "reasoning":
+                said |= self._reasoning(text)
+            elif kind == "call":
+                calls[call] = {"index": call, **_call(choice, call, text, "")}
+            elif kind == "arguments":
+                calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text
+        if calls:
+            said["tool_calls"] = [*calls.values()]
+        if (text := piece.text) or not (calls or "reasoning" in said):
+            said["content"] = text
+        return {"delta": said}
 
     def _message(self, choice: Choice) -> Json:
-        return {"message": {"role": "assistant", "content": self._kept_text[choice.index].decode()}}
+        blocks = self._kept[choice.index]
+        said: Json = {"role": "assistant", "content": blocks.joined("text"), "refusal": None}
+        if calls := [_call(choice, block.call, block.name, block.content) for block in blocks.of("call")]:
+            said |= {"content": said["content"] or None, "tool_calls": calls}
+        return {"message": said | self._reasoning(blocks.joined("reasoning"))}
+
+    def _reasoning(self, text: str) -> Json:
+        """Under both of the names that clients look for."""
+        is_wanted = text and self._order.wording.include_reasoning
+        return {"reasoning": text, "reasoning_content": text} if is_wanted else {}
 
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]:
         content = [
@@ -58,3 +178,8 @@ class ChatReply(ChunkedReply):
 
     def _entry(self, token: int, logprob: float) -> Json:
         return {"token": self._label(token), "logprob": logprob, "bytes": list(self._model.spellings[token])}
+
+
+def _call(choice: Choice, call: int, name: str, arguments: str) -> Json:
+    function = {"name": name, "arguments": arguments}
+    return {"id": f"call_{choice.call_id(call)}", "type": "function", "function": function}

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import ClassVar
 
+from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.order import Order
 from relay.gateway.api.prediction import count_accepted
@@ -44,7 +45,8 @@ class ChunkedReply(Reply):
         }
         self._kept_logprobs: dict[int, dict[str, _GrowingList]] = defaultdict(dict)
         self._kept_traces: dict[int, _GrowingList] = defaultdict(_GrowingList)
-        self._kept_text: dict[int, bytearray] = defaultdict(bytearray)
+        self._kept = [Blocks() for _ in choices]
+        self._begun: set[int] = set()  # The choices that have had a chunk.
         self._accepted_predictions = 0
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
@@ -52,15 +54,19 @@ class ChunkedReply(Reply):
         fields["logprobs"] = None if choice.job.sampling.logprobs is None else self._logprobs(choice, piece)
         if choice.job.trace:
             fields["trace"] = piece.trace
-        return event({**self._heading, "choices": [fields]})
+        chunk = {**self._heading, "choices": [fields]}
+        if self._order.wording.continuous_usage:
+            chunk["usage"] = self._usage()
+        self._begun.add(choice.index)
+        return event(chunk)
 
     def last_events(self) -> bytes:
         usage = {**self._heading, "choices": [], "usage": self._usage()}
         return (event(usage) if self._order.wording.include_usage else b"") + b"data: [DONE]\n\n"
 
     def keep(self, choice: Choice, piece: Piece) -> int:
-        self._kept_text[choice.index] += piece.text.encode()
-        kept_bytes = len(piece.text) + self._kept_traces[choice.index].extend(piece.trace)
+        kept_bytes = self._kept[choice.index].extend(piece.deltas)
+        kept_bytes += self._kept_traces[choice.index].extend(piece.trace)
         if choice.job.sampling.logprobs is not None:
             columns = self._kept_logprobs[choice.index]
             for name, items in self._logprobs(choice, piece).items():
@@ -82,12 +88,18 @@ class ChunkedReply(Reply):
     async def settle(self) -> None:
         outputs = (choice.output.tokens for choice in self._choices)
         if prediction := self._choices[0].job.prediction:
-            self._accepted_predictions = await count_accepted(prediction, outputs)
+            self._accepted_predictions = await count_accepted(prediction, outputs, self._order.tenant)
 
     def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
+        if choice.finish_reason == "stop" and choice.calls:
+            fields["finish_reason"] = "tool_calls"
+        if choice.output.stop_string is not None:
+            fields["stop_reason"] = choice.output.stop_string
         if self._order.wording.return_token_ids:
             fields["token_ids"] = tokens
+            if choice.index not in self._begun:
+                fields["prompt_token_ids"] = choice.job.prompt
         if len(self._order.seeds) > 1:
             fields["seed"] = choice.seed
         return fields
@@ -98,15 +110,19 @@ class ChunkedReply(Reply):
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,
             "total_tokens": prompt_tokens + completion_tokens,
+            "prompt_tokens_details": {"cached_tokens": self._cached_tokens},
         }
+        details = {"reasoning_tokens": self._reasoning_tokens} if self._reasoning_tokens else {}
         if predicted := len(self._choices[0].job.prediction) * len(self._choices):
-            usage["completion_tokens_details"] = {
+            details |= {
                 "accepted_prediction_tokens": self._accepted_predictions,
                 "rejected_prediction_tokens": predicted - self._accepted_predictions,
             }
-        return usage
+        return (usage | {"completion_tokens_details": details}) if details else usage
 
     def _label(self, token: int) -> str:
+        if self._order.wording.tokens_as_ids:
+            return f"token_id:{token}"
         # Escaped, not replaced, so that two fragments of characters do not get one label.
         return self._model.spellings[token].decode(errors="backslashreplace")
 

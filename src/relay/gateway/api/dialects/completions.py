@@ -3,15 +3,18 @@
 from collections.abc import Mapping, Sequence
 from typing import Annotated, cast
 
+from msgspec.structs import replace
 from pydantic import Field
 
-from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, LogprobCount, TokenIds, TokenLimit
+from relay.gateway.api import fill_in
+from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, LogprobCount, TokenIds
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.chunks import ChunkedReply
 from relay.gateway.api.order import Order
 from relay.gateway.api.parsing import Ask, make_order
 from relay.gateway.api.replies import Json
 from relay.gateway.api.served import ServedModel
+from relay.gateway.api.structured import constraint_of
 from relay.gateway.errors import bad_field
 
 
@@ -22,26 +25,43 @@ class CompletionBody(GenerationBody):
         | Annotated[list[str], Field(max_length=MAX_CHOICES)]
         | Annotated[list[TokenIds], Field(max_length=MAX_CHOICES)]
     )
-    suffix: str = ""
-    max_tokens: TokenLimit = 16
+    suffix: str | None = None
+    max_tokens: Annotated[int, Field(ge=0)] = 16
     logprobs: LogprobCount | None = None
     add_special_tokens: bool = True
 
 
 def order_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> Order:
+    if body.max_tokens == 0 and not body.echo:
+        raise bad_field("max_tokens", "must be at least 1, unless the prompt is echoed")
+    if body.echo and body.logprobs is not None:
+        raise bad_field("echo", "Relay has no log-probabilities for prompts", "unsupported_parameter")
     is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
-    return make_order(body, Ask(encoded, "prompt", body.max_tokens, body.logprobs), model, tenant)
+    ask = Ask(encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body))
+    order = make_order(body, ask, model, tenant)
+    if not body.echo:
+        return order
+    is_as_sent = body.truncate_prompt_tokens is None
+    echoing = (
+        replace(each, echo=sent if is_as_sent and isinstance(sent, str) else model.decode(each.job.prompt))
+        for sent, each in zip(prompts, order.prompts, strict=True)
+    )
+    return replace(order, prompts=tuple(echoing))
 
 
 def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> Sequence[int]:
-    if isinstance(prompt, str):
-        text = model.fill_in(prompt, body.suffix) if body.suffix else prompt
-        return model.encode(text, add_special_tokens=body.add_special_tokens)
-    if body.suffix:
-        raise bad_field("suffix", "needs the prompt as text, not as token ids")
-    return prompt
+    # An empty suffix is the end of a file. Only a model that cannot fill in takes it for none.
+    if body.suffix or (body.suffix is not None and isinstance(prompt, str) and fill_in.marks_of(model)):
+        if not isinstance(prompt, str):
+            raise bad_field("suffix", "needs the prompt as text, not as token ids")
+        prompt = fill_in.gap(fill_in.required_marks(model, "suffix"), *model.disarm([prompt, body.suffix]))
+    return (
+        model.encode(prompt, add_special_tokens=body.add_special_tokens)
+        if isinstance(prompt, str)
+        else prompt
+    )
 
 
 class CompletionReply(ChunkedReply):
@@ -52,7 +72,7 @@ class CompletionReply(ChunkedReply):
         return {"text": piece.text}
 
     def _message(self, choice: Choice) -> Json:
-        return {"text": self._kept_text[choice.index].decode()}
+        return {"text": self._kept[choice.index].joined("text")}
 
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]:
         return {

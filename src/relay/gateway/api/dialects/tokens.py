@@ -1,17 +1,21 @@
 """vLLM's `/tokenize` and `/detokenize`."""
 
-from relay.gateway.api.bodies import Messages, ModelBody, TokenIds
+from typing import Annotated
+
+from pydantic import Field
+
+from relay.gateway.api.bodies import Conversation, Message, ModelBody, TokenIds
+from relay.gateway.api.conversation import render
 from relay.gateway.api.order import Answer
-from relay.gateway.api.replies import encode
+from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import bad_field
 
 
-class TokenizeBody(ModelBody):
+class TokenizeBody(Conversation):
     prompt: str | None = None
-    messages: Messages | None = None
-    add_special_tokens: bool = True
-    add_generation_prompt: bool = True
+    messages: Annotated[list[Message], Field(fail_fast=True)] = []
+    return_token_strs: bool = False
 
 
 class DetokenizeBody(ModelBody):
@@ -20,13 +24,17 @@ class DetokenizeBody(ModelBody):
 
 def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Answer:
     model.check_name(body.model)
-    if body.prompt is not None and body.messages is None:
-        tokens = model.encode(body.prompt, add_special_tokens=body.add_special_tokens)
-    elif body.messages is not None and body.prompt is None:
-        tokens = model.encode_chat(body.messages, add_generation_prompt=body.add_generation_prompt)
-    else:
+    if (body.prompt is None) != bool(body.messages):
         raise bad_field("prompt", "send either this or messages")
-    return Answer(encode({"count": len(tokens), "max_model_len": model.context, "tokens": tokens}))
+    if body.prompt is None:
+        tokens = render(body, model).tokens
+    else:
+        adds = body.add_special_tokens or "add_special_tokens" not in body.model_fields_set
+        tokens = model.encode(body.prompt, add_special_tokens=adds)
+    answer: Json = {"count": len(tokens), "max_model_len": model.context, "tokens": tokens}
+    if body.return_token_strs:
+        answer["token_strs"] = [model.spellings[token].decode(errors="backslashreplace") for token in tokens]
+    return Answer(encode(answer))
 
 
 def detokenize(body: DetokenizeBody, model: ServedModel, _tenant: str | None) -> Answer:

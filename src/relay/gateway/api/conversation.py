@@ -1,0 +1,181 @@
+"""From messages and tools to a prompt, by way of the model's chat template.
+
+Agents send conversations that many templates were not written for: tools, several system messages, two user
+messages in a row. Those are reworded, as little as will do, and never dropped.
+"""
+
+import json
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import groupby
+from typing import NamedTuple
+
+import pydantic_core
+
+from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
+from relay.gateway.api.chat_template import ChatTemplate, Turn
+from relay.gateway.api.served import ServedModel
+from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK, CallFormat, Reasoning
+from relay.gateway.errors import ApiError, bad_field
+
+_CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
+_NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
+_TOOLS_PROMPT = f"""\
+You can call these tools:
+<tools>
+%s
+</tools>
+
+To call one, reply with:
+{CALL}
+{{"name": <the tool's name>, "arguments": <a JSON object>}}
+{END_CALL}"""
+
+
+class Rendered(NamedTuple):
+    tokens: list[int]
+    reasoning: Reasoning
+    call_format: CallFormat
+
+
+def render(chat: Conversation, model: ServedModel) -> Rendered:
+    template = model.chat_template
+    if template is None:
+        problem = (
+            f"'{model.name}' has no chat template; use /v1/completions, or serve it with --chat-template"
+        )
+        raise bad_field("messages", problem)
+    turns = model.disarm([_turn(message) for message in chat.messages])
+    tools = model.disarm([_described(tool.function) for tool in chat.tools])
+    if template.call_format is None:
+        turns, tools = _tools_in_plain_words(turns, tools), []
+    elif template.call_format is CallFormat.BARE_JSON:
+        turns = list(_one_call_a_turn(turns))
+    if chat.continue_final_message:
+        turns[-1]["content"] += _CUT_HERE
+    variables = model.disarm(_variables(chat))
+    text = _fit(template, turns, {**variables, **({"tools": tools} if tools else {})})
+    if chat.continue_final_message:
+        text = _cut(text)
+    tokens = model.encode(text, add_special_tokens=chat.add_special_tokens)
+    may_think = variables.get("enable_thinking", True) and not chat.continue_final_message
+    reasoning = _reasoning(text, may_begin=template.has_reasoning and bool(may_think))
+    return Rendered(tokens, reasoning, template.call_format or CallFormat.TAGGED_JSON)
+
+
+def _variables(chat: Conversation) -> JsonObject:
+    if taken := chat.chat_template_kwargs.keys() & _NOT_FOR_CLIENTS:
+        raise bad_field("chat_template_kwargs", f"'{min(taken)}' is a field of the request itself")
+    if chat.continue_final_message and chat.add_generation_prompt:
+        raise bad_field("continue_final_message", "cannot go with add_generation_prompt")
+    prompts = chat.add_generation_prompt is not False and not chat.continue_final_message
+    effort = chat.reasoning_effort
+    thinking = {"reasoning_effort": effort, "enable_thinking": effort != "none"} if effort else {}
+    return {"add_generation_prompt": prompts, **thinking, **chat.chat_template_kwargs}
+
+
+def _turn(message: Message) -> Turn:
+    thought = message.reasoning_content or message.reasoning
+    extras = {
+        "name": message.name,
+        "tool_call_id": message.tool_call_id,
+        "tool_calls": [_past_call(call) for call in message.tool_calls],
+        "reasoning_content": thought,
+    }
+    role = "system" if message.role == "developer" else message.role
+    return {"role": role, "content": flatten(message.content), **{k: v for k, v in extras.items() if v}}
+
+
+def _past_call(call: ToolCall) -> JsonObject:
+    function = {"name": call.function.name, "arguments": arguments_of(call.function.arguments)}
+    return {"id": call.id, "type": "function", "function": function}
+
+
+def arguments_of(written: str | JsonObject) -> JsonObject:
+    """As far as they can be read. A call that the model botched must not end the conversation."""
+    if isinstance(written, dict):
+        return written
+    with suppress(ValueError):
+        read = pydantic_core.from_json(written, allow_inf_nan=False, allow_partial="trailing-strings")
+        if isinstance(read, dict):
+            return read
+    return {}
+
+
+def _described(tool: Function) -> JsonObject:
+    given = tool.model_dump(include={"name", "description", "parameters"}, exclude_unset=True)
+    return {"type": "function", "function": given}
+
+
+def _tools_in_plain_words(turns: list[Turn], tools: Sequence[JsonObject]) -> list[Turn]:
+    """For a template that knows no tools: tagged JSON, spelled out in ordinary messages."""
+    plain: list[Turn] = []
+    for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
+        if is_result:
+            results = (f"<tool_response>\n{turn['content']}\n</tool_response>" for turn in run)
+            plain.append({"role": "user", "content": "\n".join(results)})
+        else:
+            plain += map(_calls_in_plain_words, run)
+    if not tools:
+        return plain
+    prompt = _TOOLS_PROMPT % "\n".join(json.dumps(tool, ensure_ascii=False) for tool in tools)
+    if plain[0]["role"] == "system":
+        prompt = f"{plain.pop(0)['content']}\n\n{prompt}"
+    return [{"role": "system", "content": prompt}, *plain]
+
+
+def _calls_in_plain_words(turn: Turn) -> Turn:
+    calls = (json.dumps(call["function"], ensure_ascii=False) for call in turn.pop("tool_calls", ()))
+    parts = [turn["content"], *(f"{CALL}\n{call}\n{END_CALL}" for call in calls)]
+    return {**turn, "content": "\n".join(filter(None, parts))}
+
+
+def _one_call_a_turn(turns: list[Turn]) -> Iterator[Turn]:
+    """Llama 3's templates refuse parallel calls. Each is shown as made just before its result."""
+    unanswered: list[JsonObject] = []
+    for turn in turns:
+        if turn["role"] == "tool" and unanswered:
+            call = next(
+                (each for each in unanswered if each["id"] == turn.get("tool_call_id")), unanswered[0]
+            )
+            unanswered.remove(call)
+            yield {"role": "assistant", "content": "", "tool_calls": [call]}
+        if len(turn.get("tool_calls", ())) > 1:
+            unanswered += turn["tool_calls"]
+        else:
+            yield turn
+    yield from ({"role": "assistant", "content": "", "tool_calls": [call]} for call in unanswered)
+
+
+def _fit(template: ChatTemplate, turns: list[Turn], variables: JsonObject) -> str:
+    """If the template refuses, try with a system message only at the start, and then with none."""
+    for system_turns in (None, 1):
+        with suppress(ApiError):
+            reworded = turns if system_turns is None else _alternating(turns, system_turns)
+            return template.render(reworded, **variables)
+    return template.render(_alternating(turns, 0), **variables)
+
+
+def _alternating(turns: list[Turn], system_turns: int) -> list[Turn]:
+    """Neighbours of one role become one turn. A system message that has no place becomes the user's."""
+    merged: list[Turn] = []
+    for turn in turns:
+        is_leading = not merged or (len(merged) == 1 and merged[0]["role"] == "system")
+        role = "user" if turn["role"] == "system" and not (system_turns and is_leading) else turn["role"]
+        if merged and merged[-1]["role"] == role != "tool" and "tool_calls" not in merged[-1]:
+            turn = {**turn, "content": f"{merged.pop()['content']}\n\n{turn['content']}"}
+        merged.append({**turn, "role": role})
+    return merged
+
+
+def _cut(text: str) -> str:
+    kept, found, rest = text.rpartition(_CUT_HERE.strip())
+    if not found:
+        raise bad_field("continue_final_message", "the chat template leaves the final message out")
+    return kept if rest.startswith(" ") else kept.rstrip()
+
+
+def _reasoning(prompt: str, *, may_begin: bool) -> Reasoning:
+    if prompt.rstrip().endswith(THINK):
+        return "open"
+    return "possible" if may_begin and not prompt.rstrip().endswith(END_THINK) else "none"

@@ -1,0 +1,150 @@
+"""llama.cpp's `/infill`, which editors' plug-ins call, as a completion. Its defaults are llama.cpp's."""
+
+import time
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+from msgspec.structs import replace
+from pydantic import Field
+
+from relay.gateway.api import fill_in
+from relay.gateway.api.blocks import Blocks
+from relay.gateway.api.bodies import Body, JsonObject, SamplingBody, Stops
+from relay.gateway.api.choice import Choice, Piece
+from relay.gateway.api.dialects.completions import CompletionBody
+from relay.gateway.api.order import Order
+from relay.gateway.api.parsing import Ask, make_order
+from relay.gateway.api.replies import Json, Reply, encode, event
+from relay.gateway.api.served import ServedModel
+from relay.gateway.api.structured import constraint_of
+from relay.gateway.api.tools.syntax import Syntax
+
+_ANY_SEED = (-1, 2**32 - 1)
+
+
+class ExtraFile(Body):
+    text: str
+    filename: str = "tmp"
+    time: object = None  # llama.vim sends its own note of when it saw the text.
+
+
+class InfillBody(SamplingBody):
+    input_prefix: str
+    input_suffix: str
+    input_extra: Annotated[list[ExtraFile], Field(fail_fast=True)] = []
+    prompt: str = ""  # It follows the prefix.
+    n_predict: Annotated[int, Field(ge=-1)] = -1
+    max_tokens: Annotated[int, Field(ge=0)] | None = None
+    n_indent: Annotated[int, Field(ge=0, le=256)] = 0
+    stop: Stops = []
+    json_schema: JsonObject | None = None
+    grammar: str | None = None
+    return_tokens: bool = False
+    response_fields: list[str] = []  # A reply has them all.
+
+    temperature: Annotated[float, Field(ge=0, le=100)] = 0.8
+    top_k: Annotated[int, Field(ge=-1, lt=2**31)] = 40
+    top_p: Annotated[float, Field(gt=0, le=1)] = 0.95
+    min_p: Annotated[float, Field(ge=0, le=1)] = 0.05
+    repeat_penalty: Annotated[float, Field(ge=0.01, le=100)] | None = None
+
+    # Editors always send these. The order of samplers is fixed, and no output may depend on a clock.
+    samplers: list[str] = []
+    t_max_prompt_ms: float = 0
+    t_max_predict_ms: float = 0
+
+
+def order_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> Order:
+    marks = fill_in.required_marks(model, "input_suffix")
+    files = [fill_in.OtherFile(*model.disarm([file.filename, file.text])) for file in body.input_extra]
+    sides = model.disarm([body.input_prefix + body.prompt, body.input_suffix])
+    text = fill_in.repository(marks, files) + fill_in.gap(marks, *sides)
+    fields = {
+        "prompt": text,
+        "seed": None if body.seed in _ANY_SEED else body.seed,
+        "repetition_penalty": body.repeat_penalty or body.repetition_penalty,
+        "stop": body.stop,
+        "stop_token_ids": [model.token_named(m) for m in (marks.repository, marks.file, marks.padding) if m],
+        "json_schema": body.json_schema,
+        "grammar": body.grammar,
+        "return_token_ids": body.return_tokens or body.stream,
+    }
+    completion = CompletionBody.of(body.given(SamplingBody) | fields)
+    limit = body.max_tokens if body.n_predict == -1 else body.n_predict
+    prompt = model.encode(text, add_special_tokens=True)
+    ask = Ask([prompt], "input_prefix", limit, None, constraint_of(completion), cuts_to_fit=True)
+    order = make_order(completion, ask, model, tenant)
+    ignored = tuple(
+        name for name in ("samplers", "t_max_prompt_ms", "t_max_predict_ms") if getattr(body, name)
+    )
+    syntax = Syntax(min_indent=body.n_indent) if body.n_indent else None
+    return replace(order, syntax=syntax).worded(ignored=ignored)
+
+
+class InfillReply(Reply):
+    id_prefix = "infill-"
+
+    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(order, choices, model)
+        (self._choice,) = choices
+        self._kept = Blocks()
+        self._began_s = time.monotonic()
+        self._first_token_s: float | None = None
+
+    def events(self, choice: Choice, piece: Piece) -> bytes:
+        self._note_time(piece)
+        return event(self._chunk(piece.text, piece.tokens))
+
+    def last_events(self) -> bytes:
+        return event(self._chunk("", ()) | self._summary())
+
+    def keep(self, choice: Choice, piece: Piece) -> int:
+        self._note_time(piece)
+        return self._kept.extend(piece.deltas)
+
+    def whole(self) -> Iterable[bytes]:
+        tokens = self._choice.output.tokens[len(self._order.resumed) :]
+        return [encode(self._chunk(self._kept.joined("text"), tokens) | self._summary())]
+
+    def _note_time(self, piece: Piece) -> None:
+        if piece.tokens and self._first_token_s is None:
+            self._first_token_s = time.monotonic()
+
+    def _chunk(self, content: str, tokens: Sequence[int]) -> Json:
+        return {
+            "index": 0,
+            "content": content,
+            "tokens": tokens if self._order.wording.return_token_ids else (),
+            "stop": False,
+            "tokens_predicted": self._output_tokens,
+            "tokens_evaluated": self._order.prompt_tokens,
+            "seed": self._choice.seed,
+        }
+
+    def _summary(self) -> Json:
+        word, now_s = self._choice.output.stop_string, time.monotonic()
+        first_s = self._first_token_s or now_s
+        is_end_of_text = self._choice.output.finish_reason == "stop"
+        return {
+            "stop": True,
+            "stop_type": "word" if word is not None else "eos" if is_end_of_text else "limit",
+            "stopping_word": word or "",
+            "model": self._model.name,
+            "system_fingerprint": self._model.system_fingerprint,
+            "truncated": False,
+            "tokens_cached": self._cached_tokens,
+            "timings": {
+                "cache_n": self._cached_tokens,
+                **_timing("prompt", self._order.prompt_tokens - self._cached_tokens, first_s - self._began_s),
+                **_timing("predicted", self._output_tokens, now_s - first_s),
+            },
+        }
+
+
+def _timing(phase: str, tokens: int, seconds: float) -> Json:
+    return {
+        f"{phase}_n": tokens,
+        f"{phase}_ms": 1000 * seconds,
+        f"{phase}_per_token_ms": 1000 * seconds / tokens if tokens else 0,
+        f"{phase}_per_second": tokens / seconds if seconds else 0,
+    }

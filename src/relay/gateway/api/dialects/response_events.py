@@ -1,0 +1,151 @@
+"""The reply of OpenAI's `/v1/responses`: a list of items, and the events that build it."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import count
+
+import msgspec
+
+from relay.gateway.api.blocks import Block
+from relay.gateway.api.choice import Choice
+from relay.gateway.api.conversation import arguments_of
+from relay.gateway.api.dialects.block_events import BlockReply
+from relay.gateway.api.dialects.responses import CUSTOM_INPUT
+from relay.gateway.api.order import Order, ToolAlias
+from relay.gateway.api.replies import Json, encode
+from relay.gateway.api.served import ServedModel
+from relay.gateway.errors import ApiError
+
+_ID_PREFIXES = {"reasoning": "rs", "text": "msg", "call": "fc"}
+_PART_TYPES = {"reasoning": "reasoning_text", "text": "output_text"}
+
+
+class ResponseReply(BlockReply):
+    id_prefix = "resp_"
+
+    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(order, choices, model)
+        self._echoed = msgspec.json.decode(order.wording.echoed_fields, type=dict[str, msgspec.Raw])
+        self._numbers = count()
+
+    def first_events(self) -> bytes:
+        return self._encode([{**self._keep_alive(), "type": "response.created"}, self._keep_alive()])
+
+    def last_events(self) -> bytes:
+        return self._encode([{"type": f"response.{self._status}", "response": self._response(self._status)}])
+
+    def error_events(self, error: ApiError, committed: Json) -> bytes:
+        """Both of OpenAI's. Its own client raises at the first, and Codex acts on the second."""
+        details: Json = error.body(committed)
+        brief = {"type": "error", "code": error.code, "message": str(error), "param": error.param, **details}
+        failed = self._response("failed") | {"error": details["error"] | {"code": "server_error"}}
+        return self._encode([brief, {"type": "response.failed", "response": failed}])
+
+    def whole(self) -> Iterable[bytes]:
+        return [encode(self._response(self._status))]
+
+    @property
+    def _status(self) -> str:
+        return "incomplete" if self._choice.finish_reason == "length" else "completed"
+
+    def _encode(self, events: Iterable[Json]) -> bytes:
+        return super()._encode(event | {"sequence_number": next(self._numbers)} for event in events)
+
+    def _keep_alive(self) -> Json:
+        return {"type": "response.in_progress", "response": self._response("in_progress")}
+
+    def _opened(self, block: Block) -> Iterator[Json]:
+        item: Json = self._item(block, "in_progress") | ({} if block.kind == "call" else {"content": []})
+        yield {"type": "response.output_item.added", "output_index": block.index, "item": item}
+        if block.kind != "call":
+            yield self._event(block, "content_part.added", part=_part(block))
+
+    def _grown(self, block: Block, text: str) -> Iterator[Json]:
+        if block.kind != "call":
+            yield self._event(block, f"{_PART_TYPES[block.kind]}.delta", delta=text, **_no_logprobs(block))
+        elif not self._alias(block).is_custom:
+            yield self._event(block, "function_call_arguments.delta", delta=text)
+
+    def _closed(self, block: Block) -> Iterator[Json]:
+        item = self._item(block, self._status)
+        if block.kind != "call":
+            yield self._event(
+                block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **_no_logprobs(block)
+            )
+            yield self._event(block, "content_part.done", part=_part(block))
+        elif self._alias(block).is_custom:  # Its input is inside the JSON, so it is known only now.
+            yield self._event(block, "custom_tool_call_input.delta", delta=item["input"])
+            yield self._event(block, "custom_tool_call_input.done", input=item["input"])
+        else:
+            yield self._event(
+                block, "function_call_arguments.done", name=item["name"], arguments=block.content
+            )
+        yield {"type": "response.output_item.done", "output_index": block.index, "item": item}
+
+    def _event(self, block: Block, kind: str, **fields: object) -> Json:
+        place = {"item_id": self._item_id(block), "output_index": block.index}
+        return {
+            "type": f"response.{kind}",
+            **place,
+            **({} if block.kind == "call" else {"content_index": 0}),
+            **fields,
+        }
+
+    def _item_id(self, block: Block) -> str:
+        return f"{_ID_PREFIXES[block.kind]}_{self.id.removeprefix(self.id_prefix)}{block.index:04x}"
+
+    def _alias(self, block: Block) -> ToolAlias:
+        return self._order.wording.tool_aliases.get(block.name) or ToolAlias(
+            block.name, None, is_custom=False
+        )
+
+    def _item(self, block: Block, unfinished_status: str) -> Json:
+        item = {"id": self._item_id(block), "status": "completed" if block.is_finished else unfinished_status}
+        if block.kind == "text":
+            return item | {"type": "message", "role": "assistant", "content": [_part(block)]}
+        if block.kind == "reasoning":
+            return item | {"type": "reasoning", "summary": [], "content": [_part(block)]}
+        alias = self._alias(block)
+        item |= {"call_id": f"call_{self._choice.call_id(block.call)}", "name": alias.name}
+        item |= {"namespace": alias.namespace} if alias.namespace else {}
+        if alias.is_custom:
+            return item | {
+                "type": "custom_tool_call",
+                "input": str(arguments_of(block.content).get(CUSTOM_INPUT, "")),
+            }
+        return item | {"type": "function_call", "arguments": block.content}
+
+    def _response(self, status: str) -> Json:
+        return {
+            "id": self.id,
+            "object": "response",
+            "created_at": self._created,
+            "model": self._model.name,
+            "status": status,
+            "error": None,
+            "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
+            "output": [
+                self._item(block, status.replace("failed", "incomplete")) for block in self._blocks.all
+            ],
+            "usage": None if status == "in_progress" else self._usage(),
+            "seed": self._choice.seed,
+            "system_fingerprint": self._model.system_fingerprint,
+            **self._echoed,
+        }
+
+    def _usage(self) -> Json:
+        return {
+            "input_tokens": self._order.prompt_tokens,
+            "input_tokens_details": {"cached_tokens": self._cached_tokens, "cache_write_tokens": 0},
+            "output_tokens": self._output_tokens,
+            "output_tokens_details": {"reasoning_tokens": self._reasoning_tokens},
+            "total_tokens": self._order.prompt_tokens + self._output_tokens,
+        }
+
+
+def _part(block: Block) -> Json:
+    annotations: Json = {"annotations": []} if block.kind == "text" else {}
+    return {"type": _PART_TYPES[block.kind], "text": block.content, **annotations, **_no_logprobs(block)}
+
+
+def _no_logprobs(block: Block) -> Json:
+    return {"logprobs": []} if block.kind == "text" else {}

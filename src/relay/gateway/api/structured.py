@@ -1,0 +1,78 @@
+"""Structured output: from the many fields that ask for it to one grammar, which the last stage enforces."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import pydantic_core
+from llguidance.gbnf_to_lark import any_to_lark
+
+from relay.backend.grammar import choice_grammar, json_grammar, regex_grammar
+from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
+from relay.gateway.errors import bad_field
+
+
+class Constraint(NamedTuple):
+    field: str  # To blame if the grammar is bad.
+    grammar: str
+
+
+# The fields of vLLM's older versions and of llama.cpp, each with its name in `structured_outputs`.
+_SYNONYMS = {
+    "guided_json": "json",
+    "guided_regex": "regex",
+    "guided_choice": "choice",
+    "guided_grammar": "grammar",
+    "json_schema": "json",
+    "grammar": "grammar",
+}
+
+
+def constraint_of(body: GenerationBody) -> Constraint | None:
+    asked = [*_in_response_format(body)]
+    if body.structured_outputs:
+        asked += _in_structured_outputs(body.structured_outputs, "structured_outputs")
+    for field, name in _SYNONYMS.items():
+        if (value := getattr(body, field)) not in (None, ""):
+            asked += _in_structured_outputs(StructuredOutputs.of({name: value}), field)
+    if len(asked) > 1:
+        raise bad_field(asked[1].field, "a request may constrain its output in only one way")
+    return asked[0] if asked else None
+
+
+def _in_response_format(body: GenerationBody) -> Iterator[Constraint]:
+    if (form := body.response_format) is None or form.type == "text":
+        return
+    if form.type == "json_schema" and form.json_schema is None:
+        raise bad_field("response_format", "its field 'json_schema' is required")
+    schema = form.json_schema.definition if form.json_schema else form.definition
+    yield Constraint("response_format", json_grammar({"type": "object"} if schema is None else schema))
+
+
+def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[Constraint]:
+    if asked.json_schema is not None:
+        yield Constraint(field, json_grammar(_schema(asked.json_schema, field)))
+    if asked.json_object:
+        yield Constraint(field, json_grammar({"type": "object"}))
+    if asked.regex is not None:
+        yield Constraint(field, regex_grammar(asked.regex))
+    if asked.choice is not None:
+        yield Constraint(field, choice_grammar(asked.choice))
+    if asked.grammar is not None:
+        yield Constraint(field, _lark(asked.grammar, field))
+
+
+def _schema(given: JsonObject | str, field: str) -> JsonObject:
+    try:
+        schema = pydantic_core.from_json(given) if isinstance(given, str) else given
+    except ValueError as error:
+        raise bad_field(field, f"the schema is not JSON: {error}") from None
+    if not isinstance(schema, dict):
+        raise bad_field(field, "the schema must be a JSON object")
+    return schema
+
+
+def _lark(grammar: str, field: str) -> str:
+    try:
+        return any_to_lark(grammar)
+    except Exception as error:  # Its reader of GBNF raises nothing more particular.
+        raise bad_field(field, f"this is neither Lark nor GBNF: {error}") from None

@@ -1,0 +1,254 @@
+"""Parts a model's output into reasoning, text and tool calls, as it streams.
+
+What must always hold: the parts are a function of the text, however it is cut. What looks like the start of
+a call but never names a tool is passed on as text, so that nothing is lost.
+"""
+
+import json
+from functools import partial
+from itertools import groupby
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
+from relay.gateway.api.tools.syntax import (
+    CALL,
+    END_CALL,
+    END_FUNCTION,
+    END_PARAMETER,
+    END_THINK,
+    FUNCTION,
+    PARAMETER,
+    THINK,
+    CallFormat,
+    Syntax,
+)
+
+# A call is `call` with the tool's name, then `arguments` that join into JSON, then `end` if it was finished.
+Kind = Literal["reasoning", "text", "call", "arguments", "end"]
+
+_JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", float: "number"}
+_PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}  # As the templates write past calls.
+_NOT_JSON = object()
+
+
+class Delta(NamedTuple):
+    kind: Kind
+    text: str = ""
+    call: int = 0  # Which of the output's calls it is part of.
+
+
+class OutputParser:
+    def __init__(self, syntax: Syntax) -> None:
+        self.is_done = False  # It wants no more text.
+        self.is_reasoning = False
+        self.calls = 0
+        self._syntax = syntax
+        self._scanner = Scanner()
+        self._deltas: list[Delta] = []
+        self._parse = self._output()
+        next(self._parse)
+
+    def feed(self, text: str, *, is_last: bool = False) -> list[Delta]:
+        for char in text:
+            self._send(char)
+        while is_last and not self.is_done:
+            self._send("")
+        deltas, self._deltas = self._deltas, []
+        return joined(deltas)
+
+    def _send(self, char: str) -> None:
+        try:
+            self._parse.send(char)
+        except StopIteration:
+            self.is_done = True
+
+    def _emit(self, kind: Kind, text: str = "") -> None:
+        self.calls += kind == "call"
+        if text or kind == "end":
+            self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
+
+    def _output(self) -> Step[None]:
+        yield from self._reasoning()
+        if self._syntax.calls is CallFormat.BARE_JSON:
+            yield from self._bare_calls()
+        elif self._syntax.calls is not None:
+            yield from self._tagged_calls()
+        else:
+            yield from self._plain_text()
+
+    def _reasoning(self) -> Step[None]:
+        scanner, reasoning = self._scanner, self._syntax.reasoning
+        if reasoning == "open" or (
+            reasoning == "possible" and (yield from scanner.accept_after_spaces(THINK))
+        ):
+            self.is_reasoning = True
+            yield from scanner.spaces()
+            yield from scanner.until([END_THINK], Trimmed(partial(self._emit, "reasoning")))
+            self.is_reasoning = False
+            yield from scanner.spaces()
+
+    def _plain_text(self) -> Step[None]:
+        text, min_indent = partial(self._emit, "text"), self._syntax.min_indent
+        while (yield from self._scanner.until("\n" if min_indent else "", text)):
+            spaces = "\n" + (yield from self._scanner.spaces())
+            if len(spaces.rpartition("\n")[2]) < min_indent and (yield from self._scanner.peek()):
+                return
+            text(spaces)
+
+    def _tagged_calls(self) -> Step[None]:
+        is_xml = self._syntax.calls is CallFormat.XML
+        marks = [CALL, FUNCTION] if is_xml else [CALL]  # Qwen3-Coder often leaves out the outer tag.
+        text = Trimmed(partial(self._emit, "text"))
+        while mark := (yield from self._scanner.until(marks, text)):
+            unused = yield from (self._xml_call(mark) if is_xml else self._json_call())
+            if unused is not None:
+                text.flush()
+                self._emit("text", mark + unused)
+                continue
+            text = Trimmed(partial(self._emit, "text"))
+            yield from self._scanner.accept_after_spaces(END_CALL)
+            if self._syntax.one_call:
+                return
+            yield from self._scanner.spaces()
+        text.flush()
+
+    def _bare_calls(self) -> Step[None]:
+        yield from self._scanner.accept("<|python_tag|>")
+        while (unused := (yield from self._json_call())) is None:
+            if self._syntax.one_call:
+                return
+            yield from self._scanner.accept_after_spaces(";")
+            yield from self._scanner.spaces()
+        self._emit("text", unused)
+        yield from self._plain_text()
+
+    def _json_call(self) -> Step[str | None]:
+        """If it turns out to be no call, returns the text that it took."""
+        scanner, separator = self._scanner, "{"
+        taken = [(yield from scanner.spaces())]
+        members: dict[str, str] = {}
+        while (yield from scanner.accept(separator)):
+            taken += [separator, (yield from scanner.spaces())]
+            key = _decoded((yield from self._json_text(taken)))
+            if not isinstance(key, str) or not (yield from scanner.accept(":")):
+                return "".join(taken)
+            taken += [":", (yield from scanner.spaces())]
+            key = "arguments" if key == "parameters" else key
+            name = self._tool_named(members.get("name"))
+            if key == "arguments" and name and (yield from scanner.peek()) == "{":
+                yield from self._stream_arguments(name)
+                return None
+            members[key], separator = (yield from self._json_text(taken)), ","
+        if not (name := self._tool_named(members.get("name"))) or not (yield from scanner.accept("}")):
+            return "".join(taken)
+        # The arguments came before the name, or as a string of JSON, or not at all.
+        arguments = _decoded(written := members.get("arguments", "{}"))
+        self._emit("call", name)
+        self._emit("arguments", (arguments or "{}") if isinstance(arguments, str | None) else written)
+        self._emit("end")
+        return None
+
+    def _json_text(self, taken: list[str]) -> Step[str]:
+        chars: list[str] = []
+        yield from self._scanner.json_value(chars.append)
+        taken += [*chars, (yield from self._scanner.spaces())]
+        return "".join(chars)
+
+    def _tool_named(self, written: str | None) -> str | None:
+        """Without tags, only a known name tells a call from a reply that happens to be JSON."""
+        name = _decoded(written or "")
+        is_tagged = self._syntax.calls is not CallFormat.BARE_JSON
+        return name if name and isinstance(name, str) and (is_tagged or name in self._syntax.tools) else None
+
+    def _stream_arguments(self, name: str) -> Step[None]:
+        self._emit("call", name)
+        is_whole = yield from self._scanner.json_value(partial(self._emit, "arguments"))
+        if is_whole or (yield from self._scanner.peek()):
+            self._emit("end")
+        while (yield from self._scanner.accept_after_spaces(",", ":")):  # Members that mean nothing to us.
+            yield from self._scanner.spaces()
+            yield from self._scanner.json_value(_discard)
+        yield from self._scanner.accept_after_spaces("}")
+
+    def _xml_call(self, mark: str) -> Step[str | None]:
+        """If it turns out to be no call, returns the text that it took."""
+        taken = ""
+        if mark == CALL:
+            taken = yield from self._scanner.spaces()
+            if not (yield from self._scanner.accept(FUNCTION)):
+                return taken
+            taken += FUNCTION
+        name, closing = yield from self._xml_name()
+        if closing != ">" or not name.strip():
+            return taken + name + closing
+        self._emit("call", name.strip())
+        yield from self._xml_parameters(self._syntax.tools.get(name.strip(), {}))
+        return None
+
+    def _xml_name(self) -> Step[tuple[str, str]]:
+        chars: list[str] = []
+        closing = yield from self._scanner.until(">\n", chars.append)
+        return "".join(chars), closing or ""
+
+    def _xml_parameters(self, types: dict[str, frozenset[str]]) -> Step[None]:
+        arguments, separator = partial(self._emit, "arguments"), ""
+        arguments("{")
+        while (yield from self._scanner.accept_after_spaces(PARAMETER)):
+            name, _ = yield from self._xml_name()
+            arguments(f'{separator}"{_escaped(name.strip())}": ')
+            if not (yield from self._xml_value(types.get(name.strip(), frozenset({"string"})))):
+                return
+            separator = ", "
+        yield from self._scanner.spaces()
+        if (yield from self._scanner.peek()):
+            yield from self._scanner.accept(END_FUNCTION)
+            arguments("}")
+            self._emit("end")
+
+    def _xml_value(self, types: frozenset[str]) -> Step[bool]:
+        """Returns whether it was whole. A string is passed on as it comes, since it may be a whole file."""
+        arguments, ends = partial(self._emit, "arguments"), [f"\n{END_PARAMETER}", END_PARAMETER]
+        yield from self._scanner.accept("\n")
+        if types == {"string"}:
+            arguments('"')
+            end = yield from self._scanner.until(ends, lambda char: arguments(_escaped(char)))
+            arguments('"' if end else "")
+        else:
+            chars: list[str] = []
+            end = yield from self._scanner.until(ends, chars.append)
+            arguments(_typed("".join(chars), types) if end else "")
+        return end is not None
+
+
+def joined(deltas: list[Delta]) -> list[Delta]:
+    """With neighbours of one kind as one."""
+    if len(deltas) < 2:
+        return deltas
+    runs = groupby(deltas, lambda delta: (delta.kind, delta.call))
+    return [Delta(kind, "".join(delta.text for delta in run), call) for (kind, call), run in runs]
+
+
+def _typed(written: str, types: frozenset[str]) -> str:
+    """An XML parameter as JSON. It stays a string unless it reads as another type that it may have."""
+    text = _PYTHON_WORDS.get(written.strip(), written.strip())
+    value = _decoded(text)
+    found = "null" if value is None else _JSON_TYPES.get(type(value))
+    fits = "string" not in types or found in types or (found == "integer" and "number" in types)
+    return text if fits and value is not _NOT_JSON else f'"{_escaped(written)}"'
+
+
+def _decoded(text: str) -> object:
+    try:
+        return msgspec.json.decode(text)
+    except (msgspec.DecodeError, RecursionError):
+        return _NOT_JSON
+
+
+def _escaped(text: str) -> str:
+    return json.dumps(text, ensure_ascii=False)[1:-1]
+
+
+def _discard(_: str) -> None:
+    pass

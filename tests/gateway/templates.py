@@ -1,0 +1,48 @@
+"""Small chat templates that write tool calls as each family of models does, and a toy that can fill in."""
+
+import json
+import shutil
+from pathlib import Path
+
+from relay.model.checkpoint import TOY
+
+_TURNS = """\
+{%- if tools %}# tools: {{ tools | tojson }}
+{% endif %}
+{%- for message in messages %}# {{ message.role }}:
+{% if message.reasoning_content %}<think>{{ message.reasoning_content }}</think>{% endif %}
+{{- message.content }}
+{%- for call in message.tool_calls %}CALL{% endfor %}<|endoftext|>
+{% endfor %}
+{%- if add_generation_prompt %}# assistant:
+{% if reasoning_effort == 'high' %}<think>
+{% endif %}{% endif %}"""
+
+QWEN = _TURNS.replace("CALL", "<tool_call>\n{{ call.function | tojson }}\n</tool_call>")
+QWEN_CODER = _TURNS.replace(
+    "CALL",
+    "<tool_call>\n<function={{ call.function.name }}>\n"
+    "{% for name, value in call.function.arguments | items %}"
+    "<parameter={{ name }}>\n{{ value }}\n</parameter>\n"
+    "{% endfor %}</function>\n</tool_call>",
+)
+LLAMA = """\
+{%- if tools %}{{ tools | tojson }}{% endif %}
+{%- for message in messages %}<|start_header_id|>{{ message.role }}: {{ message.content }}
+{%- if message.tool_calls | length > 1 %}{{ raise_exception("One call at a time.") }}{% endif %}
+{%- for call in message.tool_calls %}
+{"name": "{{ call.function.name }}", "parameters": {{ call.function.arguments | tojson }}}
+{%- endfor %}
+{% endfor %}"""
+
+
+def write_coder(folder: Path) -> Path:
+    """The toy, with its last three tokens renamed to Qwen's marks for fill-in."""
+    shutil.copytree(TOY, folder)
+    marks = {"<|fim_prefix|>": 4093, "<|fim_suffix|>": 4094, "<|fim_middle|>": 4095}
+    spec = json.loads((folder / "tokenizer.json").read_text())
+    spec["model"]["vocab"] = {text: at for text, at in spec["model"]["vocab"].items() if at < 4093} | marks
+    spec["model"]["merges"] = spec["model"]["merges"][:-3]
+    spec["added_tokens"] += [spec["added_tokens"][0] | {"id": at, "content": m} for m, at in marks.items()]
+    (folder / "tokenizer.json").write_text(json.dumps(spec))
+    return folder
