@@ -9,7 +9,8 @@ Gateways import this module, so it must not import Numba.
 import functools
 import json
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper, regex_to_lark
@@ -49,11 +50,22 @@ def choice_grammar(choices: Sequence[str]) -> str:
     return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
 
 
+class _Origin(NamedTuple):
+    compile: Callable[[], LLMatcher]
+    end_tokens: frozenset[int]
+
+
+_Path = tuple["_Path", list[int]] | None  # The output so far: the path before, and the latest tokens.
+
+
 class GrammarState:
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
-    def __init__(self, matcher: LLMatcher, end_tokens: frozenset[int], *, has_ended: bool = False) -> None:
-        self._matcher, self.end_tokens = matcher, end_tokens
+    def __init__(
+        self, matcher: LLMatcher, origin: _Origin, path: _Path = None, *, has_ended: bool = False
+    ) -> None:
+        self._matcher, self._origin, self._path = matcher, origin, path
+        self.end_tokens = origin.end_tokens
         self._has_ended = has_ended  # After its end, it allows only more ends.
 
     @functools.cached_property
@@ -64,7 +76,9 @@ class GrammarState:
                 max(self.end_tokens) // 8 + 1, "little"
             )
         mask = self._matcher.compute_bitmask()
-        self._check()
+        if self._renewed_after(self._matcher):
+            mask = self._matcher.compute_bitmask()
+        _check(self._matcher)
         return mask
 
     @functools.cached_property
@@ -91,14 +105,37 @@ class GrammarState:
         if self._has_ended or not tokens:
             return self
         end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
-        state = GrammarState(self._matcher.deep_copy(), self.end_tokens, has_ended=end is not None)
-        state._matcher.consume_tokens(list(tokens[:end]))
-        state._check()
-        return state
+        taken = list(tokens[:end])
+        (matcher := self._matcher.deep_copy()).consume_tokens(taken)
+        if self._renewed_after(matcher):
+            (matcher := self._matcher.deep_copy()).consume_tokens(taken)
+        _check(matcher)
+        return GrammarState(matcher, self._origin, (self._path, taken), has_ended=end is not None)
 
-    def _check(self) -> None:
-        if self._matcher.is_error():
-            raise GrammarError(self._matcher.get_error().partition("\n")[0][:500])
+    def _renewed_after(self, tried: LLMatcher) -> bool:
+        """Begin again with an empty lexer, if `tried` failed because ours is full.
+
+        Copies share one lexer, which keeps every state that any stream has visited. A string with a
+        `maxLength` has states for each character, so ordinary use fills it.
+        """
+        if not (tried.is_error() and "too many states" in tried.get_error()):
+            return False
+        self._matcher = self._origin.compile()
+        self._matcher.consume_tokens(_tokens_on(self._path))
+        return True
+
+
+def _check(matcher: LLMatcher) -> None:
+    if matcher.is_error():
+        raise GrammarError(matcher.get_error().partition("\n")[0][:500])
+
+
+def _tokens_on(path: _Path) -> list[int]:
+    runs = []
+    while path:
+        path, run = path
+        runs.append(run)
+    return [token for run in reversed(runs) for token in run]
 
 
 class Grammars:
@@ -119,7 +156,7 @@ class Grammars:
 
     def _start(self, grammar: str) -> GrammarState:
         """Before any output. Raises GrammarError."""
-        state = GrammarState(self.matcher(grammar), self._end_tokens)
+        state = GrammarState(self.matcher(grammar), _Origin(lambda: self.matcher(grammar), self._end_tokens))
         if not any(state.mask):
             raise GrammarError("it allows no output")
         return state
