@@ -1,6 +1,7 @@
 """What a conversation's prompt is, and what a model can write under the grammar for its tools."""
 
 import json
+import random
 
 import jsonschema_rs
 import pytest
@@ -243,3 +244,15 @@ def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
         order(ServedModel(CHECKPOINT), **fields)
 
     assert (refusal.value.status, refusal.value.param) == (400, field)
+
+
+def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
+    model, chance = ServedModel(CHECKPOINT), random.Random(0)
+    words = [token for token, spelling in enumerate(model.spellings) if spelling.isalpha()]
+    grammar = order(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
+
+    for _ in range(3):  # Each visits more of the lexer's states than its limit, with the masks on the way.
+        state = model.grammars.start(grammar).after(model.encode('"'))
+        for token in chance.choices(words, k=1200):
+            assert state.allows(token)
+            state = state.after([token])

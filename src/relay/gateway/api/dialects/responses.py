@@ -100,14 +100,13 @@ class ToolNamespace(Body):
     tools: list[Annotated[FunctionTool | CustomTool, Field(discriminator="type")]]
 
 
-class OfflineSearch(History):
-    """Codex offers this unless told not to. Any other tool that OpenAI's servers would run is refused."""
+class WebSearch(History):
+    """Codex offers this beside its own tools, unasked. Any other that OpenAI would run is refused."""
 
     type: Literal["web_search"]
-    external_web_access: bool = True
 
 
-AnyTool = Annotated[FunctionTool | CustomTool | ToolNamespace | OfflineSearch, Field(discriminator="type")]
+AnyTool = Annotated[FunctionTool | CustomTool | ToolNamespace | WebSearch, Field(discriminator="type")]
 
 
 class ChosenTool(Body):
@@ -178,7 +177,7 @@ def order_response(body: ResponsesBody, model: ServedModel, tenant: str | None) 
     order = order_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
     tools = list(_client_tools(body.tools))
     aliases = {_flat(t.name, space): ToolAlias(t.name, space, t.type == "custom") for space, t in tools}
-    ignored = {"tools.web_search" for tool in body.tools if isinstance(tool, OfflineSearch)}
+    ignored = {"tools.web_search" for tool in body.tools if isinstance(tool, WebSearch)}
     ignored |= {
         "tools.format" for _, t in tools if isinstance(t, CustomTool) and t.format.get("type") != "text"
     }
@@ -240,9 +239,9 @@ def _client_tools(tools: Sequence[AnyTool]) -> Iterator[tuple[str | None, Functi
     for tool in tools:
         if isinstance(tool, ToolNamespace):
             yield from ((tool.name, member) for member in tool.tools)
-        elif not isinstance(tool, OfflineSearch):
+        elif not isinstance(tool, WebSearch):
             yield None, tool
-        elif tool.external_web_access:
+        elif all(isinstance(each, WebSearch) for each in tools):
             raise bad_field("tools", "Relay does not support the type 'web_search'", "unsupported_parameter")
 
 
@@ -269,7 +268,7 @@ def _tool_choice(choice: str | ChosenTool | ChosenTools) -> str | JsonObject:
 def _echoed(body: ResponsesBody) -> bytes:
     plain = {"instructions", "max_output_tokens", "metadata", "parallel_tool_calls", "reasoning"}
     plain |= {"temperature", "tool_choice", "top_p", "truncation", "previous_response_id"}
-    offered = (tool for tool in body.tools if not isinstance(tool, OfflineSearch))
+    offered = (tool for tool in body.tools if not isinstance(tool, WebSearch))
     return encode(
         {
             **body.model_dump(include=plain),

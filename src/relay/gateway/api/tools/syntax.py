@@ -40,7 +40,7 @@ def format_of(template: str) -> CallFormat | None:
         return None
     if CALL in template and FUNCTION in template:
         return CallFormat.XML
-    if CALL in template and "<arg_key>" not in template:
+    if CALL in template and not any(other in template for other in ("<arg_key>", "invoke name")):
         return CallFormat.TAGGED_JSON
     if "<|start_header_id|>" in template and '"parameters": ' in template:
         return CallFormat.BARE_JSON
