@@ -113,12 +113,12 @@ class GrammarState:
         return GrammarState(matcher, self._origin, (self._path, taken), has_ended=end is not None)
 
     def _renewed_after(self, tried: LLMatcher) -> bool:
-        """Begin again with an empty lexer, if `tried` failed because ours is full.
+        """Begin again with an empty lexer, if `tried` failed because ours is full or has given up.
 
         Copies share one lexer, which keeps every state that any stream has visited. A string with a
         `maxLength` has states for each character, so ordinary use fills it.
         """
-        if not (tried.is_error() and "too many states" in tried.get_error()):
+        if not (tried.is_error() and "lexer error" in tried.get_error()):
             return False
         self._matcher = self._origin.compile()
         self._matcher.consume_tokens(_tokens_on(self._path))

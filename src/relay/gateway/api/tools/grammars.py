@@ -106,7 +106,7 @@ def _xml_value(rule: str, schema: Schema, tool: Function) -> str:
         }
         value = json_rule({**definitions, **schema}, lenient=not tool.strict)
         return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
-    return f"{rule}[lazy]: ({_bare_string(schema, tool)}) {_literal(end)}"
+    return f"{rule}[lazy]: {_bare_string(schema, tool)} {_literal(END_PARAMETER)}"
 
 
 def _bare_string(schema: Schema, tool: Function) -> str:
@@ -116,17 +116,16 @@ def _bare_string(schema: Schema, tool: Function) -> str:
     if tool.strict and unmet:
         problem = f"in this model's format, a strict string parameter cannot have '{min(unmet)}'"
         raise bad_field("tools", problem, "unsupported_parameter")
-    least, most, pattern = schema.get("minLength"), schema.get("maxLength"), schema.get("pattern")
-    terms = [f"~({_ANY} {_literal(END_PARAMETER)} {_ANY})"]
-    terms.append(
-        f"/(?s:.{{{least if isinstance(least, int) else 0},{most if isinstance(most, int) else ''}}})/"
-    )
+    least, most = (n if isinstance(n := schema.get(key), int) else None for key in ("minLength", "maxLength"))
+    least, pattern = least or 0, schema.get("pattern")
+    # The closing tag must not come too soon. Saying just that, by negation, is too costly beside a count.
+    # So no `<` is allowed until the value could end.
     if isinstance(pattern, str) and tool.strict:
         before, after = "" if pattern.startswith("^") else _ANY, "" if pattern.endswith("$") else _ANY
-        terms.append(
-            f"({before} /{regex_to_lark(pattern.removeprefix('^').removesuffix('$'), 'dw')}/ {after})"
-        )
-    return " & ".join(terms)
+        found = regex_to_lark(pattern.removeprefix("^").removesuffix("$"), "dw")
+        return f'(/[^<]{{{least},{"" if most is None else most}}}/ & ({before} /{found}/ {after})) "\\n"'
+    start = f"[^<]{{{least - 1}}}[^<\\n]" if least else ""
+    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}})\\n?/"
 
 
 def _nested(grammar: str) -> str:
