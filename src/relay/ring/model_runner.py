@@ -74,7 +74,6 @@ class ModelRunner:
 
 def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:
     """Their indices among the windows' rows."""
-    return np.zeros(len(queries.draws), np.int32)
     firsts = accumulate((len(window.tokens) for window in windows), initial=0)
     shifts = {window.sequence: row - window.start for window, row in zip(windows, firsts, strict=False)}
     return queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)

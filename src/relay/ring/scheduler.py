@@ -159,9 +159,6 @@ class Scheduler:
         budget, self.retry_s = self.budget, None
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
-        if until_s := budget.wait_until(now_s):
-            self.retry_s = until_s
-            return None
         self.step_rows = budget.step_rows(self.queue.rows)
         room = budget.room(self.step_rows, now_s)
         if room <= 0:
@@ -170,7 +167,6 @@ class Scheduler:
         rows = {sequence.number: count for sequence, count in committed.items()}
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
         chunked_rows = sum(count for number, count in rows.items() if number not in roots)
-        self._target = budget.target_rows(now_s, sum(rows.values()))
         drafting = self._plan_drafts(
             roots, budget.draft_room(room, int(left)), self.queue.rows - chunked_rows, now_s
         )
@@ -210,20 +206,7 @@ class Scheduler:
             now_s,
         )
         self._forest.begin_step(roots, now_s)
-        if self._target is None:
-            plan = self.policy.plan(self._forest, conditions)
-            budget.natural += 0.1 * (sum(len(d.tokens) for d in plan.drafts.values()) - budget.natural)
-            return plan
-        from relay.speculation.tree.selection import Terms
-        from relay.speculation.tree.budget import RULES
-        c = conditions
-        room = max(min(self._target, c.room), 0)
-        terms = Terms(c.price, c.load_share, 0.0, room, c.step_s, c.tokens_per_s / len(self._forest), True, float(now_s), RULES)
-        if room and c.price < 1:
-            self._forest.grow_best_first(terms)
-        got = sum(len(d.tokens) for d in self._forest.drafts().values())
-        budget.natural += 0.1 * (got * (1.15 if got >= room else 1) - budget.natural)
-        return self.policy.plan(self._forest, c._replace(room=room - got, price=c.price * 0.6))
+        return self.policy.plan(self._forest, conditions)
 
     def _cut_window(self, sequence: Sequence, committed: int, drafting: DraftPlan, now_s: float) -> Window:
         sequence.last_serial = self.budget.serial + 1

@@ -36,8 +36,6 @@ _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth 
 _DRAFT_RIDE = 0.6
 _CLEARLY_SLOWER = 1.5
 _RATE_SPAN_S = 1.0
-_WAIT, _TRIM, _K, _MARGIN = 0.0, 0.0, 3.6, 0.001
-LOG = []
 
 
 class TokenBudget:
@@ -50,8 +48,6 @@ class TokenBudget:
         self.step_s = median_low(cost.step_s for cost in costs)
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # On the slowest stage or link.
         self.far_share = 0.0  # See `row_weight`. Every count of rows here is of rows so weighed.
-        self._rows_of = {}
-        self._base_s = 0.0
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
         self._answered_s = self._clear_s = now_s
         self._queue_s = 0.0
@@ -81,30 +77,6 @@ class TokenBudget:
         """A batch is long overdue, though others may trickle back. This waits for no report of the queue."""
         usual_s = max(self.trip_s - self._queue_s, 0) + len(self.loads) * self.longest_step_s / 2
         return bool(self.loads and self._sent) and now_s - self._sent[0][1] > max(2 * usual_s, _MIN_OVERDUE_S)
-
-    def dues(self):
-        out = []
-        for serial, sent_s in list(self._sent)[:4]:
-            due = sent_s + self._base_s + _K * self._rows_of[serial] * self.row_s
-            out.append(max(due, out[-1] + self.step_s) if out else due)
-        return out
-
-    def target_rows(self, now_s, committed):
-        if not _TRIM or not self._sent:
-            return None
-        want = 0.0062 + 49e-6 * (committed + self.natural)
-        due = min(self.dues(), key=lambda d: abs(d - now_s - want)) + _MARGIN
-        if abs(due - now_s - want) > _TRIM * want:
-            return None
-        return int((due - now_s - 0.0062) / 49e-6) - committed
-
-    natural = 100.0
-
-    def wait_until(self, now_s):
-        if not _WAIT or not self._sent or now_s - self._answered_s < 0.3 * self.last_step_s:
-            return None
-        due = self.dues()[0]
-        return due + _MARGIN if now_s < due + _MARGIN < now_s + _WAIT * self.last_step_s else None
 
     def step_rows(self, waiting_rows: int) -> int:
         """The bound on one step, with this many committed rows waiting."""
@@ -151,13 +123,12 @@ class TokenBudget:
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
         self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
         self.rows.add(rows, now_s)
-        self._last_rows = self._unsent_rows = rows
+        self._last_rows = rows
 
     def on_send(self, began_s: float) -> int:
         """Number a batch."""
         self.serial += 1
         self._sent.append((self.serial, began_s))
-        self._rows_of[self.serial], self._unsent_rows = getattr(self, "_unsent_rows", 0), 0
         return self.serial
 
     def on_answer(self, serial: int, loads: tuple[Load, ...], now_s: float) -> None:
@@ -167,9 +138,6 @@ class TokenBudget:
         while self._sent and self._sent[0][0] <= serial:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
-                error = now_s - sent_s - _K * self._rows_of[serial] * self.row_s - self._base_s
-                LOG.append(error)
-                self._base_s += (0.05 if self._base_s else 1) * error
                 trip_s = self.latest_trip_s = max(now_s - sent_s, _MIN_ROW_S)
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:

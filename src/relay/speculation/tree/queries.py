@@ -42,13 +42,13 @@ def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records
     count, whole_gain, offered = 0, 0.0, 0
     for sequence, tree in trees.items():
         state = tree.state[0]
-        for slot in range(state.root if terms.rules.lazy else state.fresh, state.stop if state.has_root else 0):
+        for slot in range(state.fresh, state.stop if state.has_root else 0):
             node = node_at(tree, slot)
-            if node.claim or not can_grow(tree, node) or count == len(queries):
+            if not can_grow(tree, node) or count == len(queries):
                 continue
             offered += 1
             gain = gain_after(tree, node, terms) * doubt(node) - row_cost
-            if gain > 0 and gain_after(tree, node, terms) >= terms.rules.lazy * terms.price:
+            if gain > 0:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position
                 query.hint, query.matched = node.hint, min(node.matched, LONGEST_MATCH)

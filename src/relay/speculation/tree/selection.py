@@ -38,7 +38,6 @@ class Rules(NamedTuple):
     max_in_window: int = 48
     max_choices: int = 4  # After one row.
     max_favour: float = 8.0
-    lazy: float = 0.0
     haste: float = 0.05  # What leaving a step sooner gains, in tokens.
     lateness: float = 2.0  # The share of its gain that a draft loses for each token's time that it is late.
 
