@@ -20,6 +20,7 @@ from relay.worker.loading import Loaded
 from relay.worker.stage_runner import StageRunner
 
 FEEDBACK_BYTES, WINDOW_BYTES = 128, 40
+PACKED_SHARE = 0.84  # As measured on the toy's rows.
 HOP_OVERHEAD_S = 0.0005
 
 
@@ -125,7 +126,7 @@ class Ring:
     def _payload_bytes(self, message) -> int:
         """What the real model's would be."""
         if isinstance(message, Batch):
-            return len(message.states)
+            return len(message.states) * (PACKED_SHARE if message.pack_by else 1)
         return len(message.verified) * FEEDBACK_BYTES
 
     def _arrival_s(self, index, message, now_s) -> float:

@@ -4,7 +4,9 @@ from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from relay.control.packing import pack, unpack
 from relay.control.plan import Peer, Plan
 from relay.ring.messages import (
     Admission,
@@ -50,11 +52,16 @@ _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
 def encode(message: Message) -> bytes:
+    if isinstance(message, Batch) and message.pack_by:
+        message = replace(message, states=pack(message.states, message.pack_by))
     return msgspec.msgpack.encode(message)
 
 
 def decode(frame: bytes) -> Message:
     try:
-        return _decoder.decode(frame)
+        message = _decoder.decode(frame)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"frame does not decode: {error}") from None
+    if isinstance(message, Batch) and message.pack_by:
+        return replace(message, states=unpack(message.states, message.pack_by))
+    return message

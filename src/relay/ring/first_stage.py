@@ -5,7 +5,7 @@ Each step is decided by the `Scheduler`, run by the `ModelRunner`, and recorded 
 
 import math
 from copy import copy
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran
@@ -129,6 +129,7 @@ class FirstStage:
         if now_s - self._roster_s >= ROSTER_S:
             roster, self._roster_s = scheduler.roster, now_s
         self._sent_s = now_s
+        number_bytes: Literal[2, 4] = 4 if self._cache.layers.row_bytes == 4 * self._cache.layers.width else 2
         batch = Batch(
             self._generation,
             scheduler.budget.on_send(began_s),
@@ -139,6 +140,7 @@ class FirstStage:
             ended=scheduler.take_ended(),
             roster=roster,
             loads=(self._gauge.load(self._cache, now_s),),
+            pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
         )
         return Forward(batch)
 

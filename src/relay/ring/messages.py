@@ -34,7 +34,7 @@ class Opening(Struct, frozen=True, array_like=True):
     tenant: str = ""  # Who pays for the grammar's time, if there is one.
 
 
-class Window(Struct, frozen=True, omit_defaults=True, gc=False):
+class Window(Struct, frozen=True, array_like=True, gc=False):
     """Rows of one sequence, for consecutive slots. Prompts, drafts and recovery all travel as windows."""
 
     sequence: Id
@@ -114,11 +114,12 @@ class Batch(Struct, frozen=True, tag=True):
     sent_s: Seconds  # By the sender's clock; only differences between batches mean anything.
     step_rows: Count  # A stage merges waiting batches up to this many rows.
     windows: tuple[Window, ...]
-    states: bytes  # Float32: a row for each token of each window.
+    states: bytes  # A row for each token of each window.
     ended: tuple[Id, ...] = ()
     roster: Roster | None = None
     gaps: tuple[Gap, ...] = ()
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
+    pack_by: Literal[2, 4] | None = None  # If the links are to compress `states`: the bytes in a number.
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False):

@@ -40,5 +40,6 @@ class Stage(LaterStage):
             roster=next((batch.roster for batch in reversed(taken.batches) if batch.roster), None),
             gaps=tuple(taken.gaps),
             loads=(*last.loads, self._gauge.load(self._cache, now_s)),
+            pack_by=last.pack_by,
         )
         return [Forward(batch)]

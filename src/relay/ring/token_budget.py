@@ -65,6 +65,10 @@ class TokenBudget:
         return (1 + _MAX_STEP_RATIO) * self.step_s + _MIN_STEP_ROWS * self.row_s
 
     @property
+    def links_are_slowest(self) -> bool:
+        return any(load.link_row_s >= self.row_s for load in self.loads)
+
+    @property
     def _excess_queue_s(self) -> float:
         return max(self._queue_s - _QUEUE_ALLOWANCE_S, 0)
 
