@@ -12,6 +12,7 @@ class Played:
     """`Layers` that compute nothing."""
 
     count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
+    efficient_rows = 1
     capacity_pages, used_pages = 10**6, 0
 
     def __init__(self, traces: list[Trace]) -> None:

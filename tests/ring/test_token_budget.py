@@ -20,3 +20,11 @@ def test_no_draft_leaves_until_rows_have_measured_the_links():
     assert pace.draft_room(room=100, left=100) == 0
     pace.on_answer(pace.on_send(began_s=0.2), (Load(COST), Load(COST, busy_share=0.1)), now_s=0.4)
     assert pace.draft_room(room=100, left=100) == 100
+
+
+def test_a_step_has_room_for_an_efficient_batch_unless_it_would_take_seconds():
+    plain, quick, slow = (
+        TokenBudget([cost], row_bytes=512, now_s=0, efficient_rows=rows)
+        for cost, rows in ((COST, 1), (COST, 512), (Cost(0.005, 0.01), 512))
+    )
+    assert [budget.step_rows(waiting_rows=0) for budget in (plain, quick, slow)] == [16, 512, 100]

@@ -9,6 +9,7 @@ from relay.model.drafter import slot_words
 
 # Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
 MAX_FLOAT32_WIDTH = 128
+DENSE_ROWS, EXPERT_ROWS = 64, 32  # That share each read of a matrix, in an efficient step.
 
 
 def is_16_bit(config: Config) -> bool:
@@ -64,6 +65,13 @@ def work_in_layers(draft: Config, served: Config) -> float:
     """What a row of a draft model costs, output matrix and all, in the served model's layers."""
     weights = draft.layers * multiplied_weights(draft) + draft.vocabulary * draft.width
     return weights / multiplied_weights(served)
+
+
+def efficient_rows(config: Config) -> int:
+    """See `Layers`. A narrow model's weights stay in the processor's cache."""
+    if config.experts:
+        return EXPERT_ROWS * config.experts.count // config.experts.used
+    return DENSE_ROWS if is_16_bit(config) else 1
 
 
 def packed_bytes(checkpoint: Checkpoint, name: str) -> int:

@@ -96,6 +96,10 @@ class Layers(Protocol):
         """What one row's state takes on the wire."""
 
     @property
+    def efficient_rows(self) -> int:
+        """A step of fewer rows spends much of its time fetching weights."""
+
+    @property
     def vocabulary(self) -> int: ...
 
     @property

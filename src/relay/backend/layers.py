@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from relay.backend import wire_rows
-from relay.backend.footprint import number_bytes, row_bytes
+from relay.backend.footprint import efficient_rows, number_bytes, row_bytes
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.thread_pool import set_threads, threads
@@ -46,6 +46,7 @@ class LayerRange:
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
+        self.efficient_rows = efficient_rows(config)
         self.weights, self._matrices = load_weights(checkpoint, layers, processor)
         self.cache = PagedCache(config, len(layers), for_drafter, capacity_slots, poison)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}

@@ -61,7 +61,7 @@ class Scheduler:
         """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
         self.budget, self.queue, self.tally = (
-            TokenBudget(costs, row_bytes, now_s),
+            TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows),
             WaitingQueue(row_bytes),
             Tally(),
         )

@@ -19,6 +19,7 @@ _BACKLOG_STEPS = 10
 _MIN_STEP_S = 0.01
 _MIN_ROW_S = 1e-6
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
+_MAX_EFFICIENT_S = 1.0  # No step is made longer than this for the sake of efficiency.
 _QUEUE_ALLOWANCE_S = 0.03  # Jitter, and steps that are merely out of phase.
 _MIN_PATIENCE_S = 1.0
 _PATIENCE_TRIPS = 3
@@ -39,7 +40,8 @@ _RATE_SPAN_S = 1.0
 
 
 class TokenBudget:
-    def __init__(self, costs: list[Cost], row_bytes: int, now_s: float) -> None:
+    def __init__(self, costs: list[Cost], row_bytes: int, now_s: float, efficient_rows: int = 1) -> None:
+        self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
         self.serial = self.answered = 0
         self.trip_s = self.latest_trip_s = 0.0
@@ -62,7 +64,12 @@ class TokenBudget:
 
     @property
     def longest_step_s(self) -> float:
-        return (1 + _MAX_STEP_RATIO) * self.step_s + _MIN_STEP_ROWS * self.row_s
+        return (1 + _MAX_STEP_RATIO) * self.step_s + self._min_step_rows * self.row_s
+
+    @property
+    def _min_step_rows(self) -> int:
+        """The fitted cost is a line, but a mixture of experts' is a curve: its rows get cheaper in bulk."""
+        return max(_MIN_STEP_ROWS, min(self._efficient_rows, int(_MAX_EFFICIENT_S / self.row_s)))
 
     @property
     def links_are_slowest(self) -> bool:
@@ -87,7 +94,7 @@ class TokenBudget:
         step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
         wanted_s = waiting_rows * self.row_s / _BACKLOG_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
-        return min(max(round(budget_s / self.row_s), _MIN_STEP_ROWS), self._max_step_rows)
+        return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:
         """A step's rows, less what the slowest stage or link has yet to get through."""
