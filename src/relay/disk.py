@@ -24,6 +24,10 @@ class Watched(Generic[Value]):
         self._text, self._value = "", parse("")
         self._look_s = 0.0
 
+    def look_again(self) -> None:
+        """At the next call, however soon that is."""
+        self._look_s = 0.0
+
     def __call__(self) -> Value:
         if (now_s := time.monotonic()) >= self._look_s:
             self._look_s = now_s + LOOK_EVERY_S

@@ -52,16 +52,15 @@ def write_charter(
 
 
 def with_new_drafter(replica: Replica) -> Replica:
-    """The same replica, unless the drafter's file has appeared or changed since its charter was written."""
+    """The same replica, unless the drafter's file has come, changed or gone since its charter was written."""
     charter, path = replica.charter, replica.path(replica.charter.drafter)
-    if not path.exists() or (file := describe_file(path, (), lambda _: None)) == charter.files.get(
-        charter.drafter
-    ):
+    files = {name: file for name, file in charter.files.items() if name != charter.drafter}
+    if path.exists():
+        files[charter.drafter] = describe_file(path, (), lambda _: None)
+    if files == charter.files:
         return replica
-    files = {**charter.files, charter.drafter: file}
-    return replace(
-        replica, charter=replace(charter, stamp=next_stamp(charter.stamp, time.time()), files=files)
-    )
+    stamp = next_stamp(charter.stamp, time.time())
+    return replace(replica, charter=replace(charter, stamp=stamp, files=files))
 
 
 def _files_at(path: Path) -> Iterator[Path]:

@@ -93,6 +93,7 @@ def renew_as_gateway(folder: Folder, name: str, host: str) -> None:
 def note_gateways(credentials: Credentials, addresses: Sequence[str]) -> None:
     if addresses:
         write_whole(credentials.gateways_file, "\n".join(addresses).encode())
+        credentials.gateways.look_again()
 
 
 def _find_cluster(token: Token) -> tuple[bytes, str]:

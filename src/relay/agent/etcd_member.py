@@ -19,6 +19,7 @@ from pathlib import Path
 from relay.agent.child import Child
 from relay.agent.etcd_door import EtcdDoor
 from relay.agent.folder import Folder
+from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
 from relay.control.etcd import EtcdError
 from relay.control.etcd.server import State, member_command
@@ -30,6 +31,8 @@ from relay.transport.tcp import join_address, split_address
 
 TICK_S = 0.25
 ELECTION_S = 3.0  # If the others have had no quorum for this long, they are not merely electing a leader.
+# A gateway that believes itself alone may have an old disk. Any others call twice in this time.
+LISTEN_FIRST_S = 3 * GOSSIP_EVERY_S
 LOST_S = 15.0
 STUCK_LEARNER_S = 60.0  # etcd takes one learner at a time, so one that never catches up must make way.
 
@@ -62,8 +65,9 @@ class EtcdMember:
     def _token(self) -> str:
         return f"relay-{self._gossiper.roster.etcd_stamp}"
 
-    async def run(self) -> None:
+    async def run(self, *, is_new: bool) -> None:
         """For ever."""
+        await asyncio.sleep(0 if is_new else LISTEN_FIRST_S)
         running: asyncio.Task[None] | None = None
         disk = self._disk
         async with asyncio.TaskGroup() as group:

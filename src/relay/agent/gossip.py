@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from relay.agent.folder import Folder
+from relay.agent.holdings import Holdings
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Roster
@@ -24,18 +25,23 @@ class Heard(NamedTuple):
 
 class Gossiper:
     def __init__(
-        self, folder: Folder, name: str, registrars: Registrars, on_change: Callable[[Roster, Roster], None]
+        self,
+        folder: Folder,
+        name: str,
+        registrars: Registrars,
+        holdings: Holdings,
+        on_change: Callable[[Roster, Roster], None],
     ) -> None:
         self.name = name
         self.roster = folder.roster
         self.has_quorum = False
-        self.charter_stamp = 0
+        self._holdings = holdings
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
 
     @property
     def gossip(self) -> Gossip:
-        return Gossip(self.roster, self.has_quorum, self.charter_stamp)
+        return Gossip(self.roster, self.has_quorum, self._holdings.replica.charter.stamp)
 
     @property
     def others(self) -> list[str]:

@@ -1,6 +1,7 @@
 """One machine's place in a cluster, and the command lines of the nodes that it runs."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 from relay.agent.folder import Folder, Identity
 from relay.agent.network import Listeners
@@ -9,12 +10,14 @@ from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.options import ApiOptions, ComputeOptions, arguments, flags
 from relay.processes import RELAY
 from relay.transport.tcp import join_address
+from relay.transport.tls import Credentials
 
 
 @dataclass(frozen=True, slots=True)
 class Api:
     options: ApiOptions
     port: int
+    keys_to_share: Path | None = None  # With the other gateways, in place of those in the state folder.
 
     def url(self, host_for_everywhere: str) -> str:
         return self.options.url(self.port, host_for_everywhere)
@@ -28,6 +31,10 @@ class Machine:
     worker_port: int
     compute: ComputeOptions
     api: Api | None  # A gateway's machine has one.
+
+    @property
+    def nodes_credentials(self) -> list[Credentials]:
+        return [self.folder.worker, *([self.folder.gateway] if self.api else [])]
 
     def address(self, port: int) -> str:
         return join_address(self.listeners.advertise, port)

@@ -7,15 +7,15 @@ before anything is started or written.
 import asyncio
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
-import uvloop
-
-from relay.agent import enrolment
-from relay.agent.agent import NEWS_EVERY_S, NEWS_TIMEOUT_S, Agent
+from relay.agent import enrolment, following
+from relay.agent.agent import run_agent
 from relay.agent.chartering import write_charter
 from relay.agent.copying import copy_files
 from relay.agent.folder import Folder, Identity, claimed_folder
+from relay.agent.holdings import Holdings
 from relay.agent.machine import Api, Machine
 from relay.agent.network import Listeners, listen_on, own_host, own_site
 from relay.agent.operating import new_token
@@ -59,16 +59,10 @@ def serve(
             for path in (etcd_credentials.authority, etcd_credentials.certificate, etcd_credentials.key):
                 write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
         _introduce(identity, listeners, folder, terminal)
-        api = ensure_keys(api, folder.api_keys, terminal.say)
-        machine = Machine(
-            folder, identity, listeners, listeners.claim(node.node_port), compute, Api(api, layout.port)
-        )
-        agent = Agent(machine, replica, terminal, is_origin=True)
-        assert agent.duties
-        agent.duties.keys_to_share = api.api_keys or folder.api_keys
-        uvloop.run(
-            agent.run(lambda: _invite(folder, layout.stages * (2 if serving.standby else 1) - 1, terminal))
-        )
+        own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), layout.port, api.api_keys)
+        machine = Machine(folder, identity, listeners, listeners.claim(node.node_port), compute, own_api)
+        invite = partial(_invite, folder, layout.stages * (2 if serving.standby else 1) - 1, terminal)
+        run_agent(machine, Holdings(folder, replica, is_origin=True), terminal, invite)
 
 
 def join(
@@ -87,33 +81,44 @@ def join(
             _hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
-        identity, worker_port = folder.identity, listeners.claim(node.node_port)
-        if identity and identity.pin != token.pin:
-            raise UserError(
-                f"{folder.path} belongs to another cluster than this token's; choose another --state-dir"
-            )
-        _check_site(identity, node.site, folder)
-        if identity is None or gateway > identity.is_gateway:
-            with listen_on(listeners.bind, worker_port):
-                address = join_address(listeners.advertise, worker_port)
-                identity = enrolment.enrol(folder, token, node.site, address, terminal, gateway=gateway)
-        else:
-            enrolment.note_gateways(
-                folder.worker, [*dict.fromkeys([*folder.worker.gateways(), *token.addresses])]
-            )
-        if identity.is_gateway:
-            enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+        worker_port = listeners.claim(node.node_port)
+        identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
         charter = _latest_charter(folder, identity, terminal)
         _introduce(identity, listeners, folder, terminal)
         replica = asyncio.run(copy_files(folder, charter, own_copy, terminal))
         own_api = None
         if identity.is_gateway:
-            own_api = Api(
-                ensure_keys(api, folder.api_keys, terminal.say),
-                port or listeners.claim(charter.layout.port, api.host),
-            )
+            port = port or listeners.claim(charter.layout.port, api.host)
+            own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
-        uvloop.run(Agent(machine, replica, terminal, is_origin=False, own_copy=own_copy).run())
+        run_agent(machine, Holdings(folder, replica, is_origin=False, own_copy=own_copy), terminal)
+
+
+def _get_admitted(
+    folder: Folder,
+    token: Token,
+    site: str | None,
+    listeners: Listeners,
+    port: int,
+    terminal: Terminal,
+    *,
+    gateway: bool,
+) -> Identity:
+    """To a machine that is already in, the token only says which cluster is meant, and where it may be."""
+    identity = folder.identity
+    if identity and identity.pin != token.pin:
+        raise UserError(f"{folder.path} is of another cluster than this token; choose another --state-dir")
+    _check_site(identity, site, folder)
+    if identity is None or (gateway and not identity.is_gateway):
+        with listen_on(listeners.bind, port):
+            address = join_address(listeners.advertise, port)
+            identity = enrolment.enrol(folder, token, site, address, terminal, gateway=gateway)
+    else:
+        addresses = dict.fromkeys([*folder.worker.gateways(), *token.addresses])
+        enrolment.note_gateways(folder.worker, list(addresses))
+    if identity.is_gateway:
+        enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+    return identity
 
 
 def _hold_api_port(listeners: Listeners, host: str, port: int) -> None:
@@ -152,10 +157,10 @@ def _latest_charter(folder: Folder, identity: Identity, terminal: Terminal) -> C
         try:
             if not identity.is_gateway:
                 enrolment.renew(folder.worker)
-            with closing(Registrars(folder.worker.registrar_context(), NEWS_TIMEOUT_S)) as registrars:
+            with closing(Registrars(folder.worker.registrar_context(), following.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "charter", Charter)
         except NoAnswerError as error:
             if identity.is_gateway and folder.replica.exists():
                 return Replica.load(folder.replica).charter
             terminal.wait(f"Waiting for a gateway to answer ({error})")
-            time.sleep(NEWS_EVERY_S)
+            time.sleep(following.EVERY_S)

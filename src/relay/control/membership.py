@@ -6,6 +6,7 @@ a new generation. While etcd is down the last view stays, and nothing here raise
 
 import asyncio
 import ssl
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -56,6 +57,7 @@ class Membership:
         self._joined = 0
         self._entry: Entry | None = None  # Our key, as last seen.
         self._version_seen = 0
+        self._renewed_s = time.monotonic()
         self._unwritten = asyncio.Event()
 
     async def join(self, wait_s: float = JOIN_WAIT_S) -> None:
@@ -83,6 +85,11 @@ class Membership:
             group.create_task(self._keep_lease())
             group.create_task(self._keep_record())
             group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
+
+    @property
+    def is_in_touch(self) -> bool:
+        """Whether etcd has answered lately. If not, the view may be old, and no plan can change."""
+        return time.monotonic() - self._renewed_s < LEASE_S
 
     def publish(self, member: Member) -> None:
         if member != self.member:
@@ -143,6 +150,7 @@ class Membership:
             except EtcdError:
                 await backoff.wait()
             else:
+                self._renewed_s = time.monotonic()
                 backoff.reset()
                 await asyncio.sleep(RENEW_EVERY_S)
 

@@ -43,6 +43,7 @@ class Member(Struct, frozen=True):
     suspicions: tuple[Suspicion, ...] = ()
     draining: bool = False
     first_layer: Count | None = None  # Of those that it has loaded, as a stage or as a spare.
+    loading: bool = False  # It has been fetching or loading layers for a while.
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
 
 

@@ -11,6 +11,10 @@ from relay.control.planner import Settings
 from relay.control.planner.sizing import shortfall
 from relay.gateway.interface import Problem
 
+NO_ETCD = Problem(
+    "no ring can be mended while most gateways are down or cut off; "
+    "start them, or `relay remove` those gone for good"
+)
 DRAINING = Problem("this gateway is shutting down; use another")
 
 
@@ -58,7 +62,7 @@ def _ring_is_down(plan: Plan, view: View) -> Problem:
         advice = "if no spare takes over, add one that has the memory for those layers"
         return Problem(f"a stage is lost; {advice}", f"ring {plan.ring} has lost {', '.join(lost)}; {advice}")
     silences = [
-        f"{member.peer.name} does not hear {each.suspect.name} ({each.suspect.address})"
+        f"{_where(member)} does not hear {each.suspect.name} ({each.suspect.address})"
         for member in view.members.values()
         for each in member.suspicions
         if each.generation == plan.generation
@@ -66,4 +70,12 @@ def _ring_is_down(plan: Plan, view: View) -> Problem:
     if silences:
         advice = "check that every machine is up, and that its port is open to the others for TCP and UDP"
         return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(silences)}; {advice}")
-    return Problem("the stages are fetching and loading their layers")
+    seated = {seat.worker for seat in plan.seats}
+    if loading := [each.peer.name for each in view.members.values() if each.peer in seated and each.loading]:
+        what = "fetching and loading their layers"
+        return Problem(f"stages are {what}", f"stages are {what}: {', '.join(loading)}")
+    return Problem("a ring is starting")
+
+
+def _where(member: Member) -> str:
+    return f"{member.peer.name} ({member.peer.address})" if member.role == "worker" else member.peer.name

@@ -22,7 +22,7 @@ from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
 from relay.control.silence import BEAT_S
 from relay.errors import UserError
-from relay.gateway.diagnosis import DRAINING, diagnose
+from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.dispatch import Dispatcher
 from relay.gateway.interface import PlacementCounts, Problem, Progress, Reason, StreamError
 from relay.gateway.placements import Effect, Send
@@ -149,7 +149,9 @@ class Rings:
     def problem(self) -> Problem | None:
         if self._membership.member.draining:
             return DRAINING
-        return None if self.ready else diagnose(self.view, self._planning)
+        if self.ready:
+            return None
+        return diagnose(self.view, self._planning) if self._membership.is_in_touch else NO_ETCD
 
     @property
     def view(self) -> View:

@@ -41,6 +41,7 @@ from relay.worker.warm import warm
 from relay.worker.watchdog import UnfitError
 
 DRAIN_LIMIT_S = 600.0
+_LONG_LOAD_S = 1.0
 _YOUNG_OBJECTS = 20_000  # A step makes thousands. Collected sooner, they are walked again and again.
 # The longest that a frame waits for the engine's Python, and the other way round.
 _SWITCH_INTERVAL_S = 0.0005
@@ -175,6 +176,7 @@ class Worker:
                 surveying,
                 watch.run(self.engine.change_drafter),
                 self._credentials.keep_fresh(),
+                self._report_loading(),
             )
             tasks = [group.create_task(chore) for chore in chores]
             await self._stopping.wait()
@@ -206,6 +208,13 @@ class Worker:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self._publish(suspicions=suspicions)
             await asyncio.sleep(BEAT_S)
+
+    async def _report_loading(self) -> None:
+        """Only a long wait is told, so that a failover costs etcd no further write."""
+        while True:
+            task = self.engine.task
+            await asyncio.sleep(_LONG_LOAD_S)
+            self._publish(loading=task is not None and task.is_loading and task == self.engine.task)
 
     def _report_round_trips(self, round_trips_ms: dict[str, float]) -> None:
         self._publish(round_trips_ms=round_trips_ms)

@@ -28,6 +28,7 @@ class Registrars:
 
     def __init__(self, context: ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
         self._http = httpx.Client(verify=context, timeout=timeout_s, trust_env=False)
+        self._favourite = ""  # It last answered, so it is asked first.
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
         content = self.send(address, path, None if request is None else msgspec.json.encode(request))
@@ -40,11 +41,13 @@ class Registrars:
         self, addresses: Iterable[str], path: str, reply: type[Reply], request: object = None
     ) -> Reply:
         failures = []
-        for address in addresses:
+        for address in sorted(addresses, key=lambda each: each != self._favourite):
             try:
-                return self.ask(address, path, reply, request)
+                answer, self._favourite = self.ask(address, path, reply, request), address
             except NoAnswerError as error:
                 failures.append(str(error))
+            else:
+                return answer
         raise NoAnswerError("; ".join(failures))
 
     def send(

@@ -1,0 +1,60 @@
+"""Why this machine's gateway is not serving. It can say itself, unless the trouble is etcd."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+import httpx
+
+from relay.agent.child import Child
+from relay.agent.etcd_door import EtcdDoor
+from relay.agent.gossip import Gossiper
+from relay.gateway.errors import NOT_SERVING
+from relay.gateway.keys import own_headers
+
+EVERY_S = 0.25
+TIMEOUT_S = 5.0
+PATIENCE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
+STARTING = "the gateway is starting"
+
+
+class Readiness:
+    def __init__(self, url: str, gossiper: Gossiper, etcd: Child, outside_etcd: Sequence[str]) -> None:
+        self.problem: str | None = STARTING
+        self._url, self._gossiper, self._etcd, self._outside_etcd = url, gossiper, etcd, outside_etcd
+
+    async def watch(self, door: EtcdDoor) -> None:
+        """For ever."""
+        began_s, operator = time.monotonic(), own_headers(self._url)
+        # The API's certificate names the host that its clients use, which we may not.
+        async with httpx.AsyncClient(
+            headers=operator, verify=False, timeout=TIMEOUT_S, trust_env=False
+        ) as http:
+            while True:
+                problem = await self._ask_gateway(http)
+                if problem and time.monotonic() - began_s > PATIENCE_S and not await door.has_quorum():
+                    problem = self._why_no_quorum()
+                self.problem = problem
+                await asyncio.sleep(EVERY_S)
+
+    async def _ask_gateway(self, http: httpx.AsyncClient) -> str | None:
+        try:
+            if (response := await http.get(f"{self._url}/health")).is_success:
+                return None
+            return str(response.json()["error"]["message"]).removeprefix(NOT_SERVING)
+        except (httpx.HTTPError, ValueError, LookupError):
+            return STARTING
+
+    def _why_no_quorum(self) -> str:
+        if self._outside_etcd:
+            return f"etcd at {','.join(self._outside_etcd)} does not answer; check it, and --etcd-tls-dir"
+        gateways = self._gossiper.roster.current_gateways
+        unheard = set(self._gossiper.others) - self._gossiper.answering.keys()
+        silent = [name for name, each in gateways.items() if each.address in unheard]
+        if 2 * len(silent) >= len(gateways):
+            return (
+                f"too few gateways are up to agree on a ring. Start {' or '.join(silent)} again; "
+                "or, for one that is gone for good, run `relay remove NODE`"
+            )
+        peers = ", ".join(each.peer_url.removeprefix("https://") for each in gateways.values())
+        return self._etcd.failure or f"etcd is starting, and its members must reach each other at {peers}"

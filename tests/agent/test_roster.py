@@ -1,0 +1,33 @@
+"""Gateways' rosters agree however they meet, and nothing that shuts a machine out is ever forgotten."""
+
+from hypothesis import given
+from hypothesis import strategies as st
+
+from relay.control.joining.roster import Gateway, KeysFile, Roster
+
+words, stamps = st.sampled_from("abc"), st.integers(0, 2)
+rosters = st.builds(
+    Roster,
+    st.dictionaries(words, words),
+    st.dictionaries(words, st.builds(Gateway, stamps, words, words)),
+    st.frozensets(words),
+    st.frozensets(words),
+    stamps,
+    st.builds(KeysFile, stamps, words),
+)
+
+
+@given(rosters, rosters, rosters)
+def test_neither_the_order_of_merging_nor_repeating_it_matters(a: Roster, b: Roster, c: Roster) -> None:
+    merged = a.merge(b).merge(c)
+
+    assert merged == c.merge(b.merge(a)) == merged.merge(a)
+    assert merged.current_gateways == c.merge(b.merge(a)).current_gateways
+    assert merged.removed >= a.removed and merged.revoked >= a.revoked
+    assert not merged.current_gateways.keys() & a.removed
+
+
+def test_a_gateway_that_lost_its_disk_gives_way_to_the_new_one_at_its_address() -> None:
+    old, new = Gateway(1, "host:7401", "https://host:7402"), Gateway(2, "host:7401", "https://host:7402")
+
+    assert Roster(gateways={"z-old": old, "a-new": new}).current_gateways == {"a-new": new}
