@@ -176,7 +176,9 @@ class Scheduler:
         )
         if not windows:
             return None
-        budget.on_step(sum([len(w.tokens) * row_weight(w.start, budget.far_share) for w in windows]), now_s)
+        weighed_rows = sum([len(w.tokens) * row_weight(w.start, budget.far_share) for w in windows])
+        budget.last_row_weight = weighed_rows / sum([len(w.tokens) for w in windows])
+        budget.on_step(weighed_rows, now_s)
         noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
         return StepPlan(windows, noted, drafting.queries, partial(self._spell_paths, drafting.queries))
 

@@ -54,6 +54,7 @@ class TokenBudget:
         self._answered_s = self._clear_s = now_s
         self._queue_s = 0.0
         self._last_rows = 0.0
+        self.last_row_weight = 1.0  # The mean, in the last step.
         self._held_share = 1.0  # Of a trip: spent in stages and queues.
         self.head_is_slowest = True
         self._has_carried_rows = False
@@ -69,7 +70,8 @@ class TokenBudget:
     @property
     def _min_step_rows(self) -> int:
         """The fitted cost is a line, but a mixture of experts' is a curve: its rows get cheaper in bulk."""
-        return max(_MIN_STEP_ROWS, min(self._efficient_rows, int(_MAX_EFFICIENT_S / self.row_s)))
+        efficient = min(self._efficient_rows * self.last_row_weight, _MAX_EFFICIENT_S / self.row_s)
+        return max(_MIN_STEP_ROWS, int(efficient))
 
     @property
     def links_are_slowest(self) -> bool:
