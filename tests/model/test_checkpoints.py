@@ -140,6 +140,22 @@ def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
     assert relative_errors(tmp_path / "wide.gguf", oracle).max() < (0.04 if "Q" in kind else 0.01)
 
 
+def test_a_gemma_that_also_sees_is_read_from_a_config_as_google_publishes_it(tmp_path):
+    text = random_model("gemma3")
+    eyes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 1}
+    both = transformers.Gemma3ForConditionalGeneration(
+        transformers.Gemma3Config(text_config=text.config, vision_config=eyes)
+    )
+    both.model.language_model.load_state_dict(text.model.state_dict())
+    both.save_pretrained(tmp_path)
+    shutil.copy(TOY / "tokenizer.json", tmp_path)
+    published = SHAPE | CONFIGS["gemma3"][1] | {"rope_scaling": {"rope_type": "linear", "factor": 8.0}}
+    del published["rope_parameters"]
+    (tmp_path / "config.json").write_text(json.dumps({"model_type": "gemma3", "text_config": published}))
+
+    assert worst_error(tmp_path, text, some_tokens(200, vocabulary=101)) < 1e-3
+
+
 def test_a_missing_part_and_a_cut_file_are_named(tmp_path):
     write_gguf(tmp_path / "m.gguf", random_model("llama"), parts=2)
     first, second = sorted(tmp_path.iterdir())
