@@ -41,6 +41,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     repetition_penalty: float = 1.0
     logit_bias: tuple[tuple[int, float], ...] = ()
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
+    reports_states: bool = False  # Each of those reports has the final state too.
     grammar: str | None = None  # That the output must follow: see `relay.backend.grammar`.
     # For `min_tokens`: these are not drawn before that position, unless the grammar allows nothing else.
     stop_tokens: tuple[int, ...] = ()
@@ -60,6 +61,7 @@ class Logprobs(Struct, frozen=True, array_like=True):
 
     drawn: float
     likeliest: tuple[tuple[int, float], ...]
+    state: bytes = b""  # That the token was drawn from, as in `relay.backend.drafter.feedback`.
 
 
 class Draw(NamedTuple):

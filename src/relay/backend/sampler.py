@@ -54,6 +54,9 @@ class Sampler:
             drawn, reports = draw_tokens(logits, self.vocabulary, draws[batch])
             tokens += drawn
             logprobs += reports
+        for row, draw in enumerate(draws):
+            if draw.sampling.reports_states and (report := logprobs[row]):
+                logprobs[row] = replace(report, state=encode_feedback(states[row : row + 1]))
         return tokens, logprobs
 
     def _project(self, states: Floats, out: Floats) -> None:

@@ -1,6 +1,7 @@
 """`relay distill`: fit a drafter to a model."""
 
 import importlib.util
+import json
 import sys
 import tempfile
 import time
@@ -12,6 +13,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from relay import options
+from relay.cli.client_options import ApiKey
+from relay.cli.status import fetch_status
 from relay.errors import UserError
 
 if TYPE_CHECKING:
@@ -30,6 +33,9 @@ def distill(
             exists=True, help="Files or folders of your own to learn from.", show_default="Python's code"
         ),
     ] = None,
+    url: Annotated[str | None, typer.Option(help="Learn through this running cluster, and fit its split.")] = None,
+    api_key: ApiKey = None,
+    streams: Annotated[int, typer.Option(min=1, help="With --url: the requests to keep in flight.")] = 128,
     out: Annotated[Path | None, typer.Option(help="By default beside the model, where workers look.")] = None,
     cores: Annotated[int | None, typer.Option(min=1, show_default="all")] = None,
 ) -> None:
@@ -44,25 +50,27 @@ def distill(
     end_s = time.monotonic() + 60 * minutes
 
     from relay.backend.cores import cores as all_cores
+    from relay.backend.layers import set_threads
     from relay.model.checkpoint import open_checkpoint
     from relay.model.drafter import default_path
     from relay.speculation.distill import recipe
+    from relay.speculation.distill.cluster import ClusterTeacher
     from relay.speculation.distill.corpus import Prompts, read_corpus
     from relay.worker.warm import warm
 
     checkpoint, cores = open_checkpoint(model), cores or all_cores()
-    config, out, split = (
-        checkpoint.config,
-        out or default_path(checkpoint),
-        _default_split(checkpoint, stages),
-    )
+    config, out, url = checkpoint.config, out or default_path(checkpoint), url and url.rstrip("/")
     _check_writable(out)
+    split = _split_at(url, api_key, checkpoint) if url else _default_split(checkpoint, stages)
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
     prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), _chat_turn(checkpoint))
     warm()  # Or each process would compile the kernels for itself.
+    set_threads(cores)
+    headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
+    teachers = [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams if url else recipe.local_teachers(checkpoint, split, cores)
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
         job = recipe.Job(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
-        drafter = recipe.distill(job, recipe.local_teachers(checkpoint, split, cores), prompts, report)
+        drafter = recipe.distill(job, teachers, prompts, report)
     drafter.save(out)
     weights = shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
@@ -79,6 +87,18 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     return default_split(
         Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint_of(checkpoint, stages))
     )
+
+
+def _split_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> list[range]:
+    """Of the cluster's first ring."""
+    status = json.loads(fetch_status(url, api_key))
+    if status["weights"] != checkpoint.digest():
+        raise UserError(f"the cluster at {url} serves {status['model']}, which has other weights than --model")
+    stages = [node for node in status["nodes"] if node["layers"]]
+    split = [range(*node["layers"]) for node in stages if node["ring"] == stages[0]["ring"]]
+    if len(split) < 2:
+        raise UserError(f"the cluster at {url} has no ring of two stages or more, which alone use a drafter")
+    return split
 
 
 def _check_writable(out: Path) -> None:

@@ -29,7 +29,7 @@ def status(
 
     from relay.gateway.monitoring.status import Status
 
-    document = _fetch(url, api_key)
+    document = fetch_status(url, api_key)
     if as_json:
         print(msgspec.json.format(document).decode())
         return
@@ -50,7 +50,7 @@ def status(
         console.print(_link_table(cluster))
 
 
-def _fetch(url: str, api_key: str | None) -> bytes:
+def fetch_status(url: str, api_key: str | None) -> bytes:
     import httpx
 
     from relay.gateway.keys import own_headers

@@ -49,6 +49,7 @@ class Status(Struct, frozen=True):
     emulated: str | None = None  # What is not real about the cluster.
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
+    weights: str = ""  # The checkpoint's digest.
 
 
 def describe(cluster: Cluster, model_name: str) -> Status:

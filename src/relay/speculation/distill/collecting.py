@@ -24,6 +24,7 @@ TICK_S = 0.5
 
 class Teacher(Protocol):
     capacity_slots: int  # That the samples of one batch may take between them.
+    most_samples: int
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         """Have the model continue each prompt for `ROWS` tokens."""
@@ -63,17 +64,17 @@ class Collection:
 
     def _collect(self, seed: int, teacher: Teacher) -> None:
         rng, count = np.random.default_rng(seed), FIRST_BATCH
-        while count and self.samples < self._wanted and self._bytes_left > 0 and not self._stopped:
+        while count > 0 and self.samples < self._wanted and self._bytes_left > 0 and not self._stopped:
             began = self._done_share
             samples = self._batch(teacher, count, rng)
             self._keep(samples)
-            each = (self._done_share - began) / len(samples)
-            count = max(int(min(BATCH_TIME_SHARE, 1 - self._done_share) / each), int(self._done_share < 0.9))
+            each = (self._done_share - began) / max(len(samples), 1)
+            count = min(max(int(BATCH_TIME_SHARE / each), 1), int((1 - self._done_share) / each))
 
     def _batch(self, teacher: Teacher, count: int, rng: np.random.Generator) -> list[Sample]:
         prompts: list[list[int]] = []
         slots_left = teacher.capacity_slots
-        while len(prompts) < count:
+        while len(prompts) < min(count, teacher.most_samples):
             prompt = self._prompt(rng)
             if (slots_left := slots_left - len(prompt) - ROWS - PAGE_SLOTS) < 0:
                 break

@@ -94,7 +94,6 @@ def fit(job: Job, report: Report) -> DrafterFile:
     seconds = job.end_s - time.monotonic() - EXAMINING_SHARE * job.seconds - CALIBRATING_S
     weights = train(course, _start(course), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}"))
     report("calibrating")
-    set_threads(job.cores)
     examiner = Examiner(checkpoint, course.network(weights), course.tokens)
     trials = gather_trials(examiner, held_out, checkpoint.config.width, EXAMINING_SHARE * job.seconds)
     torch.set_num_threads(1)

@@ -1,5 +1,6 @@
 """OpenAI's `/v1/completions`, with vLLM's fields."""
 
+import base64
 from collections.abc import Mapping, Sequence
 from typing import Annotated, cast
 
@@ -17,6 +18,8 @@ from relay.gateway.api.served import ServedModel
 from relay.gateway.api.structured import constraint_of
 from relay.gateway.errors import bad_field
 
+MAX_HIDDEN_STATES = 512  # In one request. Each takes kilobytes, and waits here until it is read.
+
 
 class CompletionBody(GenerationBody):
     prompt: (
@@ -28,6 +31,7 @@ class CompletionBody(GenerationBody):
     suffix: str | None = None
     max_tokens: Annotated[int, Field(ge=0)] = 16
     logprobs: LogprobCount | None = None
+    return_hidden_states: bool = False
     add_special_tokens: bool = True
 
 
@@ -49,6 +53,17 @@ def order_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
         for sent, each in zip(prompts, order.prompts, strict=True)
     )
     return replace(order, prompts=tuple(echoing))
+
+
+def _with_hidden_states(order: Order, body: CompletionBody) -> Order:
+    """For `relay distill --url`."""
+    if body.logprobs is None or len(order.prompts) * body.n * body.max_tokens > MAX_HIDDEN_STATES:
+        raise bad_field("return_hidden_states", f"needs logprobs, and at most {MAX_HIDDEN_STATES} tokens in all")
+    prompts = (
+        replace(each, job=replace(each.job, sampling=replace(each.job.sampling, reports_states=True)))
+        for each in order.prompts
+    )
+    return replace(order, prompts=tuple(prompts))
 
 
 def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> Sequence[int]:
@@ -75,7 +90,8 @@ class CompletionReply(ChunkedReply):
         return {"text": self._kept[choice.index].joined("text")}
 
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]:
-        return {
+        states = [base64.b64encode(logprobs.state).decode() for logprobs in piece.logprobs if logprobs.state]
+        return ({"hidden_states": states} if choice.job.sampling.reports_states else {}) | {
             "tokens": [self._label(token) for token in piece.tokens],
             "token_logprobs": [logprobs.drawn for logprobs in piece.logprobs],
             "top_logprobs": [
