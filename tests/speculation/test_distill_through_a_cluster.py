@@ -68,12 +68,16 @@ def test_a_cluster_of_another_model_is_refused(undistilled: LocalCluster, tmp_pa
     assert result.returncode == 1 and "other weights" in result.stderr
 
 
-def test_a_running_ring_takes_up_a_new_drafter_and_passes_over_a_broken_one(undistilled: LocalCluster) -> None:
+def test_a_running_ring_takes_up_a_new_drafter_and_passes_over_a_broken_one(
+    undistilled: LocalCluster,
+) -> None:
     cluster, model = undistilled, undistilled.options.model
     expected, before = decode(whole_model(open_checkpoint()), PROMPT, Sampling(seed=1), 40), ring_of(cluster)
     assert "relay distill" in relay("status", "--url", cluster.url).stdout
 
-    result = relay("distill", "--model", model, "--url", cluster.url, "--minutes=0.01", "--streams=2", "--cores=1")
+    result = relay(
+        "distill", "--model", model, "--url", cluster.url, "--minutes=0.01", "--streams=2", "--cores=1"
+    )
     assert result.returncode == 0, result.stderr
     cluster.wait_until(lambda: ring_of(cluster)["report"]["drafter"].startswith("distilled"))
     assert "but the first stage has" not in ring_of(cluster)["report"]["drafter"]

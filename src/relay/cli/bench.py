@@ -39,6 +39,7 @@ def bench(
     model: options.Model = None,
     drafter: options.Drafter = None,
     draft_model: options.DraftModel = None,
+    threads: options.Threads = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
     packets: Annotated[
@@ -75,6 +76,7 @@ def bench(
             model=model,
             drafter=drafter,
             draft_model=draft_model,
+            threads=threads,
             rings=rings,
             gateways=gateways,
             standby=standby,

@@ -33,7 +33,9 @@ def distill(
             exists=True, help="Files or folders of your own to learn from.", show_default="Python's code"
         ),
     ] = None,
-    url: Annotated[str | None, typer.Option(help="Learn through this running cluster, and fit its split.")] = None,
+    url: Annotated[
+        str | None, typer.Option(help="Learn through this running cluster, and fit its split.")
+    ] = None,
     api_key: ApiKey = None,
     streams: Annotated[int, typer.Option(min=1, help="With --url: the requests to keep in flight.")] = 128,
     out: Annotated[Path | None, typer.Option(help="By default beside the model, where workers look.")] = None,
@@ -67,7 +69,11 @@ def distill(
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-    teachers = [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams if url else recipe.local_teachers(checkpoint, split, cores)
+    teachers = (
+        [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
+        if url
+        else recipe.local_teachers(checkpoint, split, cores)
+    )
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
         job = recipe.Job(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
         drafter = recipe.distill(job, teachers, prompts, report)
@@ -92,8 +98,10 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
 def _split_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> list[range]:
     """Of the cluster's first ring."""
     status = json.loads(fetch_status(url, api_key))
-    if status["weights"] != checkpoint.digest():
-        raise UserError(f"the cluster at {url} serves {status['model']}, which has other weights than --model")
+    if f"weights={checkpoint.digest()}" not in status["fingerprint"]:
+        raise UserError(
+            f"the cluster at {url} serves {status['model']}, which has other weights than --model"
+        )
     stages = [node for node in status["nodes"] if node["layers"]]
     split = [range(*node["layers"]) for node in stages if node["ring"] == stages[0]["ring"]]
     if len(split) < 2:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from typer import Option
 
-WORKLOAD_HELP = "A .jsonl or .jsonl.gz file; or steady, repetitive, storm, starve, burst or long."
+WORKLOAD_HELP = "A .jsonl or .jsonl.gz file; or steady, fresh, repetitive, storm, starve, burst or long."
 
 Streams = Annotated[
     int | None, Option(min=1, help="Take the first N requests. Past the end come copies with other seeds.")

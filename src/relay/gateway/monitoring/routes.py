@@ -5,6 +5,7 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
+from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import not_serving
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import OPERATOR
@@ -13,7 +14,7 @@ from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
 
 
-def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistry) -> APIRouter:
+def insight_router(cluster: Cluster, model: ServedModel, registry: CollectorRegistry) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
     router = APIRouter()
 
@@ -26,7 +27,10 @@ def insight_router(cluster: Cluster, model_name: str, registry: CollectorRegistr
 
     @router.get("/status")
     async def status() -> Response:
-        return Response(msgspec.json.encode(describe(cluster, model_name)), media_type="application/json")
+        return Response(
+            msgspec.json.encode(describe(cluster, model.name, model.fingerprint)),
+            media_type="application/json",
+        )
 
     @router.get("/metrics")
     async def metrics() -> Response:

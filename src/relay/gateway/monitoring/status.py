@@ -47,17 +47,17 @@ class Status(Struct, frozen=True):
     rings: list[Ring]
     links: list[Link] = []
     emulated: str | None = None  # What is not real about the cluster.
+    fingerprint: str = ""  # See `relay.control.fingerprint`.
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
-    weights: str = ""  # The checkpoint's digest.
 
 
-def describe(cluster: Cluster, model_name: str) -> Status:
+def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
     rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
     recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view)
     links = list(list_links(cluster))
-    status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated)
+    status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status

@@ -31,7 +31,9 @@ class ClusterTeacher:
 
     capacity_slots, most_samples = LONGEST_SAMPLE + PAGE_SLOTS, 1
 
-    def __init__(self, checkpoint: Checkpoint, first_layers: int, url: str, headers: Mapping[str, str]) -> None:
+    def __init__(
+        self, checkpoint: Checkpoint, first_layers: int, url: str, headers: Mapping[str, str]
+    ) -> None:
         self._width, self._url = checkpoint.config.width, url
         self._first_stage: Stage | None = Stage(checkpoint.path, range(first_layers), self.capacity_slots)
         self._lock = threading.Lock()

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from relay.backend.footprint import model_bytes, slot_bytes
 from relay.backend.interface import PAGE_SLOTS, Floats
-from relay.backend.layers import set_threads
 from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config

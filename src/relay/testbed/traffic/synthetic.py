@@ -88,6 +88,12 @@ def _steady(source: _Source, count: int = REQUESTS) -> Iterator[_Ask]:
         yield source.ask("code", source.excerpt(), (0.9, 0.95, 1.0))
 
 
+def _fresh(source: _Source) -> Iterator[_Ask]:
+    """For real models: new code, at a temperature that their users choose."""
+    for _ in range(REQUESTS):
+        yield source.ask("code", source.excerpt(), (0.8,))._replace(max_tokens=500)
+
+
 def _repetitive(source: _Source) -> Iterator[_Ask]:
     """Greedy and cool, where the toy falls into loops."""
     for _ in range(REQUESTS):
@@ -135,6 +141,7 @@ def _schemas(source: _Source) -> Iterator[_Ask]:
 
 WORKLOADS: dict[str, Callable[[_Source], Iterator[_Ask]]] = {
     "steady": _steady,
+    "fresh": _fresh,
     "repetitive": _repetitive,
     "storm": _storm,
     "starve": _starve,

@@ -58,7 +58,9 @@ def order_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
 def _with_hidden_states(order: Order, body: CompletionBody) -> Order:
     """For `relay distill --url`."""
     if body.logprobs is None or len(order.prompts) * body.n * body.max_tokens > MAX_HIDDEN_STATES:
-        raise bad_field("return_hidden_states", f"needs logprobs, and at most {MAX_HIDDEN_STATES} tokens in all")
+        raise bad_field(
+            "return_hidden_states", f"needs logprobs, and at most {MAX_HIDDEN_STATES} tokens in all"
+        )
     prompts = (
         replace(each, job=replace(each.job, sampling=replace(each.job.sampling, reports_states=True)))
         for each in order.prompts
