@@ -1,9 +1,9 @@
-"""How often is the served drafter right on a workload, do its chances say so, and how long does it really take?
+"""How often is the served drafter right on a workload, do its chances say so, and how long does it take?
 
     python -m experiments.drafters.hit_rates WORKLOAD [--model PATH] [--drafter FILE] [--first-layers N]
 
-The model writes an answer to each request. The drafter then drafts each token in turn, all requests together as
-on a ring: feedback catches up only after a wrong draft, or when it is 32 rows behind.
+The model writes an answer to each request. The drafter then drafts each token in turn, all requests together
+as on a ring: feedback catches up only after a wrong draft, or when it is 32 rows behind.
 """
 
 import time
@@ -28,7 +28,9 @@ def straight(sequences: np.ndarray, slots: np.ndarray) -> Rows:
     return Rows(np.broadcast_to(sequences, slots.shape), slots, np.ones_like(slots))
 
 
-def write(first: LayerRange, rest: LayerRange, prompts: list[list[int]], samplings: list[Sampling], count: int):
+def write(
+    first: LayerRange, rest: LayerRange, prompts: list[list[int]], samplings: list[Sampling], count: int
+):
     """Each text, and both ranges' outputs for its rows. The rows stay in the first range's cache."""
     texts, states = [list(prompt) for prompt in prompts], []
     for text in texts:
@@ -58,12 +60,19 @@ def main(
     file, tokenizer = read_drafter(checkpoint, drafter), checkpoint.tokenizer()
     prompts = [tokenizer.encode(request.prompt).ids for request in asked]
     samplings = [Sampling(request.seed % 2**64, request.temperature, request.top_p) for request in asked]
-    cut, capacity = first_layers or file.label.shape.first_layers, sum(len(p) + tokens + PAGE_SLOTS for p in prompts)
+    cut, capacity = (
+        first_layers or file.label.shape.first_layers,
+        sum(len(p) + tokens + PAGE_SLOTS for p in prompts),
+    )
     first = LayerRange(checkpoint, range(cut), capacity, for_drafter=True)
     rest = LayerRange(checkpoint, range(cut, checkpoint.config.layers), capacity)
     texts, states, finals = write(first, rest, prompts, samplings, tokens)
 
-    lengths, text, served = np.array([len(each) for each in texts]), np.concatenate(texts), DistilledDrafter(file, first)
+    lengths, text, served = (
+        np.array([len(each) for each in texts]),
+        np.concatenate(texts),
+        DistilledDrafter(file, first),
+    )
     rows = straight(np.arange(requests).repeat(lengths), np.concatenate(list(map(np.arange, lengths))))
     hinted, matched = np.concatenate(list(map(hints_along, texts)), axis=1)
     served.note(rows, text, states)
@@ -81,7 +90,9 @@ def main(
         missed = ~right[:, 0]
     right, chances, copied, row_s = map(np.array, zip(*steps, strict=True))
     print(f"{workload}: n-gram {copied.mean():.3f}; right by choice", right.mean((0, 1)).round(3), end="; ")
-    print(f"said {chances[..., 0].mean():.3f}; median request {np.median(right[..., 0].mean(0)):.3f}", end="; ")
+    print(
+        f"said {chances[..., 0].mean():.3f}; median request {np.median(right[..., 0].mean(0)):.3f}", end="; "
+    )
     print(f"{np.median(row_s) * 1e6:.1f} us a row")
 
 

@@ -212,7 +212,7 @@ def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:
 
 def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
     bench.states[:] = np.nan
-    tokens, chances, _ = bench.draft(bench.all[:4])
+    tokens, chances = bench.draft(bench.all[:4])[:2]
     assert ((tokens >= 0) & (tokens < TOY.config.vocabulary)).all()
     assert ((chances >= 0) & (chances <= 1)).all()
 

@@ -1,7 +1,7 @@
 """A teacher that is a running cluster. Only the first stage's layers are loaded here.
 
-Distilling is one more client: it sends prompts of its own, and asks for the final state behind each token. So it
-can never see a tenant's request, and it waits its turn as any tenant does.
+Distilling is one more client: it sends prompts of its own, and asks for the final state behind each token. So
+it can never see a tenant's request, and it waits its turn as any tenant does.
 """
 
 import base64

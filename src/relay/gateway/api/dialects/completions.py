@@ -45,6 +45,8 @@ def order_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
     ask = Ask(encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body))
     order = make_order(body, ask, model, tenant)
+    if body.return_hidden_states:
+        order = _with_hidden_states(order, body)
     if not body.echo:
         return order
     is_as_sent = body.truncate_prompt_tokens is None
