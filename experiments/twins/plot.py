@@ -1,6 +1,6 @@
 """Draw every stream's gaps through a fault, a panel for each file that `--keep` has saved.
 
-    python -m experiments.twins.plot OUT.png 'a title=FILE' ...
+python -m experiments.twins.plot OUT.png 'a title=FILE' ...
 """
 
 import json

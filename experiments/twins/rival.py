@@ -13,7 +13,7 @@ from relay.ring.machine import Effect, Forward
 from relay.ring.messages import Batch, Verdicts
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.worker import Worker
-from relay.worker.assignment import Assignment
+from relay.worker.assignment import Assignment, Shard
 
 
 class Duplicating(Simulation):
@@ -28,7 +28,7 @@ class Duplicating(Simulation):
         self._serials: dict[Worker, int] = {}
         for stage, seat in list(enumerate(plan.seats))[1:]:
             twin = next(w for w in self.workers.values() if w.process.site == seat.home and w not in seated)
-            twin.engine.assign(Assignment(plan, stage))
+            twin.engine.assign(Assignment(plan, stage), Shard(seat.layers, plan.capacity_pages))
             self._pairs[stage].append(twin)
         for stage, pair in enumerate(self._pairs):
             for worker in pair:
