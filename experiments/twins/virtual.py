@@ -48,7 +48,12 @@ class VirtualRig:
         """Checks them too, as far as they have come."""
         for request, stream in self._sent:
             assert stream.tokens == oracle.expected(request).token_ids[: len(stream.tokens)], request.id
-        return [[(at_s, 1) for at_s in stream.arrivals_s] for _, stream in self._sent]
+        return [self._arrivals(stream) for _, stream in self._sent]
+
+    def _arrivals(self, stream: Stream) -> Arrivals:
+        """An empty chunk at the end, so that a stream which never came back shows its gap."""
+        still_open = [(self.now_s, 0)] if stream.tokens and not stream.ended() else []
+        return [(at_s, 1) for at_s in stream.arrivals_s] + still_open
 
     def _send(self, after_s: float = 0) -> Stream:
         request, lap = next(self._laps)
