@@ -1,9 +1,9 @@
 """Play faults on a cluster that has 300 streams in flight, and print what the streams saw.
 
-    python -m experiments.twins 'kill:*' 'flap:1' [--virtual] [--no-standby] [--workload FILE] [--keep FILE]
+    python -m experiments.twins 'kill:*' 'flap:1' [--virtual] [--no-standby] [--workload FILE] [--keep DIR]
 
 In virtual time each drill starts from the same moment of one run. On real processes they follow each other
-on one cluster, and every request must end complete and exact. `--keep` saves the first drill for `plot`.
+on one cluster, and every request must end complete and exact. `--keep` saves each drill for `plot`.
 """
 
 import argparse
@@ -47,7 +47,10 @@ def play(name: str, rig: RealRig | VirtualRig) -> Played:
 def tell(played: Played, streams: Sequence[Arrivals], keep: Path | None) -> None:
     print(report(played, DRILLS[played.name], streams), flush=True)
     if keep:
-        keep.write_text(json.dumps([[at_s - played.began_s for at_s, _ in each] for each in streams]))
+        keep.mkdir(exist_ok=True)
+        (keep / f"{played.name}.json").write_text(
+            json.dumps([[at_s - played.began_s for at_s, _ in each] for each in streams])
+        )
 
 
 def in_virtual_time(
@@ -60,7 +63,7 @@ def in_virtual_time(
     def branch(name: str) -> None:
         before, played = rig.counts(), play(name, rig)
         played = played._replace(note=f"{played.note or ''} {dict(rig.counts() - before)}".strip())
-        tell(played, rig.streams(oracle), ask.keep if name == names[0] else None)
+        tell(played, rig.streams(oracle), ask.keep)
 
     for first in range(0, len(names), ask.jobs):
         context = multiprocessing.get_context("fork")
@@ -89,7 +92,7 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
         traffic.wind_down()
         records = traffic.records()
     for played in history:
-        tell(played, [record.arrivals for record in records], ask.keep if played is history[0] else None)
+        tell(played, [record.arrivals for record in records], ask.keep)
     print(*examine(records, oracle.expected, Judge()).lines(), f"load {os.getloadavg()[0]:.0f}", sep="\n")
 
 
