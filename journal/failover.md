@@ -1,5 +1,7 @@
 # Getting streams back after a stage is lost
 
+*Standbys have since become [twin rings](twins.md). The script named here ran at commit 9fe4d89.*
+
 **The problem.** A replacement holds no cache. 300 streams have about 250,000 rows behind them, and a
 stage runs 25,000 a second, so prefilling them again stalls the last stream for ten seconds and more.
 

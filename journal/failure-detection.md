@@ -1,5 +1,7 @@
 # Noticing that a stage is gone
 
+*The witness and the doubtful suspicions described here have since given way to [one rule](blame.md).*
+
 **The problem.** With a standby, no stream may stall for more than 2.5 s. Seating it and resuming take about a
 second. etcd's shortest lease is 2 s, and a lease says nothing of a cut between two live stages. Yet a false alarm
 without a standby costs 300 streams up to 12 s.
