@@ -334,6 +334,20 @@ def test_a_stage_with_no_twin_goes_home_only_while_its_ring_is_idle():
     assert cluster.workers() == FIRST
 
 
+def test_a_stage_does_not_go_home_while_streams_are_still_on_its_ring():
+    cluster = Cluster(3, standby=True)
+    cluster.lose_perth()
+    cluster.decide()
+    cluster.join("per0", "per1")
+    cluster.see(answering=[0, 1])
+    for _ in range(5):
+        cluster.decide(after_s=60)
+    assert (cluster.plans[0].draining, cluster.workers()[2]) == (True, "mel2")
+    cluster.see(answering=[1], idle=[0])
+    cluster.decide()
+    assert cluster.workers()[2] == "per0"
+
+
 def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     cluster = Cluster(7, rings=6)
     cluster.lose_perth()

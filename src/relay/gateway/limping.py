@@ -1,10 +1,11 @@
 """Notices a ring that works, but far more slowly than its twin or its own past. No I/O.
 
-Being busy is not limping. So what is compared is what load does not change: the part of a trip that is
-spent between stages, and each stage's cost of a step of one size.
+Being busy is not limping. So what is compared is what load does not change: the least time that a trip has
+lately spent between stages, and each stage's cost of a step of one size.
 """
 
 import math
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -23,6 +24,8 @@ _BLEND = 0.3  # For each status.
 _PAST_BLEND = 0.005
 _FIRST_STATUSES = 5  # Their batches waited for links to open and layers to load.
 _SETTLING_STATUSES = 15
+_REFILLING_STATUSES = 150  # Until then, taking in its twin's pages or the streams' prompts may slow a stage.
+_RECENT_STATUSES = 8
 
 
 class Timings(NamedTuple):
@@ -42,6 +45,7 @@ class Limping:
         self.slow_stage: int | None = None  # The latest to have been found slow.
         self._past: Timings | None = None
         self._statuses = 0
+        self._links_s: deque[float] = deque(maxlen=_RECENT_STATUSES)
         self._busy: Sequence[bool] = ()
         self._symptoms_s = 0.0  # Rises while there are any, and falls while there are none.
         self._shunned_until_s = -math.inf
@@ -61,7 +65,8 @@ class Limping:
         self._statuses += 1
         if self._statuses <= _FIRST_STATUSES:
             return
-        self.timings = self.timings.towards(latest, _BLEND) if self.timings else latest
+        self._links_s.append(latest.links_s)
+        self.timings = (self.timings or latest).towards(latest, _BLEND)._replace(links_s=min(self._links_s))
         self._busy = [load.busy_share > _BUSY_SHARE for load in status.loads]
         if self._statuses <= _SETTLING_STATUSES or self._past is None:
             self._past = self.timings
@@ -95,15 +100,11 @@ class Limping:
         worst = ratios.index(max(ratios))
         others = sorted(ratios)[:-1]
         stands_out = bool(others) and ratios[worst] > SLOW_STAGE_RATIO * max(others[len(others) // 2], 1)
-        return worst if stands_out and self._busy[worst] else None
+        return worst if stands_out and self._busy[worst] and self._statuses > _REFILLING_STATUSES else None
 
 
 def _timings(status: RingStatus, plan: Plan) -> Timings:
-    def ratio(step_s: float, row_s: float, expected_s: float) -> float:
-        return max(step_s + TYPICAL_STEP_ROWS * row_s, expected_s) / expected_s if expected_s else 1.0
-
-    stages = (
-        ratio(load.cost.step_s, max(load.cost.row_s, load.link_row_s), seat.cost.of(TYPICAL_STEP_ROWS))
-        for load, seat in zip(status.loads, plan.seats, strict=True)
-    )
+    pairs = zip(status.loads, plan.seats, strict=True)
+    costs_s = ((load.cost.of(TYPICAL_STEP_ROWS), seat.cost.of(TYPICAL_STEP_ROWS)) for load, seat in pairs)
+    stages = (max(cost_s / expected_s, 1) if expected_s else 1 for cost_s, expected_s in costs_s)
     return Timings(max(status.latest_trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))

@@ -15,8 +15,10 @@ from relay.gateway.cluster_health import ClusterHealth
 from relay.gateway.record import Record
 from relay.gateway.ring_health import RingHealth
 
-MAX_MOVES = 64  # At once, off one ring. If their pages have not been mirrored, each is a whole prefill.
-MAX_BALANCING_MOVES = 8
+# Begun at each beat, off one ring. If a stream's pages have not been mirrored, its move is a whole prefill.
+LIMPING_MOVES, DRAINING_MOVES, BALANCING_MOVES = 12, 6, 2
+MOVING_BEATS = 5  # No more are under way than were begun in this many.
+MAX_BACKLOG_S = 0.1  # Of prompts, on a ring that is given streams which could stay where they are.
 UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins may differ by both of these together.
 
 
@@ -35,17 +37,21 @@ def races_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
 def moves(health: ClusterHealth, now_s: float) -> Iterator[tuple[Record, RingHealth]]:
     """Each record, with the ring to move it to."""
     for ring in health.rings.values():
-        twin = health.twin_of(ring)
-        if ring.is_being_left(now_s):
-            target, count = _refuge(health, ring, now_s), MAX_MOVES
-        elif twin and twin.is_sound(now_s) and twin.is_warm(now_s):
-            target, count = twin, min(_excess(ring, twin), MAX_BALANCING_MOVES)
-        else:
-            continue
+        target, count = _wanted_moves(health, ring, now_s)
         if target and count > 0:
             moving = sum(len(each.record.placements) > 1 for each in ring.placements.values())
             begun = (record for record in _movable(ring, now_s) if record.admitted)
-            yield from ((record, target) for record in islice(begun, max(count - moving, 0)))
+            for record in islice(begun, max(min(count, MOVING_BEATS * count - moving), 0)):
+                yield record, target
+
+
+def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tuple[RingHealth | None, int]:
+    if ring.limping.loses_streams(now_s):
+        return _refuge(health, ring, now_s), LIMPING_MOVES
+    target = _refuge(health, ring, now_s) if ring.plan.draining else health.twin_of(ring)
+    if not (target and target.is_sound(now_s) and target.is_warm(now_s) and target.backlog_s < MAX_BACKLOG_S):
+        return None, 0
+    return target, DRAINING_MOVES if ring.plan.draining else BALANCING_MOVES * _is_busier(ring, target)
 
 
 def _movable(ring: RingHealth, now_s: float) -> list[Record]:
@@ -57,12 +63,12 @@ def _movable(ring: RingHealth, now_s: float) -> list[Record]:
 def _refuge(health: ClusterHealth, ring: RingHealth, now_s: float) -> RingHealth | None:
     twin = health.twin_of(ring)
     if twin and twin.is_sound(now_s):
-        return twin if twin.is_warm(now_s) or ring.limping.loses_streams(now_s) else None
+        return twin
     sound = (other for other in health.rings.values() if other.is_sound(now_s))
     return min(sound, key=lambda other: other.candidate().load, default=None)
 
 
-def _excess(ring: RingHealth, twin: RingHealth) -> int:
+def _is_busier(ring: RingHealth, twin: RingHealth) -> bool:
     """Each gateway evens out its own streams, so that several do not all mend the same difference."""
     ours, theirs = len(ring.placements), len(twin.placements)
-    return (ours - theirs) // 2 if ours - theirs > UNEVEN_SHARE * ours + UNEVEN_STREAMS else 0
+    return ours - theirs > UNEVEN_SHARE * ours + UNEVEN_STREAMS

@@ -82,6 +82,14 @@ class RingHealth:
     def _steps_s(self) -> float:
         return len(self.plan.seats) * self.status.longest_step_s if self.status else 0
 
+    @property
+    def backlog_s(self) -> float:
+        """The work that was waiting at its first stage when that last spoke."""
+        status = self.status
+        return (
+            status.waiting_rows * max((each.cost.row_s for each in status.loads), default=0) if status else 0
+        )
+
     def quiet_s(self, now_s: float) -> float:
         return now_s - self.answered_s
 

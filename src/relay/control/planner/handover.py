@@ -8,7 +8,7 @@ from relay.control.plan import Member, Plan, Seat
 from relay.control.planner.draft import Draft
 from relay.control.planner.repair import is_broken, replacement, seating
 
-MOVING_S = 20.0  # Streams that are still on a draining ring after this are placed again, with a gap.
+MOVING_S = 60.0  # A worker that must leave waits no longer than this for its ring's streams to move.
 MIRRORED_AFTER_S = 12.0
 HOME_AFTER_S = 10.0  # A worker in a city that has come back must stay this long, to be given a stage.
 
@@ -27,7 +27,9 @@ def hand_over(draft: Draft, ring: int, draining_for_s: float) -> bool:
         return False
     wanted, is_covered = _reseated(draft, plan, may_go_home=True), twin.generation in seen.answering
     if plan.draining and is_covered and (is_idle or draining_for_s >= MOVING_S):
-        draft.put(plan := wanted)
+        draft.put(reseated := _reseated(draft, plan, may_go_home=is_idle))  # That is never worth a gap.
+        if reseated != plan:
+            return _has_draining_worker(draft, reseated)
     return (plan.draining or is_covered) and (wanted != plan or _has_draining_worker(draft, plan))
 
 
