@@ -158,6 +158,18 @@ def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
     assert_unnoticed(sim, longest_gap_s=2)
 
 
+@pytest.mark.parametrize("standby", [False, True])
+def test_a_whole_city_that_is_slow_costs_no_stage_its_place(standby):
+    sim = Simulation(standby=standby, speculation=Speculation("off"))
+    sim.submit(range(1, 40), max_tokens=50)
+    sim.run_for(3)
+    before = generations(sim)
+    for name in (name for name, worker in sim.workers.items() if worker.process.site == "perth"):
+        delay(sim, name)
+    assert_unnoticed(sim, longest_gap_s=1.2)
+    assert generations(sim) == before
+
+
 @pytest.mark.parametrize("spares", [0, 1])
 def test_restarting_every_worker_in_turn_costs_a_stream_little_more_than_a_trip(spares):
     sim = busy_twins(streams=6, max_tokens=440, spares=spares)

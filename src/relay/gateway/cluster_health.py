@@ -8,8 +8,8 @@ from relay.gateway.reachability import Reachability
 from relay.gateway.ring_health import RingHealth
 
 AFTERMATH_S = 4.0
-LIMPING_LATE_S, STILL_LATE_S = 0.05, 0.01  # Beyond twice its twin's lateness, for a stage to be limping.
-CLEARLY_LATE_S = 0.02  # Beyond twice the other stages', for it to be the cause of a limp.
+# How much later than twice its peers' a stage's echoes must come, for it to be limping, or to be so still.
+LIMPING_LATE_S, STILL_LATE_S = 0.05, 0.01
 
 
 class ClusterHealth:
@@ -60,7 +60,7 @@ class ClusterHealth:
             self.reachability.on_echo(worker, message.sent_s, now_s)
 
     def tick(self, now_s: float) -> list[Peer]:
-        """Call at every beat. Returns the stages to ping."""
+        """Call at every beat. Returns the workers to ping."""
         self._wake(now_s)
         elapsed_s, self._ticked_s = min(now_s - self._ticked_s, 2 * BEAT_S), now_s
         self.reachability.tick(now_s)
@@ -68,8 +68,9 @@ class ClusterHealth:
             ring.tick(now_s)
         for ring in self.rings.values():
             self._judge(ring, elapsed_s, now_s)
-        stages = (seat.worker for ring in self.rings.values() for seat in ring.plan.seats)
-        return [stage for stage in stages if self.reachability.should_ping(stage, now_s)]
+        return [
+            worker for worker in self.reachability.workers if self.reachability.should_ping(worker, now_s)
+        ]
 
     def observe(self, now_s: float) -> Observation:
         rings = [r for r in self.rings.values() if r.working and r.quiet_s(now_s) < self._suspect_after_s / 2]
@@ -115,5 +116,7 @@ class ClusterHealth:
             return workers[ring.limping.slow_stage]
         lateness_s = self.reachability.lateness_s
         *others, latest = sorted(workers, key=lateness_s)
-        usual_s = max(map(lateness_s, others), default=0)
-        return latest if lateness_s(latest) > 2 * usual_s + CLEARLY_LATE_S else None
+        # If the others in its city are as late, the fault is the city's, and a spare there would not help.
+        local = (peer for peer in self.reachability.workers if peer.site == latest.site and peer != latest)
+        usual_s = max([*map(lateness_s, others), min(map(lateness_s, local), default=0)])
+        return latest if lateness_s(latest) > 2 * usual_s + LIMPING_LATE_S else None

@@ -163,7 +163,7 @@ class Dispatcher:
 
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every beat."""
-        effects: list[Effect] = [Send(stage, wire.Ping(now_s)) for stage in self.health.tick(now_s)]
+        effects: list[Effect] = [Send(worker, wire.Ping(now_s)) for worker in self.health.tick(now_s)]
         for ring in self._rings.values():
             if ring.given_up and self.ready:
                 effects += self.placements.withdraw_from(ring)

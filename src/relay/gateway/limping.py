@@ -21,7 +21,7 @@ SHUNNED_S = 10.0  # Then a ring gets streams again, since only work shows whethe
 RELAPSE_S = 120.0
 _BUSY_SHARE = 0.05  # A stage that is less busy than this has nothing new to say of its cost.
 _BLEND = 0.3  # For each status.
-_PAST_BLEND = 0.005
+_PAST_BLEND = 0.002  # So a limp that nothing can cure, such as a longer route, is normal within a minute.
 _FIRST_STATUSES = 5  # Their batches waited for links to open and layers to load.
 _SETTLING_STATUSES = 15
 _REFILLING_STATUSES = 150  # Until then, taking in its twin's pages or the streams' prompts may slow a stage.
@@ -70,7 +70,7 @@ class Limping:
         self._busy = [load.busy_share > _BUSY_SHARE for load in status.loads]
         if self._statuses <= _SETTLING_STATUSES or self._past is None:
             self._past = self.timings
-        elif not self._symptoms_s:
+        else:
             self._past = self._past.towards(self.timings, _PAST_BLEND)
 
     def judge(self, twin: Timings | None, lags_twin: bool, elapsed_s: float, now_s: float) -> None:
