@@ -97,6 +97,30 @@ def test_logprobs_are_the_models_own_whatever_was_drafted(http):
     assert logprobs["text_offset"] == [len("".join(logprobs["tokens"][:count])) for count in range(30)]
 
 
+def test_a_prompts_logprobs_are_those_that_its_tokens_had_as_output(http):
+    ids = TOKENIZER.encode(PROMPT).ids
+    (written,) = complete(http, max_tokens=600, logprobs=2)["choices"]
+    # The prompt is longer than a step, and the request above has left it in the prefix cache.
+    ask = {"prompt": ids + written["token_ids"], "logprobs": 2, "echo": True}
+
+    (echoed,) = complete(http, **ask, max_tokens=0, prompt_logprobs=1)["choices"]
+    streamed = Reading(http, **ask, max_tokens=1).until()
+
+    scores = echoed["logprobs"]
+    assert (scores["token_logprobs"][0], echoed["prompt_logprobs"][0], echoed["token_ids"]) == (
+        None,
+        None,
+        [],
+    )
+    assert {name: column[len(ids) :] for name, column in scores.items() if name != "text_offset"} == {
+        name: column for name, column in written["logprobs"].items() if name != "text_offset"
+    }
+    ranked = zip(echoed["prompt_logprobs"][1:], ask["prompt"][1:], strict=True)
+    assert [each[str(token)]["logprob"] for each, token in ranked] == scores["token_logprobs"][1:]
+    in_chunks = [value for choice in streamed.choices for value in choice["logprobs"]["token_logprobs"]]
+    assert in_chunks[:-1] == scores["token_logprobs"] and len(streamed.tokens) == 1
+
+
 def test_each_choice_of_each_prompt_is_the_reference_for_its_own_seed(http):
     prompts = [PROMPT, "import os\n"]
 

@@ -42,6 +42,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     logit_bias: tuple[tuple[int, float], ...] = ()
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
     reports_states: bool = False  # Each of those reports has the final state too.
+    prompt_logprobs: int | None = None  # Likewise beside each token of the prompt but its first.
     grammar: str | None = None  # That the output must follow: see `relay.backend.grammar`.
     # For `min_tokens`: these are not drawn before that position, unless the grammar allows nothing else.
     stop_tokens: tuple[int, ...] = ()
@@ -53,7 +54,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
 
     @property
     def reads_history(self) -> bool:
-        return self.penalises or self.grammar is not None
+        return self.penalises or self.grammar is not None or self.prompt_logprobs is not None
 
 
 class Logprobs(Struct, frozen=True, array_like=True):

@@ -42,6 +42,7 @@ class Progress(NamedTuple):
     tokens: Sequence[int]
     logprobs: Sequence[Logprobs]  # One for each token, if the job asked.
     trace: Sequence[TraceEvent]
+    prompt_logprobs: Sequence[Logprobs] = ()  # With the first token, if the job asked.
 
 
 class PlacementCounts(NamedTuple):

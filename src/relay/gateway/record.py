@@ -3,6 +3,7 @@
 What must always hold: its tokens only grow, each from its own absolute offset.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -31,8 +32,9 @@ class Record:
     job: Job
     tokens: list[int]  # Committed.
     deadline: Deadline
-    logprobs: list[Logprobs] = field(default_factory=list)  # These two, until the reader takes them.
+    logprobs: list[Logprobs] = field(default_factory=list)  # These three, until the reader takes them.
     trace: list[TraceEvent] = field(default_factory=list)
+    prompt_logprobs: Sequence[Logprobs] = ()
     admitted: bool = False  # Once it has been, it may stall but is never refused.
     cached_tokens: int = 0  # As it was first admitted.
     failure: Reason | None = None
@@ -58,6 +60,7 @@ class Record:
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         if tokens := commit.tokens[fresh]:
             self.tokens += tokens
+            self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
             self.deadline.on_token(now_s)
         self.logprobs += commit.logprobs[fresh]

@@ -80,8 +80,10 @@ class Reader:
                 timer.cancel()
         if self._read == len(record.tokens) and record.failure:
             raise StreamError(record.failure)
-        progress = Progress(record.tokens[self._read :], record.logprobs, record.trace)
-        self._read, record.logprobs, record.trace = len(record.tokens), [], []
+        progress = Progress(
+            record.tokens[self._read :], record.logprobs, record.trace, record.prompt_logprobs
+        )
+        self._read, record.logprobs, record.trace, record.prompt_logprobs = len(record.tokens), [], [], ()
         return progress
 
     def close(self) -> None:

@@ -30,13 +30,13 @@ def check_batch(batch: Batch, layers: Layers) -> None:
 def check_verdicts(verdicts: Verdicts, layers: Layers) -> None:
     for verdict in verdicts.verdicts:
         _check_tokens(verdict.tokens, layers)
-        _check_logprobs(verdict.logprobs, layers.vocabulary)
+        _check_logprobs(verdict.logprobs + verdict.prompt_logprobs, layers.vocabulary)
 
 
 def check_commits(commits: Commits, vocabulary: int) -> None:
     for commit in commits.commits:
         _require(max(commit.tokens, default=0) < vocabulary, "no such token")
-        _check_logprobs(commit.logprobs, vocabulary)
+        _check_logprobs(commit.logprobs + commit.prompt_logprobs, vocabulary)
 
 
 def _check_logprobs(reports: tuple[Logprobs, ...], vocabulary: int) -> None:
@@ -76,7 +76,7 @@ def _check_sampling(sampling: Sampling, layers: Layers) -> None:
         and math.isfinite(sampling.presence_penalty + sampling.frequency_penalty)
         and all(0 <= token < layers.vocabulary and math.isfinite(b) for token, b in sampling.logit_bias)
         and all(0 <= token < layers.vocabulary for token in sampling.stop_tokens)
-        and 0 <= (sampling.logprobs or 0) <= MAX_LOGPROBS,
+        and all(0 <= (count or 0) <= MAX_LOGPROBS for count in (sampling.logprobs, sampling.prompt_logprobs)),
         "a sampling setting is out of range",
     )
 

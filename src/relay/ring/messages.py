@@ -129,6 +129,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
     position: Count  # Of tokens[0], counting the prompt.
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
+    prompt_logprobs: tuple[Logprobs, ...] = ()  # With the output's first token, if they were asked for.
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):
@@ -225,6 +226,7 @@ class Commit(Struct, frozen=True, array_like=True, gc=False):
     tokens: Tokens
     logprobs: tuple[Logprobs, ...] = ()
     trace: tuple[TraceEvent, ...] = ()
+    prompt_logprobs: tuple[Logprobs, ...] = ()
 
 
 class Commits(Struct, frozen=True, tag=True):

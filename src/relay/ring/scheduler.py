@@ -10,6 +10,8 @@ from functools import partial
 from itertools import islice
 from typing import Literal, NamedTuple
 
+from msgspec.structs import replace
+
 from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, pages_for
 from relay.ring.kv_budget import KvBudget, Preempted
@@ -250,6 +252,8 @@ class Scheduler:
         for sequence, verdict, fresh in news:
             own = verdict.tokens[fresh]
             commit = sequence.commit(own, verdict.logprobs[fresh], islice(outcomes, len(own)), now_s)
+            if verdict.prompt_logprobs:
+                commit = replace(commit, prompt_logprobs=verdict.prompt_logprobs)
             commits[sequence.gateway].append(commit)
             self._after_commit(sequence, now_s)
         for sequence, _, _ in news:

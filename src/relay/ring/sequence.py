@@ -89,6 +89,8 @@ class Sequence:
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that assumes only that stages hold the first `held` committed rows."""
+        if self.job.sampling.prompt_logprobs is not None and len(self.text) == len(self.job.prompt):
+            held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
         self._opening_due = True
         self._keys_sent = 0

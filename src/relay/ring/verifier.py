@@ -11,7 +11,7 @@ from typing import NamedTuple
 from relay.backend.constraint import Constraint, Constraints
 from relay.backend.drafter.feedback import encode_feedback
 from relay.backend.grammar import GrammarError
-from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
+from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError, Sampling
 from relay.ring.cache import Cache
 from relay.ring.messages import Batch, Gap, Load, Opening, Tokens, Verdict, Verdicts, Verified, Window
 
@@ -25,6 +25,7 @@ class _Case:
     constraint: Constraint | None
     awaited: tuple[int, int] | None = None  # The last accepted slot, and the token sampled there.
     position: int = 0  # Of that token.
+    prompt_logprobs: list[Logprobs] = field(default_factory=list)
     # The step's rows that may yet prove true: by slot, their position and the drafts that lead to them.
     open_rows: dict[int, tuple[int, Tokens]] = field(default_factory=dict)
 
@@ -35,6 +36,7 @@ class _Row(NamedTuple):
     window: Window
     slot: int
     claim: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
+    is_scored: bool = False  # A row of the prompt, sampled only to learn how likely the next token was.
 
 
 class Judgement(NamedTuple):
@@ -100,10 +102,22 @@ class Verifier:
         case.awaited = None
         if case.opening.sampling.reads_history:
             case.text[window.start : stop] = window.tokens[:count]
+        if case.opening.sampling.prompt_logprobs is not None and window.given == case.opening.prompt_length:
+            self._score(case, window, min(stop, window.given - 1, len(case.text) - 1))
         self._count += count
         if stop == window.given:
             del case.text[stop:]
             self._sample_at(_Row(self._count - 1, case, window, stop - 1, None), stop - 1, ())
+
+    def _score(self, case: _Case, window: Window, stop: int) -> None:
+        """A draw that may give only the prompt's own next token reports that token's log-probability."""
+        sampling = Sampling(seed=0, temperature=0, logprobs=case.opening.sampling.prompt_logprobs)
+        for slot in range(window.start, stop):
+            only = (1 << case.text[slot + 1]).to_bytes(case.text[slot + 1] // 8 + 1, "little")
+            self._rows.append(
+                _Row(self._count + slot - window.start, case, window, slot, None, is_scored=True)
+            )
+            self._draws.append(Draw(sampling, slot + 1, allowed=only))
 
     def _sift_draft(self, case: _Case, window: Window, offset: int) -> bool:
         slot, token = window.start + offset, window.tokens[offset]
@@ -157,6 +171,9 @@ class Verifier:
             except NonFiniteError as error:
                 spoiled |= {self._rows[number].window.sequence for number in error.rows}
                 self._drop(spoiled)
+        for row, report in zip(self._rows, logprobs, strict=True):
+            if row.is_scored and report:
+                row.case.prompt_logprobs[row.slot :] = [report]
         runs = self._accept(tokens)
         verdicts = tuple(self._verdict(run, tokens, logprobs) for run in runs)
         verified, feedback = self._feed_back(outputs)
@@ -181,7 +198,7 @@ class Verifier:
         for number, (row, draw, token) in enumerate(zip(self._rows, self._draws, tokens, strict=True)):
             case = row.case
             case.open_rows.clear()
-            if row.claim is not None and row.claim != case.awaited:
+            if row.is_scored or (row.claim is not None and row.claim != case.awaited):
                 continue
             if row.claim is None or case not in latest:
                 latest[case] = []
@@ -195,11 +212,13 @@ class Verifier:
         return runs
 
     def _verdict(self, run: list[int], tokens: list[int], logprobs: list[Logprobs | None]) -> Verdict:
+        first, position = self._rows[run[0]], self._draws[run[0]].position
         return Verdict(
-            self._rows[run[0]].window.sequence,
-            self._draws[run[0]].position,
+            first.window.sequence,
+            position,
             tuple([tokens[number] for number in run]),
             tuple([found for number in run if (found := logprobs[number])]),
+            tuple(first.case.prompt_logprobs) if position == first.case.opening.prompt_length else (),
         )
 
     def _feed_back(self, outputs: Floats) -> tuple[tuple[Verified, ...], bytes]:

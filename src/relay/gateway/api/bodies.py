@@ -168,9 +168,16 @@ class Message(History):
     reasoning: str = ""  # vLLM's newer name for it.
     tool_calls: Annotated[list[ToolCall], Field(fail_fast=True)] = []
     tool_call_id: str = ""
-    # These hold what was said, so they must not pass for a client's notes.
+    # These would change the prompt, so they must not pass for a client's notes.
+    prefix: Literal[False] = False
     function_call: None = None
     audio: None = None
+
+    @model_validator(mode="after")
+    def _has_content(self) -> Self:
+        if self.role != "assistant" and "content" not in self.model_fields_set:
+            raise ValueError(f"a {self.role} message needs content")
+        return self
 
 
 Messages = Annotated[list[Message], Field(min_length=1, fail_fast=True)]
@@ -287,6 +294,7 @@ class GenerationBody(SamplingBody):
     grammar: str | None = None
 
     echo: bool = False
+    prompt_logprobs: LogprobCount | None = None
     stream_options: StreamOptions = StreamOptions()
     return_token_ids: bool = False
     return_tokens_as_token_ids: bool = False

@@ -1,8 +1,8 @@
 """One of a request's outputs: what a ring is asked for, and what has come of it so far."""
 
 import hashlib
-from collections.abc import Sequence
-from itertools import product
+from collections.abc import Iterator, Sequence
+from itertools import accumulate, product
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,6 +15,8 @@ from relay.gateway.api.tools.parser import Delta, OutputParser, joined
 from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
 
+PIECE_TOKENS = 16  # With twenty log-probabilities each, about a millisecond of work.
+
 
 class Piece(NamedTuple):
     """A choice's latest output."""
@@ -22,8 +24,9 @@ class Piece(NamedTuple):
     tokens: Sequence[int]
     deltas: Sequence[Delta]
     offsets: Sequence[int]  # Where in the whole text each token begins.
-    logprobs: Sequence[Logprobs]
+    logprobs: Sequence[Logprobs | None]  # None for a prompt's first token.
     trace: Sequence[TraceEvent]
+    is_prompt: bool = False  # It only reports on tokens of the prompt.
 
     @property
     def text(self) -> str:
@@ -36,6 +39,7 @@ class Choice:
         self.seed = seed  # A request for one choice with this seed gives the same output.
         self.job = replace(prompt.job, sampling=replace(prompt.job.sampling, seed=seed % 2**64))
         spellings = model.plain_spellings if order.wording.skip_special_tokens else model.spellings
+        self._spellings = model.spellings
         self.output = Detokenizer(spellings, prompt.ending)
         self.cached_tokens = self.reasoning_tokens = 0
         self._parser = OutputParser(order.syntax) if order.syntax else None
@@ -70,6 +74,14 @@ class Choice:
         return Piece(
             progress.tokens[:taken], joined(deltas), offsets, progress.logprobs[:taken], progress.trace
         )
+
+    def scored_prompt(self, logprobs: Sequence[Logprobs]) -> Iterator[Piece]:
+        scored, offset = list(zip(self.job.prompt, [None, *logprobs], strict=False)), 0
+        for start in range(0, len(scored), PIECE_TOKENS):
+            tokens, reports = zip(*scored[start : start + PIECE_TOKENS], strict=True)
+            lengths = (len(self._spellings[token].decode(errors="ignore")) for token in tokens)
+            *offsets, offset = accumulate(lengths, initial=offset)
+            yield Piece(tokens, (), offsets, reports, (), is_prompt=True)
 
     def pass_over(self, resumed: Progress) -> None:
         """Take tokens that the client has already."""

@@ -13,7 +13,7 @@ from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
 from relay.gateway.api.admission import Admissions
-from relay.gateway.api.choice import Choice
+from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
 from relay.gateway.api.order import Order
 from relay.gateway.api.outbox import Outbox
 from relay.gateway.api.pacing import paced
@@ -24,7 +24,6 @@ from relay.gateway.interface import Progress, Reason, Stream, StreamError
 from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
 
 KEEP_ALIVE_S = 5.0
-PIECE_TOKENS = 16  # With twenty log-probabilities each, about a millisecond of work.
 
 log = structlog.get_logger()
 
@@ -113,7 +112,7 @@ class Exchange(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
-        if choice.finish_reason is None:
+        if choice.finish_reason is None or choice.job.sampling.prompt_logprobs is not None:
             stream = self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
@@ -123,8 +122,9 @@ class Exchange(Response):
             return
         stream = self._streams[choice.index]
         stopwatch = Stopwatch(self._metrics, len(choice.job.prompt), self._arrived_s)
-        while choice.finish_reason is None:
-            for number, part in enumerate(_in_parts(await stream.read(KEEP_ALIVE_S))):
+        progress = await self._first_progress(choice, stream, writer, outbox)
+        while True:
+            for number, part in enumerate(_in_parts(progress)):
                 if number:
                     await asyncio.sleep(0)
                 outbox.check_share()
@@ -132,8 +132,24 @@ class Exchange(Response):
                 writer.put(choice, piece)
                 stopwatch.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
                 if choice.finish_reason is not None:
-                    break
-        self._streams.pop(choice.index).close()
+                    self._streams.pop(choice.index).close()
+                    return
+            progress = await stream.read(KEEP_ALIVE_S)
+
+    async def _first_progress(
+        self, choice: Choice, stream: Stream, writer: Writer, outbox: Outbox
+    ) -> Progress:
+        """If the prompt is to be scored, that comes with the first token, and is written before it."""
+        progress = await stream.read(KEEP_ALIVE_S)
+        if choice.job.sampling.prompt_logprobs is None:
+            return progress
+        while not progress.tokens:
+            writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
+            progress = await stream.read(KEEP_ALIVE_S)
+        async for piece in paced(choice.scored_prompt(progress.prompt_logprobs), self._order.tenant):
+            outbox.check_share()
+            writer.put(choice, piece)
+        return progress
 
     def _close_streams(self) -> None:
         while self._streams:

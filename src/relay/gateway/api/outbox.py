@@ -60,16 +60,17 @@ class Outbox:
         while not self._head:
             await self._next_news()
         await self._send(self._head)
-        while self._parts or not self._is_closed:
-            if not self._parts:
+        has_more = True
+        while has_more:
+            while not (self._parts or self._is_closed):
                 await self._next_news()
-                continue
             body = self._take()
-            await self._send({"type": "http.response.body", "body": body, "more_body": True})
+            # The last bytes must end the response, since a client may send its next request at once.
+            has_more = bool(self._parts) or not self._is_closed
+            await self._send({"type": "http.response.body", "body": body, "more_body": has_more})
             self.hold(-len(body))
             if self._parts:
                 await asyncio.sleep(0)  # Sending does not pause while the socket has room.
-        await self._send({"type": "http.response.body"})
 
     async def _next_news(self) -> None:
         await self._news.wait()

@@ -15,6 +15,7 @@ from relay.gateway.api.structured import Constraint
 from relay.gateway.errors import bad_field, context_exceeded
 from relay.ring.messages import Job
 
+MAX_PROMPT_LOGPROBS = 2**16  # Of one prompt, rivals included. They reach the gateway in one message.
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.
 
 
@@ -27,6 +28,7 @@ class Ask:
     max_tokens: int | None
     logprobs: int | None
     constraint: Constraint | None
+    echoes_logprobs: bool = False
     cuts_to_fit: bool = False  # A limit on output that passes the context is lowered, not refused.
 
 
@@ -44,14 +46,14 @@ def make_order(body: GenerationBody, ask: Ask, model: ServedModel, tenant: str |
         job = Job(
             tenant=body.user if tenant is None else tenant,
             prompt=tokens,
-            max_tokens=ending.max_tokens,
+            max_tokens=max(ending.max_tokens, 1),  # A prompt's scores come with the first token.
             sampling=_sampling(body, ask, seed, ending, len(tokens)),
             prediction=tuple(prediction),
             speculate=body.speculation == "on",
             trace=body.trace,
         )
         prompts.append(Prompt(job, ending))
-    return Order(tuple(prompts), _seeds(seed, body.n), _wording(body), resumed, ask.cuts_to_fit)
+    return Order(tuple(prompts), _seeds(seed, body.n), _wording(body, ask), resumed, ask.cuts_to_fit)
 
 
 def _check(body: GenerationBody, ask: Ask, model: ServedModel) -> None:
@@ -133,10 +135,22 @@ def _sampling(body: GenerationBody, ask: Ask, seed: int, ending: Ending, prompt_
         repetition_penalty=body.repetition_penalty,
         logit_bias=tuple(sorted(biases.items())),
         logprobs=ask.logprobs,
+        prompt_logprobs=_prompt_logprobs(body, ask, prompt_tokens),
         grammar=ask.constraint.grammar if ask.constraint else None,
         stop_tokens=tuple(sorted(ending.stop_tokens)) if body.min_tokens else (),
         stop_from=prompt_tokens + body.min_tokens if body.min_tokens else 0,
     )
+
+
+def _prompt_logprobs(body: GenerationBody, ask: Ask, prompt_tokens: int) -> int | None:
+    if body.prompt_logprobs is not None and (body.stream or body.resume):
+        raise bad_field("prompt_logprobs", "is only for a whole reply that is not resumed")
+    asked = [body.prompt_logprobs, ask.logprobs if ask.echoes_logprobs and not body.resume else None]
+    count = max((each for each in asked if each is not None), default=None)
+    if count is not None and prompt_tokens * (count + 1) > MAX_PROMPT_LOGPROBS:
+        field = "logprobs" if body.prompt_logprobs is None else "prompt_logprobs"
+        raise bad_field(field, f"a prompt may have {MAX_PROMPT_LOGPROBS} log-probabilities, rivals included")
+    return count
 
 
 def _ending(body: GenerationBody, max_tokens: int, model: ServedModel) -> Ending:
@@ -151,11 +165,13 @@ def _ending(body: GenerationBody, max_tokens: int, model: ServedModel) -> Ending
     )
 
 
-def _wording(body: GenerationBody) -> Wording:
+def _wording(body: GenerationBody, ask: Ask) -> Wording:
     return Wording(
         stream=body.stream,
         include_usage=body.stream_options.include_usage,
         continuous_usage=body.stream_options.continuous_usage_stats,
+        prompt_logprobs=body.prompt_logprobs,
+        echoes_logprobs=ask.echoes_logprobs,
         tokens_as_ids=body.return_tokens_as_token_ids,
         return_token_ids=body.return_token_ids,
         skip_special_tokens=body.skip_special_tokens,

@@ -130,6 +130,7 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
 
 
 class ChatReply(ChunkedReply):
+    prompt_is_shared = True
     id_prefix = "chatcmpl-"
     whole_object = "chat.completion"
     chunk_object = "chat.completion.chunk"
@@ -173,6 +174,7 @@ class ChatReply(ChunkedReply):
             self._entry(token, logprobs.drawn)
             | {"top_logprobs": [self._entry(*rival) for rival in logprobs.likeliest]}
             for token, logprobs in zip(piece.tokens, piece.logprobs, strict=True)
+            if logprobs
         ]
         return {"content": content}
 

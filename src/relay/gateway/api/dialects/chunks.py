@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import ClassVar
 
+from relay.backend.interface import Logprobs
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.order import Order
@@ -32,6 +33,7 @@ class _GrowingList:
 class ChunkedReply(Reply):
     whole_object: ClassVar[str]
     chunk_object: ClassVar[str]
+    prompt_is_shared: ClassVar[bool] = False  # Its fields then go beside the choices, as vLLM has them.
 
     def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
         super().__init__(order, choices, model)
@@ -47,14 +49,19 @@ class ChunkedReply(Reply):
         self._kept_traces: dict[int, _GrowingList] = defaultdict(_GrowingList)
         self._kept = [Blocks() for _ in choices]
         self._begun: set[int] = set()  # The choices that have had a chunk.
+        self._kept_prompt_logprobs: dict[int, _GrowingList] = defaultdict(_GrowingList)
         self._accepted_predictions = 0
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
-        fields = self._choice(choice, piece.tokens, self._delta(choice, piece))
+        fields = self._choice(choice, () if piece.is_prompt else piece.tokens, self._delta(choice, piece))
+        if piece.is_prompt:
+            fields["finish_reason"] = None
         fields["logprobs"] = None if choice.job.sampling.logprobs is None else self._logprobs(choice, piece)
         if choice.job.trace:
             fields["trace"] = piece.trace
         chunk = {**self._heading, "choices": [fields]}
+        if choice.index not in self._begun:
+            (chunk if self.prompt_is_shared else fields).update(self._prompt_ids(choice))
         if self._order.wording.continuous_usage:
             chunk["usage"] = self._usage()
         self._begun.add(choice.index)
@@ -67,19 +74,27 @@ class ChunkedReply(Reply):
     def keep(self, choice: Choice, piece: Piece) -> int:
         kept_bytes = self._kept[choice.index].extend(piece.deltas)
         kept_bytes += self._kept_traces[choice.index].extend(piece.trace)
-        if choice.job.sampling.logprobs is not None:
+        if piece.is_prompt and self._order.wording.prompt_logprobs is not None:
+            ranked = [self._ranked(*pair) for pair in zip(piece.tokens, piece.logprobs, strict=True)]
+            kept_bytes += self._kept_prompt_logprobs[choice.index].extend(ranked)
+        if choice.job.sampling.logprobs is not None and (
+            not piece.is_prompt or self._order.wording.echoes_logprobs
+        ):
             columns = self._kept_logprobs[choice.index]
             for name, items in self._logprobs(choice, piece).items():
                 kept_bytes += columns.setdefault(name, _GrowingList()).extend(items)
         return kept_bytes
 
     def whole(self) -> Iterator[bytes]:
-        yield _left_open({**self._heading, "usage": self._usage()}) + b',"choices":['
+        yield _left_open({**self._heading, "usage": self._usage()})
+        yield from self._prompt_fields(self._choices[0]) if self.prompt_is_shared else ()
+        yield b',"choices":['
         for choice in self._choices:
             fields = self._choice(
                 choice, choice.output.tokens[len(self._order.resumed) :], self._message(choice)
             )
             yield (b"," if choice.index else b"") + _left_open(fields)
+            yield from () if self.prompt_is_shared else self._prompt_fields(choice)
             if choice.job.trace:
                 yield from (b',"trace":', *self._kept_traces.pop(choice.index).parts())
             yield from (b',"logprobs":', *_object_of(self._kept_logprobs.pop(choice.index, {})), b"}")
@@ -98,11 +113,28 @@ class ChunkedReply(Reply):
             fields["stop_reason"] = choice.output.stop_string
         if self._order.wording.return_token_ids:
             fields["token_ids"] = tokens
-            if choice.index not in self._begun:
-                fields["prompt_token_ids"] = choice.job.prompt
         if len(self._order.seeds) > 1:
             fields["seed"] = choice.seed
         return fields
+
+    def _prompt_ids(self, choice: Choice) -> Json:
+        return {"prompt_token_ids": choice.job.prompt} if self._order.wording.return_token_ids else {}
+
+    def _prompt_fields(self, choice: Choice) -> Iterator[bytes]:
+        if ids := self._prompt_ids(choice):
+            yield b"," + encode(ids)[1:-1]
+        if self._order.wording.prompt_logprobs is not None:
+            yield from (b',"prompt_logprobs":', *self._kept_prompt_logprobs.pop(choice.index).parts())
+
+    def _ranked(self, token: int, logprobs: Logprobs | None) -> Json | None:
+        """One position of vLLM's `prompt_logprobs`. A token outside the likeliest has no known rank."""
+        if logprobs is None:
+            return None
+        ranks = {rival: rank for rank, (rival, _) in enumerate(logprobs.likeliest, 1)}
+        return {
+            str(each): {"logprob": value, "rank": ranks.get(each), "decoded_token": self._label(each)}
+            for each, value in rivals(token, logprobs, self._order.wording.prompt_logprobs)
+        }
 
     def _usage(self) -> Json:
         prompt_tokens, completion_tokens = self._order.prompt_tokens, self._output_tokens
@@ -136,6 +168,11 @@ class ChunkedReply(Reply):
 
     @abstractmethod
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]: ...
+
+
+def rivals(token: int, logprobs: Logprobs, count: int | None) -> Sequence[tuple[int, float]]:
+    """So many of the likeliest tokens, and this one."""
+    return *logprobs.likeliest[:count], (token, logprobs.drawn)
 
 
 def _left_open(fields: Json) -> bytes:

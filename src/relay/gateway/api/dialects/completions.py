@@ -10,7 +10,7 @@ from pydantic import Field
 from relay.gateway.api import fill_in
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, LogprobCount, TokenIds
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.dialects.chunks import ChunkedReply
+from relay.gateway.api.dialects.chunks import ChunkedReply, rivals
 from relay.gateway.api.order import Order
 from relay.gateway.api.parsing import Ask, make_order
 from relay.gateway.api.replies import Json
@@ -38,12 +38,11 @@ class CompletionBody(GenerationBody):
 def order_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> Order:
     if body.max_tokens == 0 and not body.echo:
         raise bad_field("max_tokens", "must be at least 1, unless the prompt is echoed")
-    if body.echo and body.logprobs is not None:
-        raise bad_field("echo", "Relay has no log-probabilities for prompts", "unsupported_parameter")
     is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
-    ask = Ask(encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body))
+    echoes_logprobs = body.echo and body.logprobs is not None
+    ask = Ask(encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs)
     order = make_order(body, ask, model, tenant)
     if body.return_hidden_states:
         order = _with_hidden_states(order, body)
@@ -94,12 +93,13 @@ class CompletionReply(ChunkedReply):
         return {"text": self._kept[choice.index].joined("text")}
 
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]:
-        states = [base64.b64encode(logprobs.state).decode() for logprobs in piece.logprobs if logprobs.state]
+        count = choice.job.sampling.logprobs
+        states = [base64.b64encode(each.state).decode() for each in piece.logprobs if each and each.state]
         return ({"hidden_states": states} if choice.job.sampling.reports_states else {}) | {
             "tokens": [self._label(token) for token in piece.tokens],
-            "token_logprobs": [logprobs.drawn for logprobs in piece.logprobs],
+            "token_logprobs": [logprobs and logprobs.drawn for logprobs in piece.logprobs],
             "top_logprobs": [
-                {self._label(rival): value for rival, value in (*logprobs.likeliest, (token, logprobs.drawn))}
+                logprobs and {self._label(each): value for each, value in rivals(token, logprobs, count)}
                 for token, logprobs in zip(piece.tokens, piece.logprobs, strict=True)
             ],
             "text_offset": piece.offsets,

@@ -7,6 +7,8 @@ chunks, and its result does not depend on that. At the end of the text it is sen
 from collections.abc import Callable, Generator, Sequence
 from typing import TypeVar
 
+MAX_SPACES = 256  # In one run. Spaces that are put back are all read again at once, on the event loop.
+
 _Result = TypeVar("_Result")
 Step = Generator[None, str, _Result]
 Sink = Callable[[str], object]
@@ -28,8 +30,8 @@ class Scanner:
         return char
 
     def spaces(self) -> Step[str]:
-        taken = []
-        while (char := (yield from self.next())).isspace():
+        taken: list[str] = []
+        while (char := (yield from self.next())).isspace() and len(taken) < MAX_SPACES:
             taken.append(char)
         self.put_back(char)
         return "".join(taken)
