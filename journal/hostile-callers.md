@@ -1,0 +1,63 @@
+# One caller must not stop the others
+
+A review from outside froze the gateway for 41 s with one legal 4 KB request, and found five more ways for one
+caller to hurt the rest. We now keep to three rules. **The event loop never looks inside a body:** helper processes
+do, under limits that the kernel enforces. **Everything that the gateway holds is counted, in bytes, to a tenant.**
+**All that remains on the loop is linear, and cut into turns of a millisecond.** `relay attack` checks the result.
+
+## How these got past two audits
+
+Both audits asked whether each answer was right while nodes failed. Their clients were honest, and every one of
+these faults leaves every answer right. Nobody timed a bystander. Each class also had a guard that looked sufficient:
+
+| class | what we believed | what was true | what guards it now |
+|---|---|---|---|
+| Work for each token | Each field has a bound: 16 stop strings, 256 characters, 64 choices. | Bounds multiply. The search began again at every token: 16 × 255 comparisons, for each of 64 choices. | Each string's search only moves on (`stop_strings.py`). A test counts comparisons. |
+| Work at the end | The reply is "just JSON". | 64 × 1,500 × 21 objects were built in one go. | Pieces are encoded as they come, and the body is only joined. |
+| Before the first route | Uvicorn limits headers. | It does with `h11`. We had chosen `httptools`, for speed, which has no limit. | `connections.py`, tested on raw sockets. |
+| Hanging up | The next ASGI message after a body is the disconnect. We had a test. | Not if a second request is pipelined: uvicorn then stops reading. Our test client was polite. | A connection has one request at a time. |
+| Intake | Bodies are limited to 64 MiB and two threads. | A limit that all share is the very thing that an attacker fills. | A share for each tenant (`shares.py`). |
+| Browsers | Loopback means trusted. | A browser is on loopback too. | `browsers.py` |
+
+Our fuzzer could not have found them either. It set `max_tokens` to 2, so that it would finish.
+
+## Threads, or processes
+
+Long bodies were already prepared on two threads. We had meant only to give each tenant a queue for them, and did
+not, for three reasons. A thread shares the interpreter's lock, which a parser in Rust holds for a whole body. A thread
+cannot be stopped, and schemas and templates were about to let a stranger choose how long it runs. And the memory
+that tokenizing takes (280 MB for 1 MiB of `a b `) would stay with the gateway.
+
+So one idle process is forked at start-up, and forks helpers on demand. A helper has a timer of *processor* time, so
+a busy machine does not turn good requests into refusals, and a limit on its address space. One that has grown is
+retired. Every body goes this way, however short: a 30-byte schema can be the costly one, and one path is easier to
+trust than two. The price is that a request must become plain data (`Order`), which is what
+[the other dialects](one-request-path.md) needed anyway.
+
+## Relatives
+
+Looking for more of each class turned these up. Most are now attacks in the benchmark.
+
+- **A reader that never reads.** Its log-probabilities waited as Python objects, 2 KB a token, with no limit. Now
+  tokens become bytes at once and wait in an outbox, which is counted. So do the answers of `/tokenize`.
+- **A chunked body of one-byte chunks** is a call into Python for every six bytes. Trailers are headers without end.
+- **A refused request kept its unread body** for as long as its connection lived.
+- **`resume` and `prediction`** each walked a whole context on the loop.
+- **A thousand `GET /metrics`** cost little each, but all began in one pass of the loop.
+- **A job for each choice** went to the first stage at once. A tenant may now have about 8,000 tokens of jobs unanswered.
+
+Our first fix for long work was wrong. Each task paused after a millisecond, which is the usual advice. But a hundred
+resumes then took a millisecond *each* in every pass, and the bystander's first token took 1.6 s. The pauses now
+queue by tenant, so a pass has one such turn for each tenant. And the first run of `long-prompts` peaked at 544 MB, all
+to refuse a prompt: a long text is now counted in parts, and refused before it is tokenized whole.
+
+## Results
+
+`relay attack` prints the table.
+
+## What is left
+
+- Without keys a tenant is whatever `user` says, so an attacker can be many tenants. Shares shrink as holders
+  multiply, which bounds memory only loosely. Use keys for callers who may mean harm.
+- A flood of new connections costs the loop before any key is read. That is for a proxy or a firewall.
+- Shares are for each gateway, not for the cluster.
