@@ -50,10 +50,11 @@ def test_loss_that_begins_suddenly_is_not_taken_for_a_full_link() -> None:
     assert fmean(path.stream(BATCH_BYTES, STEP_S, for_s=3)) < 0.02
 
 
-def test_a_longer_route_is_not_taken_for_a_full_link() -> None:
+@pytest.mark.parametrize("delay_s", [0.16, 0.21])
+def test_a_longer_route_is_not_taken_for_a_full_link(delay_s: float) -> None:
     path = Path()
     path.set(loss_share=0.01)
-    settled(path).set(delay_s=0.16)
+    settled(path).set(delay_s=delay_s)
     path.stream(BATCH_BYTES, STEP_S, for_s=1.5)
 
     assert fmean(path.stream(BATCH_BYTES, STEP_S, for_s=3)) < 0.005

@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple
 
+from relay.transport.datagrams.least_delay import LeastDelay
+
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
 MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 24 << 10, 64 << 20
 QUEUE_S = 0.015  # Less than this may be jitter.
@@ -21,7 +23,6 @@ _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
 _TIMER_S = 0.002  # Pacing cannot be finer than the shell's timer.
 _MIN_ROUND_S = 0.025
 _MIN_PACING_ROUND_S = 0.005
-_BASE_SPAN_S = 15.0  # The least delay is remembered for this long, or up to twice as long.
 _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES = 1500
@@ -64,8 +65,7 @@ class Congestion:
         self.is_crowded_out = False  # Another sender fills the queue and heeds no loss, as BBR does.
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
         self._round = Round(now_s)
-        self._least_delays_s = [math.inf, math.inf]  # In the last span, and in this one.
-        self._span_ends_s = now_s + _BASE_SPAN_S
+        self._least_delay = LeastDelay(now_s)
         self._random_loss = 0.0
         self._limit_bytes = math.inf  # What the path held when it last overflowed.
         self._backed_off_s = -math.inf
@@ -107,11 +107,8 @@ class Congestion:
     def on_ack(self, round_trip_s: float, delay_s: float, acked_bytes: int, now_s: float) -> Round | None:
         """`delay_s` is one way, plus the difference between the clocks. Returns a round as it ends."""
         self.round_trip_s += (round_trip_s - self.round_trip_s) / (8 if self.round_trip_s else 1)
-        if now_s >= self._span_ends_s:
-            self._least_delays_s = [self._least_delays_s[1], math.inf]
-            self._span_ends_s = now_s + _BASE_SPAN_S
-        self._least_delays_s[1] = min(self._least_delays_s[1], delay_s)
-        if not self._is_near_limit and delay_s - min(self._least_delays_s) < QUEUE_S:
+        self._least_delay.observe(delay_s, now_s)
+        if not self._is_near_limit and delay_s - self._least_delay.seconds < QUEUE_S:
             self._grow(acked_bytes, self._round)  # TCP's slow start.
         if not self._round.packets:
             self._round.began_s = now_s
@@ -120,7 +117,7 @@ class Congestion:
         if now_s - self._round.began_s < max(self.round_trip_s, _MIN_ROUND_S):
             return None
         ended, self._round = self._round, Round(now_s)
-        self.queue_s = max(median_low(ended.delays_s) - min(self._least_delays_s), 0)
+        self.queue_s = max(median_low(ended.delays_s) - self._least_delay.seconds, 0)
         self._judge(ended, now_s)
         return ended
 
