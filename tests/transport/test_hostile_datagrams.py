@@ -62,7 +62,9 @@ def lie(random: Random) -> bytes:
     count, size = number(), random.choice([1, 6, 100])
     shard = formats.SHARD_HEADER.pack(formats.SHARD, number(), count * size, count, number()) + bytes(size)
     time_s, gaps, missing = random.choice([0, 1e-9, 1e12]), *(random.randbytes(number()) for _ in range(2))
-    ack = formats.Ack(number(), time_s, time_s, gaps, number() % 3, missing, random.choice([0, 1200, 8952]))
+    ack = formats.Ack(
+        number(), time_s, time_s, number(), gaps, number() % 3, missing, random.choice([0, 1200, 8952])
+    )
     plaintext = random.choice([shard, formats.encode_ack(ack), bytes([formats.PROBE])])
     return damaged(plaintext, random) if random.random() < 0.2 else plaintext
 

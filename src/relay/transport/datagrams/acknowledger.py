@@ -14,7 +14,7 @@ _MAX_UNACKED_PACKETS = 160
 class Acknowledger:
     def __init__(self, opener: Opener, receiver: Receiver) -> None:
         self._opener, self._receiver = opener, receiver
-        self._newest = self._unacked = self._probe_bytes = 0
+        self._newest = self._unacked = self._probe_bytes = self._received_bytes = 0
         self._arrived_s, self._acked_s = 0.0, -math.inf
 
     @property
@@ -25,9 +25,10 @@ class Acknowledger:
             return self._arrived_s
         return self._acked_s + (_URGENT_PAUSE_S if self._receiver.is_held_up else _PAUSE_S)
 
-    def on_packet(self, number: int, now_s: float) -> None:
+    def on_packet(self, number: int, packet_bytes: int, now_s: float) -> None:
         """Any but an ack."""
         self._unacked += 1
+        self._received_bytes += packet_bytes
         if number >= self._newest:
             self._newest, self._arrived_s = number, now_s
 
@@ -40,6 +41,7 @@ class Acknowledger:
             self._newest,
             self._arrived_s,
             held_s=max(now_s - self._arrived_s, 0),
+            received_bytes=self._received_bytes,
             gaps=gaps.to_bytes((gaps.bit_length() + 7) // 8),
             next_block=self._receiver.next_block,
             missing=self._receiver.missing(),

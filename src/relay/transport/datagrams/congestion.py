@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple
 
+from relay.transport.datagrams.bottleneck import Bottleneck
 from relay.transport.datagrams.least_delay import LeastDelay
 
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
@@ -64,6 +65,7 @@ class Congestion:
         self.queue_s = 0.0
         self.is_crowded_out = False  # Another sender fills the queue and heeds no loss, as BBR does.
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
+        self.bottleneck = Bottleneck()
         self._round = Round(now_s)
         self._least_delay = LeastDelay(now_s)
         self._random_loss = 0.0
@@ -81,8 +83,14 @@ class Congestion:
         return self.bulk_window_bytes if self.is_bulk else self.window_bytes
 
     @property
+    def block_bytes(self) -> int:
+        """An urgent frame may wait for one block, so on a thin link they are small."""
+        return self.paced_window_bytes // (16 if self.bottleneck.is_known else 6)
+
+    @property
     def burst_bytes(self) -> int:
-        share_bytes = self.paced_window_bytes // (32 if self.is_bulk or self._is_near_limit else 4)
+        is_gentle = self.is_bulk or self._is_near_limit or self.bottleneck.is_known
+        share_bytes = self.paced_window_bytes // (32 if is_gentle else 4)
         return min(max(share_bytes, int(_TIMER_S * self._bytes_per_s), _MIN_BURST_BYTES), _MAX_BURST_BYTES)
 
     @property
@@ -93,7 +101,12 @@ class Congestion:
     @property
     def _bytes_per_s(self) -> float:
         gain = 1.2 if self.is_bulk or self._is_near_limit else 4
-        return gain * self.paced_window_bytes / max(self.round_trip_s, _MIN_PACING_ROUND_S)
+        most_bytes = max(self.bottleneck.most_bytes_per_s * self._pacing_round_s, MIN_WINDOW_BYTES)
+        return min(gain * self.paced_window_bytes, most_bytes) / self._pacing_round_s
+
+    @property
+    def _pacing_round_s(self) -> float:
+        return max(self.round_trip_s, _MIN_PACING_ROUND_S)
 
     def on_send(self, sent_bytes: int, flying_bytes: int, now_s: float) -> None:
         self._paced_s = max(self._paced_s, now_s) + sent_bytes / self._bytes_per_s
@@ -125,12 +138,13 @@ class Congestion:
         """After an outage, which says little of how much the path can carry."""
         self.window_bytes = max(self.window_bytes // 2, min(self.window_bytes, INITIAL_WINDOW_BYTES))
         self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
-        self.is_crowded_out = False
+        self.is_crowded_out, self.bottleneck = False, Bottleneck()
 
     def _judge(self, ended: Round, now_s: float) -> None:
         trial, self._on_trial = self._on_trial, None
         if trial and self._was_needless(trial, ended):
             self.window_bytes, self._limit_bytes = trial.window_bytes, trial.limit_bytes
+            self.bottleneck.forget()
         else:
             self._adjust(ended, now_s)
         bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if self.queue_s > QUEUE_S else _BULK_GROWTH)
@@ -143,18 +157,18 @@ class Congestion:
                 self._random_loss = min(ended.lost_share, trial.lost_share)
             return is_random
         was_heavy = trial.lost_share > _HEAVY_LOSS + 2 * self._random_loss
-        has_stayed = trial.was_deep and self.queue_s > trial.queue_s - self.round_trip_s / 10 > QUEUE_S
+        has_stayed = trial.was_deep and self.queue_s > trial.queue_s / 2 > QUEUE_S
         self.is_crowded_out = was_heavy and has_stayed and not self._is_our_queue(ended)
         return False
 
     def _is_our_queue(self, ended: Round) -> bool:
-        queued_bytes = ended.peak_bytes * self.queue_s / max(self.round_trip_s, _MIN_PACING_ROUND_S)
+        queued_bytes = ended.peak_bytes * self.queue_s / self._pacing_round_s
         return self.queue_s > QUEUE_S and queued_bytes > _FAIR_QUEUE_BYTES
 
     def _adjust(self, ended: Round, now_s: float) -> None:
         has_queue = self.queue_s > QUEUE_S
         is_our_queue = self._is_our_queue(ended)
-        was_limited = ended.peak_bytes >= 0.9 * self.window_bytes
+        was_limited = ended.peak_bytes >= 0.9 * self.window_bytes or (has_queue and self.bottleneck.is_known)
         is_congested = sum(ended.lost_runs) > self._excused_losses(ended.packets, is_our_queue)
         ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
@@ -178,6 +192,10 @@ class Congestion:
 
     def _back_off(self, ended: Round, now_s: float) -> None:
         got_through_bytes = min(ended.peak_bytes, self.window_bytes) * (1 - ended.lost_share)
+        # One burst may have overflowed a path that can hold much more, if it is fed evenly.
+        got_through_bytes = max(got_through_bytes, self.bottleneck.recent_bytes_per_s * self.round_trip_s)
+        if max(ended.delays_s) - self._least_delay.seconds > 2 * QUEUE_S:
+            self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         was_deep = share * self.window_bytes < got_through_bytes
         self._on_trial = _BackOff(

@@ -72,6 +72,7 @@ class Ack(Struct, frozen=True, array_like=True):
     newest: Number  # The highest packet that has come, acks apart.
     arrived_s: Seconds  # When it came, by the receiver's clock.
     held_s: Seconds  # How long ago that was.
+    received_bytes: Number  # In all, acks apart.
     gaps: bytes  # An integer. Bit n is set if packet `newest - n` has not come.
     next_block: Number
     missing: bytes  # For that block and those after it, how many more shards it needs.

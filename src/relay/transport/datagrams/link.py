@@ -118,7 +118,7 @@ class Link:
             else:
                 self._on_ack(formats.decode_ack(plaintext), now_s)
                 continue
-            self._acknowledger.on_packet(number, now_s)
+            self._acknowledger.on_packet(number, len(packet), now_s)
         return self._receiver.take_frames()
 
     def _on_ack(self, ack: formats.Ack, now_s: float) -> None:
@@ -181,8 +181,7 @@ class Link:
         while now_s >= sender.congestion.release_s and self._has_burst:
             if not sender.has_shards_due:
                 sender.congestion.is_bulk = self._outbox.has_only_bulk
-                # An urgent frame may wait for one block, so on a thin link they are small.
-                block_bytes = min(sender.congestion.paced_window_bytes // 6, MAX_BLOCK_BYTES)
+                block_bytes = min(sender.congestion.block_bytes, MAX_BLOCK_BYTES)
                 number, data = self._take_block(block_bytes, self._open_lanes, now_s)
                 sender.add_block(number, data, self._prober.packet_bytes, now_s)
             output.bursts.append(sender.send_burst(now_s))

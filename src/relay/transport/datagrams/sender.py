@@ -113,6 +113,7 @@ class Sender:
         if fates := self._flight.settle(ack.newest, int.from_bytes(ack.gaps), sent_s):
             self.totals.lost_packets += sum(fates.lost_runs)
             self.congestion.on_fates(*fates)
+        self.congestion.bottleneck.observe(ack.arrived_s, ack.received_bytes, now_s)
         round_trip_s, acked_bytes = max(now_s - sent_s - ack.held_s, 0), flying_bytes - self.flying_bytes
         if ended := self.congestion.on_ack(round_trip_s, ack.arrived_s - sent_s, acked_bytes, now_s):
             self.loss.observe(ended.packets, ended.lost_runs, now_s, overflowed=ended.overflowed)
