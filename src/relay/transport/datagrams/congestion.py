@@ -17,7 +17,7 @@ from relay.transport.datagrams.bottleneck import Bottleneck
 from relay.transport.datagrams.least_delay import LeastDelay
 
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
-MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 24 << 10, 64 << 20
+MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 48 << 10, 64 << 20
 QUEUE_S = 0.015  # Less than this may be jitter.
 
 _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
@@ -28,7 +28,6 @@ _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES = 1500
 _MAX_RANDOM_LOSS = 0.25
-_HEAVY_LOSS = 0.08  # More than senders that back off inflict on each other.
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
 _UNCONFIRMED_SHARE, _UNCONFIRMED_PACKETS = 0.03, 8
@@ -54,8 +53,6 @@ class _BackOff(NamedTuple):
     window_bytes: int
     limit_bytes: float
     lost_share: float
-    queue_s: float
-    was_deep: bool  # It went below what had got through, so any loss of our own making should end.
 
 
 class Congestion:
@@ -63,7 +60,6 @@ class Congestion:
         self.window_bytes = self.bulk_window_bytes = INITIAL_WINDOW_BYTES
         self.round_trip_s = 0.0
         self.queue_s = 0.0
-        self.is_crowded_out = False  # Another sender fills the queue and heeds no loss, as BBR does.
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
         self.bottleneck = Bottleneck()
         self._round = Round(now_s)
@@ -138,28 +134,19 @@ class Congestion:
         """After an outage, which says little of how much the path can carry."""
         self.window_bytes = max(self.window_bytes // 2, min(self.window_bytes, INITIAL_WINDOW_BYTES))
         self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
-        self.is_crowded_out, self.bottleneck = False, Bottleneck()
+        self.bottleneck = Bottleneck()
 
     def _judge(self, ended: Round, now_s: float) -> None:
         trial, self._on_trial = self._on_trial, None
-        if trial and self._was_needless(trial, ended):
+        if trial and self.queue_s <= QUEUE_S and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
+            # The loss has outlasted our backing off, so it is the path's own.
+            self._random_loss = min(ended.lost_share, trial.lost_share)
             self.window_bytes, self._limit_bytes = trial.window_bytes, trial.limit_bytes
             self.bottleneck.forget()
         else:
             self._adjust(ended, now_s)
         bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if self.queue_s > QUEUE_S else _BULK_GROWTH)
         self.bulk_window_bytes = min(max(int(bulk_bytes), MIN_WINDOW_BYTES), self.window_bytes)
-
-    def _was_needless(self, trial: _BackOff, ended: Round) -> bool:
-        """Whether the loss, or the queue, has outlasted our backing off. If so, remembers what that shows."""
-        if self.queue_s <= QUEUE_S:
-            if is_random := trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
-                self._random_loss = min(ended.lost_share, trial.lost_share)
-            return is_random
-        was_heavy = trial.lost_share > _HEAVY_LOSS + 2 * self._random_loss
-        has_stayed = trial.was_deep and self.queue_s > trial.queue_s / 2 > QUEUE_S
-        self.is_crowded_out = was_heavy and has_stayed and not self._is_our_queue(ended)
-        return False
 
     def _is_our_queue(self, ended: Round) -> bool:
         queued_bytes = ended.peak_bytes * self.queue_s / self._pacing_round_s
@@ -197,9 +184,6 @@ class Congestion:
         if max(ended.delays_s) - self._least_delay.seconds > 2 * QUEUE_S:
             self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
-        was_deep = share * self.window_bytes < got_through_bytes
-        self._on_trial = _BackOff(
-            self.window_bytes, self._limit_bytes, ended.lost_share, self.queue_s, was_deep
-        )
+        self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
         self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)
         self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s

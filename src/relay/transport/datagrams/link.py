@@ -22,8 +22,6 @@ from relay.transport.datagrams.sender import Sender
 from relay.transport.frames import FrameError
 
 STREAM_BLOCK_BYTES = 32 << 10
-# Beside a BBR download that fills a link, only BBR keeps a share. So the stream takes over, for this long.
-CROWDED_OUT_S = 60.0
 
 
 @dataclass(slots=True)
@@ -142,8 +140,6 @@ class Link:
         output = Output()
         if now_s >= self._sender.stalled_s:
             self._give_up_datagrams(now_s)
-        elif self._sender.congestion.is_crowded_out:
-            self._give_up_datagrams(now_s, CROWDED_OUT_S)
         if self._owes_delivered:
             self._owes_delivered = False
             output.records.append(formats.encode_record(Delivered(self._receiver.next_block)))
@@ -165,8 +161,8 @@ class Link:
         self._send_records(output, math.inf, now_s)
         return output.records
 
-    def _give_up_datagrams(self, now_s: float, for_s: float = 0) -> None:
-        self._prober.give_up(now_s + for_s)
+    def _give_up_datagrams(self, now_s: float) -> None:
+        self._prober.give_up(now_s)
         self._sender.forget(now_s)
         self._next_block = self._delivered
 

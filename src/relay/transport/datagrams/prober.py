@@ -30,7 +30,7 @@ class Prober:
         return larger
 
     def on_answer(self, probe_bytes: int, now_s: float) -> None:
-        if probe_bytes in SIZES_BYTES and now_s >= self._changed_s:
+        if probe_bytes in SIZES_BYTES:
             if not self.packet_bytes:
                 # The answer may be to a probe from before the path changed.
                 self.packet_bytes = SIZES_BYTES[0]
@@ -41,8 +41,8 @@ class Prober:
     def on_probed(self, now_s: float) -> None:
         """The other end's probe has come, so ours may too."""
         if not self.packet_bytes:
-            self.wake_s = max(now_s, self._changed_s)
+            self.wake_s = now_s
 
-    def give_up(self, until_s: float) -> None:
+    def give_up(self, now_s: float) -> None:
         self.packet_bytes = 0
-        self.wake_s = self._changed_s = until_s
+        self.wake_s = self._changed_s = now_s
