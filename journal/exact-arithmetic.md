@@ -5,6 +5,10 @@ sample, so a row's bits must depend on the tokens on its path and on nothing els
 the tree of guesses around it, the split, the thread count or the processor. With NumPy's BLAS an early
 prototype saw 300 of 300 rows change with the batch.
 
+This entry is about float32, which is all that the toy needs. [Quantized weights and 16-bit rows](quantized-kernels.md) and
+[long contexts](long-attention.md) came later. Since then `model/kernels/` has become `backend/kernels/`, and the crew its
+`thread_pool.py`.
+
 All timings here are from one 32-core AMD EPYC virtual machine with AVX-512, using the threads stated, **while
 it was busy** with other work (load average 20 to 50). One core could stream only 6 to 14 GB/s from memory.
 Repeats of a memory-bound figure differed by up to two times, so only variants timed in turn in one process
@@ -88,6 +92,3 @@ We had guessed that address translation was the cost, and that the last two woul
   up to 8% on one. It was not worth its index arithmetic.
 - Importing `ml_dtypes`, which the safetensors library needs for bfloat16, took 0.95 s of every node's start.
   We read those tensors ourselves.
-
-Not tried: 16-bit keys and values, and weights kept quantised. Each would halve the traffic that bounds a step,
-or better, and neither would harm exactness. The first would put the 1e-3 agreement with `transformers` at risk.
