@@ -248,7 +248,7 @@ def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_ru
 
     assert WEIGHT_LIMIT == 0.15
     assert held + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
-    assert held - not_looked_up <= round(charged) <= held - not_looked_up + 3 * TOY.config.width
+    assert held - not_looked_up <= round(charged) <= held - not_looked_up + 2 * TOY.config.width
 
 
 def test_a_drafter_is_optional_but_must_fit_the_model(tmp_path: Path) -> None:

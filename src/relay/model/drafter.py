@@ -80,7 +80,7 @@ class Shape(Struct, frozen=True):
         """A matrix is `(outputs, inputs)`. A table's rows are looked up; its last is for all other tokens."""
         width, heads, matches = config.width, attention_heads(config), len(MATCH_STARTS) + 1
         queries = heads * QUERIES_A_HEAD
-        vectors = "input_mean input_scale token_gain state_gain boost final_mean final_scale output_gain"
+        vectors = "input_scale token_gain state_gain boost final_scale output_gain"
         shapes = {
             "table.code": (self.coded_tokens + 1, self.code_width),
             "table.wide": (self.wide_tokens + 1, 2 * width),
@@ -117,7 +117,7 @@ class Shape(Struct, frozen=True):
         """Of one layer's weights: what noting a row runs, and what drafting does, with a row a table."""
         shapes = self.tensors(config)
         run = {name: s[-1] if name.startswith("table.") else math.prod(s) for name, s in shapes.items()}
-        inputs = run["input_mean"] + run["input_scale"] + run["token_gain"]  # Both run these.
+        inputs = run["input_scale"] + run["token_gain"]  # Both run these.
         noting, drafting = run["note"] + inputs, sum(run.values()) - run["note"]
         return noting / config.layer_weights, drafting / config.layer_weights
 

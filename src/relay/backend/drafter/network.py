@@ -43,14 +43,12 @@ class _Block(NamedTuple):
 
 
 class _Vectors(NamedTuple):
-    """States come in, and are expected, with each column standardised."""
+    """The scales lift a state's smallest columns, as it comes in and as it is expected."""
 
-    input_mean: Floats
     input_scale: Floats
     token_gain: Floats
     state_gain: Floats
     boost: Floats
-    final_mean: Floats
     final_scale: Floats
     output_gain: Floats
 
@@ -86,7 +84,7 @@ class Network:
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
         if len(feedback) != len(slots) * self._layers.width:
             raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(slots)} rows")
-        truths = decode_feedback(feedback, self._layers.width) - self._vectors.final_mean
+        truths = decode_feedback(feedback, self._layers.width)
         sequences, slots = np.array([sequences, slots], np.int32)
         learn(self._layout, self._layers.cache.slots, sequences, slots, truths * self._vectors.final_scale)
 
@@ -120,8 +118,7 @@ def _inputs(vectors: _Vectors, states: Floats, token_rows: Floats) -> Floats:
     x, tokens = normed(states), normed(token_rows)
     for row in range(len(x)):
         for at in range(x.shape[1]):
-            standardised = (x[row, at] - vectors.input_mean[at]) * vectors.input_scale[at]
-            x[row, at] = standardised + tokens[row, at] * vectors.token_gain[at]
+            x[row, at] = x[row, at] * vectors.input_scale[at] + tokens[row, at] * vectors.token_gain[at]
     return x
 
 
@@ -170,8 +167,4 @@ def _finish(
         if match > 0:
             boosts[row] = tables.boost[match, 0] + (features[row] * vectors.boost).sum()
     correct(correction, cache, rows, features, threads)
-    gains = vectors.output_gain / vectors.final_scale
-    for row in range(len(x)):
-        for at in range(x.shape[1]):
-            features[row, at] = features[row, at] * gains[at] + vectors.final_mean[at]
-    return features, boosts
+    return features * (vectors.output_gain / vectors.final_scale), boosts

@@ -67,7 +67,7 @@ class Network:
     def __call__(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
         """For each draft, the normed final state that it expects, and its hint's boost."""
         w = self.weights
-        inputs = (lesson.first - w["input_mean"]) * w["input_scale"]
+        inputs = lesson.first * w["input_scale"]
         inputs = inputs + normed(self._matrix[lesson.tokens].float()) * w["token_gain"]
         keys, values = self._note(inputs, lesson.noted)
         x = self._blend(lesson, inputs[-ROWS:])
@@ -78,7 +78,7 @@ class Network:
         features = normed(x)
         boosts = ((features * w["boost"]).sum(1) + w["table.boost"][lesson.match, 0]) * (lesson.match > 0)
         features = features + self._correction(lesson, features)
-        return features * (w["output_gain"] / w["final_scale"]) + w["final_mean"], boosts
+        return features * (w["output_gain"] / w["final_scale"]), boosts
 
     def _blend(self, lesson: Lesson, inputs: Tensor) -> Tensor:
         w, shape, ranks = self.weights, self._shape, self._ranks[lesson.tokens[-ROWS:]]
@@ -122,7 +122,7 @@ class Network:
         keys = functional.normalize(spread.view(ROWS, -1, self._key_width).sum(1))
         knobs = functional.linear(features, w["correction.knobs"], w["correction.knobs_bias"])
         sharpness = knobs[:, SHARPEN, None].clamp(max=MAX_LOG_SHARPNESS).exp()
-        errors = (lesson.final - w["final_mean"]) * w["final_scale"] - features * w["correction.draft_gain"]
+        errors = lesson.final * w["final_scale"] - features * w["correction.draft_gain"]
         keys, errors, (ages, log_ages) = keys.to(knobs.dtype), errors.to(knobs.dtype), _ages(knobs.dtype)
         mask = ((ages <= lesson.lags[:, None].short()) | ~lesson.known).to(knobs.dtype) * MASKED
         queries, nothing, found = keys * sharpness, knobs[:, NOTHING, None] * sharpness, []

@@ -24,10 +24,11 @@ from relay.speculation.distill.samples import ROWS, Sample, studied_and_held_out
 from relay.speculation.distill.split import SplitModel
 from relay.speculation.distill.training import Course, train
 
-COLLECTING_SHARE, EXAMINING_SHARE = 0.42, 0.02  # Of the time, at most. Training takes the rest.
+COLLECTING_SHARE, EXAMINING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
 CALIBRATING_S = 10.0
 ROWS_A_WEIGHT = 32  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
+SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
 READOUT_TOKENS = 16_384
 MAX_COPIES, BATCH_SLOTS = (
     16,
@@ -116,7 +117,7 @@ def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> Co
 
 
 def _start(course: Course) -> Weights:
-    """Random weights, and the scales that bring the states' columns to like sizes."""
+    """Random weights, and the scales that lift the states' smallest columns."""
     weights, samples = initial_weights(course.config, course.shape), course.samples[:MEASURED_SAMPLES]
     loaded = [Sample.load(path) for path in samples]
     weights["input_scale"][:] = _scales([sample.first.floats() for sample in loaded])
@@ -125,4 +126,5 @@ def _start(course: Course) -> Weights:
 
 
 def _scales(states: Sequence[Floats]) -> torch.Tensor:
-    return torch.from_numpy(np.square(np.concatenate(states)).mean(axis=0) + 1e-4).rsqrt()
+    sizes = np.sqrt(np.square(np.concatenate(states)).mean(axis=0) + 1e-4)
+    return torch.from_numpy(np.maximum(SMALLEST_COLUMN / sizes, 1))

@@ -28,8 +28,8 @@ RATE_WIDTH = 128
 WEIGHT_DECAY = 0.02
 WARM_UP_STEPS, DECAY_SHARE, LAST_RATE_SHARE = 50, 0.9, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
-# Statistics of the samples are measured, not learned. Calibration is fitted afterwards.
-FROZEN = ("input_mean", "input_scale", "final_mean", "final_scale", "calibration.")
+# The states' scales are measured, not learned. Calibration is fitted afterwards.
+FROZEN = ("input_scale", "final_scale", "calibration.")
 WEIGHTS_A_LESSON = 3_000_000  # A worker takes more lessons at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 PATIENCE_S = 1.0
