@@ -11,14 +11,17 @@ import httpx
 import psutil
 import pytest
 
+from relay.backend.interface import Sampling
 from relay.gateway.api import helpers
+from relay.gateway.api.admission import Admissions
 from relay.gateway.api.detokenizer import Detokenizer, Ending
 from relay.gateway.api.intake import ALL_BODIES_BYTES
 from relay.gateway.api.outbox import ALL_REPLIES_BYTES, Outbox
 from relay.gateway.api.shares import Ledger
 from relay.gateway.connections import MAX_HEAD_S
 from relay.gateway.errors import ApiError
-from relay.testbed.attacks.catalogue import ATTACKS, MIB, head, post
+from relay.ring.messages import Job
+from relay.testbed.attacks.catalogue import MIB, head, post
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
 
 
@@ -136,26 +139,38 @@ def test_the_first_of_two_pipelined_requests_is_answered_and_the_connection_clos
 
 
 def test_unfinished_uploads_crowd_out_no_ordinary_request(cluster, http):
-    (unfinished,) = ATTACKS["unfinished-uploads"].payloads()
+    unfinished = head("POST /tokenize", f"Content-Length: {MIB}") + b" " * (MIB - 1)
     with ExitStack() as uploads:
-        for _ in range(ALL_BODIES_BYTES // MIB):
+        for _ in range(ALL_BODIES_BYTES // 2 // MIB):  # All that one tenant may have.
             uploads.enter_context(send(cluster, unfinished))
+
+        for _ in range(50):  # In each pass of its loop, the gateway reads more of them.
+            http.get("/health")
 
         assert Reading(http, prompt=PROMPT * 200).until().tokens == reference(16, PROMPT * 200)
 
 
-def test_a_flood_of_long_choices_leaves_the_link_to_the_ring_alone(cluster, http):
-    (flood,) = ATTACKS["submit-flood"].payloads()
-    recoveries = metric(http, "relay:recoveries_total")
-    victim = Reading(http, max_tokens=100, speculation="off", user="victim").until(1)
+def test_a_flood_of_long_jobs_reaches_a_ring_one_at_a_time_and_others_pass_it():
+    sent: list[str] = []
 
-    with ExitStack() as flooding:
-        for _ in range(30):
-            flooding.enter_context(send(cluster, flood))
-        assert Reading(http, user="victim").until().tokens == reference(16)
+    class Unanswering:
+        async def start(self, job, _committed):
+            sent.append(job.tenant)
+            await asyncio.Event().wait()
 
-    assert victim.until().tokens == reference(100)
-    assert metric(http, "relay:recoveries_total") == recoveries
+    async def story():
+        admissions = Admissions(Unanswering())
+        jobs = [Job(tenant, (1,) * 8000, 1, Sampling(0)) for tenant in ["mallory"] * 64 + ["alice"]]
+        waiting = [asyncio.create_task(admissions.start(job, ())) for job in jobs]
+        await asyncio.sleep(0)
+        assert sent == ["mallory", "alice"]
+
+        waiting[0].cancel()
+        await asyncio.wait(waiting[:1])
+        await asyncio.sleep(0)
+        assert sent == ["mallory", "alice", "mallory"]
+
+    asyncio.run(story())
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,7 @@ _HARMLESS = frozenset(
         "id_slot",
         "include_obfuscation",
         "inference_geo",
+        "max_tool_calls",  # It counts only calls of hosted tools.
         "metadata",
         "parallel_tool_calls",
         "priority",

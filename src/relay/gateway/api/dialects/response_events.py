@@ -1,5 +1,6 @@
 """The reply of OpenAI's `/v1/responses`: a list of items, and the events that build it."""
 
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import count
 
@@ -119,6 +120,7 @@ class ResponseReply(BlockReply):
             "id": self.id,
             "object": "response",
             "created_at": self._created,
+            "completed_at": int(time.time()) if status == "completed" else None,
             "model": self._model.name,
             "status": status,
             "error": None,

@@ -268,6 +268,7 @@ def _tool_choice(choice: str | ChosenTool | ChosenTools) -> str | JsonObject:
 def _echoed(body: ResponsesBody) -> bytes:
     plain = {"instructions", "max_output_tokens", "metadata", "parallel_tool_calls", "reasoning"}
     plain |= {"temperature", "tool_choice", "top_p", "truncation", "previous_response_id"}
+    plain |= {"presence_penalty", "frequency_penalty"}
     offered = (tool for tool in body.tools if not isinstance(tool, WebSearch))
     return encode(
         {
@@ -277,5 +278,8 @@ def _echoed(body: ResponsesBody) -> bytes:
             "user": body.user or None,
             "store": False,
             "background": False,
+            "service_tier": "default",
+            "top_logprobs": 0,
+            **dict.fromkeys(["max_tool_calls", "prompt_cache_key", "safety_identifier"]),
         }
     )
