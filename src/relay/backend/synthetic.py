@@ -64,8 +64,8 @@ class RandomCheckpoint(Checkpoint):
         digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
         super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, None, {}), digests)
 
-    def read(self, name: str) -> bytearray:
-        return bytearray(random_rows(self.tensors[name].kind, self.tensors[name].shape, name).data)
+    def read(self, name: str) -> memoryview:
+        return random_rows(self.tensors[name].kind, self.tensors[name].shape, name).reshape(-1).data
 
 
 def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:

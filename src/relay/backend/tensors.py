@@ -53,9 +53,13 @@ class Table:
     def __init__(self, checkpoint: Checkpoint, name: str, scale: np.float32 | None = None) -> None:
         tensor = checkpoint.tensors[name]
         key = "rows", checkpoint.digests()[name]
-        stored = weight_cache.cached(
-            key, tensor.size_bytes, lambda: [read_rows(checkpoint, name)], resident=False
-        )
+
+        def pieces() -> list[Bytes]:
+            return np.array_split(
+                read_rows(checkpoint, name), 1 + tensor.size_bytes // weight_cache.CHUNK_BYTES
+            )
+
+        stored = weight_cache.cached(key, tensor.size_bytes, pieces, resident=False)
         self._kind, self._scale, self._width = tensor.kind, scale or np.float32(1), tensor.shape[1]
         self._rows = stored.reshape(tensor.shape[0], -1)
         small = tensor.kind not in FORMATS and math.prod(tensor.shape) <= MAX_WIDENED_WEIGHTS

@@ -1,6 +1,7 @@
 """A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
 import hashlib
+import mmap
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -48,14 +49,15 @@ class Checkpoint:
         names = self.config.shapes_of(layers, ends=ends)
         return sorted(extent for name in names for extent in self.tensors[name].extents)
 
-    def read(self, name: str) -> bytearray:
+    def read(self, name: str) -> memoryview:
         """A tensor's bytes, checked against its digest. Raises CheckpointError."""
         tensor = self.tensors[name]
         self.supply(tensor.extents)
-        contents, filled = bytearray(tensor.size_bytes), 0
+        # Zeroing a bytearray this large would hold the interpreter's lock for longer than a heartbeat.
+        contents, filled = memoryview(mmap.mmap(-1, tensor.size_bytes, mmap.MAP_PRIVATE)), 0
         try:
             for extent in tensor.extents:
-                extent.read_into(memoryview(contents)[filled : filled + extent.stop - extent.start])
+                extent.read_into(contents[filled : filled + extent.stop - extent.start])
                 filled += extent.stop - extent.start
         except OSError as error:
             raise CheckpointError(f"cannot read {name} from {self.path}: {error!r}") from error

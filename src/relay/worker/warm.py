@@ -38,17 +38,19 @@ def _compile_side_by_side() -> None:
     folder, package = Path(forward.stats.cache_path), Path(relay.__file__).parent  # type: ignore[attr-defined]
     sources = sorted(file for name in ("backend", "speculation") for file in (package / name).rglob("*.py"))
     version = hashlib.sha256(b"".join([repr(NATIVE).encode(), *map(Path.read_bytes, sources)])).hexdigest()
-    with (folder / "compiled").open("a+") as versions, closing(ProcessGroup()) as group:
-        fcntl.flock(versions, fcntl.LOCK_EX)
-        versions.seek(0)
-        if cores() == 1 or version in versions.read():
+    done = folder / f"compiled-{version[:16]}"
+    if cores() == 1 or done.exists():
+        return
+    with (folder / "compiling").open("w") as lock, closing(ProcessGroup()) as group:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if done.exists():
             return
         scripts = [f"from {__name__} import PARTS; PARTS[{index}]()" for index in range(len(PARTS))]
         environment, log = {"PYTHONPATH": str(package.parent)}, Path(os.devnull)
         # Whatever fails there fails again in this process, where it is seen.
         for process in [group.spawn([sys.executable, "-c", script], log, environment) for script in scripts]:
             process.wait()
-        print(version, file=versions)
+        done.touch()
 
 
 def _warm_drafter() -> None:

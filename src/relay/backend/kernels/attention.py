@@ -103,58 +103,46 @@ def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> No
 
 
 @inner
-def _attend_tile(
-    how: Attention,
-    cache: Slots,
-    rows: Rows,
-    x: Floats,
-    task: Task,
-    first: int,
-    scratch: Scratch,
-    partials: Floats,
-) -> None:
-    """For up to `QUERIES` of the task's queries, which are numbered row by row."""
-    group, width, bounds = how.heads // how.key_heads, how.head_width, scratch.bounds
-    count = min(QUERIES, task.stop_row * group - first)
-    start = shared = scratch.weights.shape[1]  # All these queries see the same slots from one to the other.
-    last_slot = 0
-    for query in range(count):
-        row, head = (first + query) // group, task.key_head * group + (first + query) % group
+def _begin_tile(
+    how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, tile: range, scratch: Scratch
+) -> tuple[int, int, int]:
+    """Returns the range of slots that all its queries can read together, and its last slot."""
+    start = shared = scratch.weights.shape[1]
+    last_slot, bounds = 0, scratch.bounds
+    for query, number in enumerate(tile):
+        row, head, _ = _place(how, task, number)
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
         if bounds[query, START] < bounds[query, STOP]:
             start, shared = min(start, bounds[query, START]), min(shared, bounds[query, STRAIGHT])
             last_slot = max(last_slot, needed)
-        given, scaled, sums = x[row, head * width :], scratch.queries[query], scratch.sums[query]
-        for at in range(width):
+        given, scaled, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
+        for at in range(how.head_width):
             scaled[at], sums[at] = given[at] * np.float32(how.scale), 0
-    if start > last_slot:
-        return
-    kv, page_bytes = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0]
-    table = address(cache.tables[rows.sequences[task.first_row]], 0)
-    weights, stride = address(scratch.weights, 0), scratch.weights.strides[0]
-    pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
-    call_tile(
-        how.tiles.score,
-        kv,
-        page_bytes,
-        table,
-        pages[0],
-        pages[1],
-        address(scratch.queries, 0),
-        weights,
-        stride,
-    )
-    for query in range(count):
-        if bounds[query, START] < bounds[query, STOP]:
-            _weigh(scratch, query, start, partials[_place(how, task, first + query)])
-    if start < shared:
-        call_tile(
-            how.tiles.mix, kv, page_bytes, table, start, shared, address(scratch.sums, 0), weights, stride
-        )
-    for query in range(count):
-        _finish(
-            how, (kv, page_bytes, table), scratch, query, shared, partials[_place(how, task, first + query)]
-        )
+    return start, shared, last_slot
+
+
+@inner
+def _attend_task(
+    how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, scratch: Scratch, partials: Floats
+) -> None:
+    """Its queries are numbered row by row, and go `QUERIES` at a time."""
+    group, table = how.heads // how.key_heads, cache.tables[rows.sequences[task.first_row]]
+    head = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0], address(table, 0)
+    weights = address(scratch.weights, 0), scratch.weights.strides[0]
+    for first in range(task.first_row * group, task.stop_row * group, QUERIES):
+        tile = range(first, min(first + QUERIES, task.stop_row * group))
+        start, shared, last_slot = _begin_tile(how, cache, rows, x, task, tile, scratch)
+        if start > last_slot:
+            continue  # The segment is only for the task's other rows.
+        pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
+        call_tile(how.tiles.score, (*head, *pages, address(scratch.queries, 0), *weights))
+        for query, number in enumerate(tile):
+            if scratch.bounds[query, START] < scratch.bounds[query, STOP]:
+                _weigh(scratch, query, start, partials[_place(how, task, number)])
+        if start < shared:
+            call_tile(how.tiles.mix, (*head, start, shared, address(scratch.sums, 0), *weights))
+        for query, number in enumerate(tile):
+            _finish(how, head, scratch, query, shared, partials[_place(how, task, number)])
 
 
 @inner
@@ -168,25 +156,28 @@ def _finish(
         path[position] = position
     if rest < bounds[STOP]:
         slots, weights = address(path, rest), address(scratch.weights[query], rest)
-        call_tile(
-            how.tiles.mix_path,
-            head[0],
-            head[1],
-            head[2],
-            slots,
-            bounds[STOP] - rest,
-            address(sums, 0),
-            weights,
-        )
+        call_tile(how.tiles.mix_path, (*head, slots, bounds[STOP] - rest, address(sums, 0), weights))
     for at in range(len(sums)):
         partial[at] = sums[at]
 
 
 @inline
 def _place(how: Attention, task: Task, query: int) -> tuple[int, int, int]:
-    """Of a query's partial result."""
+    """A query's row, head and segment, which is where its partial result goes."""
     group = how.heads // how.key_heads
     return query // group, task.key_head * group + query % group, task.segment
+
+
+@kernel
+def _new_scratch(how: Attention, last_slot: int) -> Scratch:
+    slots = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
+    return Scratch(
+        np.zeros((QUERIES, how.head_width), np.float32),
+        np.empty((QUERIES, slots), np.float32),
+        np.empty((QUERIES, slots), np.int32),
+        np.empty((QUERIES, 3), np.int64),
+        np.zeros((QUERIES, how.head_width), np.float32),
+    )
 
 
 @together
@@ -194,35 +185,20 @@ def _attend_tasks(
     how: Attention, cache: Slots, rows: Rows, x: Floats, partials: Floats, last_slot: int, tickets: Tickets
 ) -> None:
     """Every thread walks the same list of tasks, and does those whose ticket it draws."""
-    stride = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
-    scratch = Scratch(
-        np.zeros((QUERIES, how.head_width), np.float32),
-        np.empty((QUERIES, stride), np.float32),
-        np.empty((QUERIES, stride), np.int32),
-        np.empty((QUERIES, 3), np.int64),
-        np.zeros((QUERIES, how.head_width), np.float32),
-    )
-    group, ticket, passed, start, lowest, highest = (
-        how.heads // how.key_heads,
-        take_ticket(tickets),
-        0,
-        0,
-        last_slot,
-        0,
-    )
+    scratch, ticket = _new_scratch(how, last_slot), take_ticket(tickets)
+    passed, start, lowest, highest = 0, 0, last_slot, 0
     for stop in range(1, len(x) + 1):
         position = position_of(cache, rows, stop - 1)
         lowest, highest = min(lowest, _first_position(how, position)), max(highest, position)
         if stop < min(len(x), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
             continue
-        segments = highest // how.segment - lowest // how.segment + 1
-        while ticket < passed + segments * how.key_heads:
+        count = (highest // how.segment - lowest // how.segment + 1) * how.key_heads
+        while ticket < passed + count:
             segment, key_head = divmod(ticket - passed, how.key_heads)
             task = Task(start, stop, key_head, lowest // how.segment + segment)
-            for first in range(start * group, stop * group, QUERIES):
-                _attend_tile(how, cache, rows, x, task, first, scratch, partials)
+            _attend_task(how, cache, rows, x, task, scratch, partials)
             ticket = take_ticket(tickets)
-        passed, start, lowest, highest = passed + segments * how.key_heads, stop, last_slot, 0
+        passed, start, lowest, highest = passed + count, stop, last_slot, 0
 
 
 @for_each
@@ -253,6 +229,7 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
     for slot in rows.slots:
         last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)
     threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
+    # Rows go in batches, which bounds the memory for their segments' partial results.
     shape = how.heads, last_slot // how.segment + 1, -(-how.head_width // LANES) * LANES + LANES
     batch = min(
         len(x), TASK_ROWS * max(1, MAX_PARTIAL_FLOATS // (TASK_ROWS * shape[0] * shape[1] * shape[2]))

@@ -99,10 +99,8 @@ def forward(weights: Weights, cache: Slots, rows: Rows, x: Floats, threads: int)
     plain, few = plain_routes(count), row_threads(x, threads)
     link_rows(cache, rows, len(weights.rotary))
     for layer in range(len(weights.matrices)):
-        matrices, window = (
-            weights.matrices[layer],
-            weights.window if weights.windowed[layer] else shape.window,
-        )
+        matrices = weights.matrices[layer]
+        window = weights.window if weights.windowed[layer] else shape.window
         how = Attention(*shape[:-2], window, layer * shape.key_heads)
         _norm(few, count, (x, weights.attention_gains[layer], epsilon, normed))
         multiply(matrices[QUERY:ATTENTION_OUT], normed, plain, qkv, threads)

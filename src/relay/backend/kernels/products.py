@@ -111,15 +111,16 @@ def _multiply_panel(
     matrix, expert, stop = matrices[index], routes.runs[run, 0], routes.runs[run, 2]
     weights = matrix["panels"] + (expert * -(-matrix["outputs"] // PANEL) + panel) * matrix["panel_bytes"]
     rows, row_bytes = (
-        (address(rounded, 0), rounded.shape[1]) if matrix["quantized"] else (address(x, 0), 4 * x.shape[1])
+        (address(rounded, 0), rounded.strides[0]) if matrix["quantized"] else (address(x, 0), x.strides[0])
     )
+    # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
     for row in range(routes.runs[run, 1], stop, matrix["tile_rows"]):
         count, sources = min(matrix["tile_rows"], stop - row), address(routes.sources, row)
         target, at = (out, row * out.shape[1] + column) if room >= PANEL else (spill, 0)
-        where = address(target, at), 4 * target.shape[1]
-        call_tile(matrix["tile"], weights, rows, sources, row_bytes, x.shape[1], where[0], where[1], count)
+        outputs = address(target, at), target.strides[0]
+        call_tile(matrix["tile"], (weights, rows, sources, row_bytes, x.shape[1], *outputs, count))
         for spilled in range(count * room if room < PANEL else 0):
             out[row + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
 

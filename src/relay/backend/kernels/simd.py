@@ -180,15 +180,16 @@ def address(typing: Any, array: Any, index: Any) -> Any:
 
 
 @intrinsic
-def call_tile(typing: Any, *arguments: Any) -> Any:
-    """Takes its address, and then its arguments."""
+def call_tile(typing: Any, tile: Any, arguments: Any) -> Any:
+    """Takes its address, and a tuple of integers."""
 
-    def emit(context: Any, builder: Any, signature: Any, packed: Any) -> None:
-        tile, *values = cgutils.unpack_tuple(builder, packed[0])
-        function = ir.FunctionType(ir.VoidType(), [value.type for value in values])
-        builder.call(builder.inttoptr(tile, function.as_pointer()), values)
+    def emit(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        given = zip(cgutils.unpack_tuple(builder, values[1]), arguments, strict=True)
+        words = [context.cast(builder, value, kind, types.int64) for value, kind in given]
+        function = ir.FunctionType(ir.VoidType(), [word.type for word in words])
+        builder.call(builder.inttoptr(values[0], function.as_pointer()), words)
 
-    return types.none(types.StarArgTuple([types.int64] * len(arguments))), emit
+    return types.none(types.int64, arguments), emit
 
 
 @intrinsic
