@@ -70,7 +70,7 @@ class Layout:
     @property
     def threads(self) -> int:
         """Spares are idle, so the stages share the cores, less two for the gateway and the emulator."""
-        share = cores() // (self.options.rings * self.stages + 2)
+        share = cores() // (self.options.rings * (1 + self.options.standby) * self.stages + 2)
         return self.options.threads or max(1, min(MAX_THREADS, share))
 
     def url(self, gateway: Node) -> str:
