@@ -206,8 +206,10 @@ def test_a_lost_city_is_one_event_and_its_stages_go_home(city, spares):
     sim.run_for(15)
     assert generations(sim) == mended
 
+    rebuilds = sum(status.tally.rebuilds for status in sim.statuses)
     sim.network.mend(paths)
     sim.run_until(lambda: cities(sim) == [CITIES, CITIES], limit_s=60)
 
     assert not any(stream.ended() for stream in sim.streams)
     assert_unnoticed(sim, longest_gap_s=3)
+    assert sum(status.tally.rebuilds for status in sim.statuses) == rebuilds  # Going home prefilled nothing.

@@ -9,7 +9,7 @@ from relay.control.planner.draft import Draft
 from relay.control.planner.repair import is_broken, replacement, seating
 
 MOVING_S = 60.0  # A worker that must leave waits no longer than this for its ring's streams to move.
-MIRRORED_AFTER_S = 12.0
+MIRRORED_AFTER_S = 20.0  # By then a new ring has all its twin's pages, even from another city.
 HOME_AFTER_S = 10.0  # A worker in a city that has come back must stay this long, to be given a stage.
 
 
@@ -47,7 +47,7 @@ def _regroup(draft: Draft, plan: Plan, twin: Plan) -> bool:
         return False
     members = {stage: member for stage, peer in wanted.items() if (member := evidence.member(peer))}
     able = (stage for stage, member in members.items() if _is_at_home(draft, member, plan.seats[stage]))
-    if len(list(able)) < len(wanted) or evidence.age_s(twin) < MIRRORED_AFTER_S:
+    if len(list(able)) < len(wanted) or min(map(evidence.age_s, (plan, twin))) < MIRRORED_AFTER_S:
         return False
     draft.dissolve(twin.ring)
     for stage, member in members.items():
