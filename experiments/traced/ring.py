@@ -63,6 +63,7 @@ class Ring:
         self.outcome, self._traces, self._profile = Outcome(traces), traces, profile
         self._events, self._order, self._random = [], itertools.count(), random.Random(0)
         self._link_free_s, self._link_last_s, self._wake_s = [0.0] * 4, [0.0] * 4, [None] * 4
+        self._distinct = len({trace.request.seed for trace in traces})
         self._left, self._next = len(traces), None
         layer = Cost(profile.layer_step_ms / 1e3, profile.layer_row_us / 1e6)
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
@@ -108,7 +109,9 @@ class Ring:
     def _submit(self, number: int, at_s: float) -> None:
         trace = self._traces[number]
         sampling = Sampling(trace.request.seed, trace.request.temperature)
-        job = Job(trace.request.tenant, tuple(trace.prompt), len(trace.output), sampling)
+        # A copy of a trace has the same output, so it must not find the first in its tenant's history.
+        tenant = f"{trace.request.tenant}/{number // self._distinct}"
+        job = Job(tenant, tuple(trace.prompt), len(trace.output), sampling)
         self.outcome.sent_s[number] = at_s
         self._post(at_s, 0, Submit(1, number, job, ()))
 

@@ -28,3 +28,16 @@ def test_a_step_has_room_for_an_efficient_batch_unless_it_would_take_seconds():
         for cost, rows in ((COST, 1), (COST, 512), (Cost(0.005, 0.01), 512))
     )
     assert [budget.step_rows(waiting_rows=0) for budget in (plain, quick, slow)] == [16, 512, 100]
+
+
+def test_a_slow_drafter_raises_the_price_but_a_rest_does_not():
+    def price(cycle_s: float, rests: bool) -> float:
+        budget = TokenBudget([COST], row_bytes=512, now_s=0)
+        for step in range(round(5 / cycle_s)):
+            budget.on_step(rows=200 * cycle_s, now_s=step * cycle_s)
+            budget.tokens.add(100 * cycle_s, now_s=step * cycle_s)
+            if rests:
+                budget.on_idle()
+        return budget.load_price(now_s=5)
+
+    assert price(0.025, rests=False) > 2 * price(0.025, rests=True)

@@ -102,6 +102,7 @@ class FirstStage:
         plan = self._scheduler.schedule(now_s)
         self._retry_s = self._scheduler.retry_s or math.inf
         if not plan:
+            self._scheduler.budget.on_idle()
             return None
         result = self._runner.execute(plan)
         self._running, self._undrafted = _Running(now_s, result.ran, plan.windows), (plan, result)

@@ -27,7 +27,7 @@ _MIN_OVERDUE_S = 0.5
 _MAX_UNANSWERED = 4096
 _EVENNESS = 1.4  # Times a step's share of the streams.
 _BLEND = 0.1
-_PRICE_SCALE = 1.4  # A draft also costs the early head's look at it, which `row_s` leaves out.
+_PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2: see journal/step-timing.md.
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
@@ -53,10 +53,13 @@ class TokenBudget:
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
         self._answered_s = self._clear_s = now_s
         self._queue_s = 0.0
+        # The first stage's time beyond its steps' fixed cost. Unlike `row_s`, it counts the drafter too.
+        self._own_load = Rate(_RATE_SPAN_S)
+        self._began_s: float | None = None  # Of the last step, unless the stage has been idle since.
         self._last_rows = 0.0
         self.last_row_weight = 1.0  # The mean, in the last step.
         self._held_share = 1.0  # Of a trip: spent in stages and queues.
-        self.head_is_slowest = True
+        self.first_is_slowest = True
         self._has_carried_rows = False
 
     @property
@@ -106,7 +109,7 @@ class TokenBudget:
         """Of a step's `room`, committed rows have `left` this much."""
         if not self._has_carried_rows:
             return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
-        return max(left, int(_DRAFT_RIDE * room)) if self.head_is_slowest else left
+        return max(left, int(_DRAFT_RIDE * room)) if self.first_is_slowest else left
 
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
@@ -117,7 +120,8 @@ class TokenBudget:
 
     def price(self, backlog_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain. Waiting prompts and queues add to the load's."""
-        queues_s = max(backlog_s - _PROMPT_GRACE_S, 0) + self._excess_queue_s
+        grace_s = _PROMPT_GRACE_S if self.first_is_slowest else 0
+        queues_s = max(backlog_s - grace_s, 0) + self._excess_queue_s
         return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
 
     def load_price(self, now_s: float) -> float:
@@ -126,9 +130,12 @@ class TokenBudget:
         Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
         """
-        load = min(self.rows.per_s(now_s) * self.row_s, _MAX_LOAD)
+        load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
         return max(price, _MIN_PRICE)
+
+    def on_idle(self) -> None:
+        self._began_s = None
 
     def on_step(self, rows: float, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
@@ -136,6 +143,9 @@ class TokenBudget:
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
         self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
         self.rows.add(rows, now_s)
+        if self._began_s is not None:
+            self._own_load.add(min(max(now_s - self._began_s - self.step_s, 0), self.longest_step_s), now_s)
+        self._began_s = now_s
         self._last_rows = rows
 
     def on_send(self, began_s: float) -> int:
@@ -162,7 +172,7 @@ class TokenBudget:
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         self.far_share = max(load.cost.far_slot_s for load in loads) / self.row_s
-        self.head_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
+        self.first_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)
         longest_step_s = 2 * (1 + _MAX_STEP_RATIO) * self.step_s

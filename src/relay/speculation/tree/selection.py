@@ -103,9 +103,18 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
         revalue(tree)
         favour = _favour(speed(tree, terms.mean_speed, terms.now_s), terms)
         for slot in range(state.root, state.stop):
-            if node_at(tree, slot).survival * favour >= terms.price:
+            node = node_at(tree, slot)
+            if node.survival * favour * _best_unsent_chance(node) >= terms.price:  # A cheap first test.
                 _offer_after(tree, sequence, slot, terms, heap)
     return heaps
+
+
+@inline
+def _best_unsent_chance(node: Node) -> float:
+    best = 0.0
+    for choice in range(node.choices):
+        best = best if node.sent[choice] else max(best, node.chances[choice])
+    return best
 
 
 @inline
