@@ -18,6 +18,8 @@ path, and be quick: a failover with a standby may leave a gap of 2.5 s, of which
 We use its JSON gateway through httpx rather than gRPC: five calls and a watch, with no generated code, through
 the same CONNECT proxy as every other link.
 
+Since this was written, etcd has been [embedded](embedded-etcd.md), and nodes reach it [through a guard](guarding-etcd.md).
+
 ## What it is not used for
 
 - **Detection.** The shortest lease is 2 s, and a change of leader extends them all. Heartbeats on the ring

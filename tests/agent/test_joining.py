@@ -1,11 +1,12 @@
 """`relay serve` and `relay join`, as real commands. The tests share one cluster, and leave it serving."""
 
+import asyncio
 import base64
 import os
 import shutil
 import socket
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,11 +15,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from relay.agent.copying import copy_files
 from relay.control import keys, wire
 from relay.control.etcd import put
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
+from relay.terminal import Terminal
 from relay.testbed import probes
 from relay.testbed.machines import Machine, Machines
 from relay.transport.frames import header
@@ -216,21 +219,31 @@ def test_a_new_drafter_reaches_a_joiner(joined: Cluster) -> None:
         joined.machines.wait_until(lambda content=content: copy.read_bytes() == content)
 
 
-def test_a_corrupted_transfer_is_refused_and_only_the_good_pieces_are_kept(joined: Cluster) -> None:
+@contextmanager
+def rotten(path: Path, offset: int) -> Iterator[None]:
+    with path.open("r+b") as file:
+        original = os.pread(file.fileno(), 4, offset)
+        os.pwrite(file.fileno(), b"rot!", offset)
+        try:
+            yield
+        finally:
+            os.pwrite(file.fileno(), original, offset)
+
+
+def test_a_corrupted_transfer_is_refused_and_the_next_goes_on_from_the_good_pieces(joined: Cluster) -> None:
     token, weights = joined.first.token("--gateway"), joined.model / "model.safetensors"
     original = weights.read_bytes()
-    with weights.open("r+b") as file:
-        os.pwrite(file.fileno(), b"rot!", len(original) - 4)
-        try:
-            machine = joined.machines.join("unlucky", token, "--gateway")
-            assert "model.safetensors is corrupted" in machine.refusal()
-        finally:
-            os.pwrite(file.fileno(), original[-4:], len(original) - 4)
+    with rotten(weights, len(original) - 4):
+        machine = joined.machines.join("unlucky", token, "--gateway")
+        assert "model.safetensors is corrupted" in machine.refusal()
 
     (copy,) = machine.folder.files.rglob("model.safetensors")
     assert copy.read_bytes()[-4:] == bytes(4)
-    assert copy.read_bytes()[: len(original) // 2] == original[: len(original) // 2]
     assert list(joined.first.folder.roster.current_gateways) == [joined.first.name]
+    with rotten(weights, len(original) // 4):  # So it would fail if it fetched that part again.
+        charter = Replica.load(joined.first.folder.replica).charter
+        asyncio.run(copy_files(machine.folder, charter, None, Terminal()))
+    assert copy.read_bytes() == original
 
 
 def test_a_spare_takes_over_a_lost_stage_which_comes_back_and_then_from_a_removed_one(

@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import httpx
+import psutil
 import pytest
 
 from relay.control import keys
@@ -141,3 +142,19 @@ def test_an_etcd_of_the_operators_own_can_be_used(tmp_path: Path, credentials: C
         machines.wait_until(machine.is_serving)
         assert "kvs" in etcd.ask(etcd.members[1], "kv/range", {"key": b64encode(keys.plan_key(0)).decode()})
         assert not machine.folder.etcd.exists()
+
+
+def test_serving_again_with_other_settings_takes_a_joiner_along(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--rings=1")
+        second = machines.join("second", first.token())
+        machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
+
+        first.command += ["--stages=2", "--speculation=off"]
+        machines.reboot(first)
+
+        machines.wait_until(lambda: first.is_serving() and second.name in first.nodes())
+        assert second.has_said("settings have changed")
+        assert "--speculation=off" in psutil.Process(first.nodes()[second.name].pid).cmdline()
+        with connect(first.url) as http:
+            assert Reading(http, max_tokens=20).until().tokens == reference(20)

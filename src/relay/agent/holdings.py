@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from relay.agent.chartering import with_new_drafter
 from relay.agent.copying import copy_files
@@ -30,7 +29,7 @@ class Holdings:
         before = self.replica
         self._use(await copy_files(self._folder, charter, self._own_copy, terminal))
         self._is_origin = False
-        if _but_for_drafter(before) != _but_for_drafter(self.replica):
+        if before.charter.takes_new_processes(charter) or before.paths != self.replica.paths:
             terminal.say("The cluster's model or settings have changed")
             self.changed.set()
 
@@ -44,10 +43,3 @@ class Holdings:
     def _use(self, replica: Replica) -> None:
         write_whole(self._folder.replica, msgspec.json.encode(replica))
         self.replica = replica
-
-
-def _but_for_drafter(replica: Replica) -> object:
-    """A worker takes a new drafter as it runs."""
-    charter = replica.charter
-    files = {name: file for name, file in charter.files.items() if name != charter.drafter}
-    return replica.paths, replace(charter, stamp=0, files=files)

@@ -22,6 +22,7 @@ from relay.agent.operating import new_token
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import Charter, Layout
 from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
 from relay.disk import write_whole
 from relay.errors import UserError
@@ -51,8 +52,11 @@ def serve(
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
-        last_stamp = Replica.load(folder.replica).charter.stamp if folder.replica.exists() else 0
-        replica = write_charter(checkpoint, serving, layout, last_stamp, terminal)
+        last = Replica.load(folder.replica).charter if folder.replica.exists() else None
+        replica = write_charter(checkpoint, serving, layout, last.stamp if last else 0, terminal)
+        if last and last.takes_new_processes(replica.charter):  # What etcd holds could only mislead them.
+            roster = folder.roster
+            folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
         if etcd_credentials:

@@ -3,6 +3,7 @@
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
@@ -50,6 +51,13 @@ class Charter(Struct, frozen=True):
     options: dict[str, Any]  # The fields of `ServingOptions`, but for those that name files.
     file_options: dict[str, FileName]
     layout: Layout
+
+    def takes_new_processes(self, later: "Charter") -> bool:
+        """Any change does, but for a new drafter, which a worker takes as it runs."""
+        return self._but_for_drafter() != later._but_for_drafter()
+
+    def _but_for_drafter(self) -> "Charter":
+        return replace(self, stamp=0, files={n: file for n, file in self.files.items() if n != self.drafter})
 
 
 class News(Struct, frozen=True):
