@@ -27,8 +27,8 @@ MAX_PARTIAL_FLOATS = 2**21
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
 TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
-# A query's positions within a segment. Below `STRAIGHT`, a position is its own slot.
-START, STRAIGHT, STOP = range(3)
+# Which query it is, and its positions within a segment. Below `STRAIGHT`, a position is its own slot.
+ROW, HEAD, START, STRAIGHT, STOP = range(5)
 
 
 class Attention(NamedTuple):
@@ -68,7 +68,7 @@ def _first_position(how: Attention, position: int) -> int:
     return max(0, position + 1 - how.window)
 
 
-@inner
+@inline
 def _find_path(
     how: Attention, cache: Slots, rows: Rows, row: int, segment: int, scratch: Scratch, query: int
 ) -> int:
@@ -85,7 +85,7 @@ def _find_path(
     return int(scratch.paths[query, stop - 1] if straight < stop else stop - 1)
 
 
-@inner
+@inline
 def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> None:
     """Bring a query's scores into position order, and exponentiate them."""
     weights, bounds = scratch.weights[query], scratch.bounds[query]
@@ -102,15 +102,17 @@ def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> No
     partial[TOP], partial[TOTAL] = top, sum_lanes(total)
 
 
-@inner
+@inline
 def _begin_tile(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, tile: range, scratch: Scratch
 ) -> tuple[int, int, int]:
     """Returns the range of slots that all its queries can read together, and its last slot."""
     start = shared = scratch.weights.shape[1]
-    last_slot, bounds = 0, scratch.bounds
+    last_slot, bounds, group = 0, scratch.bounds, how.heads // how.key_heads
     for query, number in enumerate(tile):
-        row, head, _ = _place(how, task, number)
+        row, within = divmod(number, group)
+        head = task.key_head * group + within
+        bounds[query, ROW], bounds[query, HEAD] = row, head
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
         if bounds[query, START] < bounds[query, STOP]:
             start, shared = min(start, bounds[query, START]), min(shared, bounds[query, STRAIGHT])
@@ -128,7 +130,7 @@ def _attend_task(
     """Its queries are numbered row by row, and go `QUERIES` at a time."""
     group, table = how.heads // how.key_heads, cache.tables[rows.sequences[task.first_row]]
     head = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0], address(table, 0)
-    weights = address(scratch.weights, 0), scratch.weights.strides[0]
+    weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
     for first in range(task.first_row * group, task.stop_row * group, QUERIES):
         tile = range(first, min(first + QUERIES, task.stop_row * group))
         start, shared, last_slot = _begin_tile(how, cache, rows, x, task, tile, scratch)
@@ -136,16 +138,17 @@ def _attend_task(
             continue  # The segment is only for the task's other rows.
         pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
         call_tile(how.tiles.score, (*head, *pages, address(scratch.queries, 0), *weights))
-        for query, number in enumerate(tile):
-            if scratch.bounds[query, START] < scratch.bounds[query, STOP]:
-                _weigh(scratch, query, start, partials[_place(how, task, number)])
+        for query in range(len(tile)):
+            if bounds[query, START] < bounds[query, STOP]:
+                _weigh(scratch, query, start, partials[bounds[query, ROW], bounds[query, HEAD], task.segment])
         if start < shared:
             call_tile(how.tiles.mix, (*head, start, shared, address(scratch.sums, 0), *weights))
-        for query, number in enumerate(tile):
-            _finish(how, head, scratch, query, shared, partials[_place(how, task, number)])
+        for query in range(len(tile)):
+            partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
+            _finish(how, head, scratch, query, shared, partial)
 
 
-@inner
+@inline
 def _finish(
     how: Attention, head: tuple[int, int, int], scratch: Scratch, query: int, shared: int, partial: Floats
 ) -> None:
@@ -161,13 +164,6 @@ def _finish(
         partial[at] = sums[at]
 
 
-@inline
-def _place(how: Attention, task: Task, query: int) -> tuple[int, int, int]:
-    """A query's row, head and segment, which is where its partial result goes."""
-    group = how.heads // how.key_heads
-    return query // group, task.key_head * group + query % group, task.segment
-
-
 @kernel
 def _new_scratch(how: Attention, last_slot: int) -> Scratch:
     slots = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
@@ -175,7 +171,7 @@ def _new_scratch(how: Attention, last_slot: int) -> Scratch:
         np.zeros((QUERIES, how.head_width), np.float32),
         np.empty((QUERIES, slots), np.float32),
         np.empty((QUERIES, slots), np.int32),
-        np.empty((QUERIES, 3), np.int64),
+        np.empty((QUERIES, 5), np.int64),
         np.zeros((QUERIES, how.head_width), np.float32),
     )
 

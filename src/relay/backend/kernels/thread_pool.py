@@ -26,6 +26,7 @@ Tickets = NDArray[np.int64]  # One counter, from which threads take the numbers 
 
 MAX_THREADS = 64
 LINGER_YIELDS = 200  # A helper stays awake this long after a job, since a step posts several in a row.
+CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many runs of indices.
 JOIN_SPINS = 200_000  # After these, the helper being waited for has probably lost its core.
 
 # Slots of the board that the threads share. The last two are the first of one for each helper.
@@ -97,19 +98,20 @@ def for_each(task: Callable[..., None]) -> Callable[[int, int, tuple[Any, ...]],
         dispatcher.compile(signature)
 
         def emit(context: Any, builder: Any, _: Any, values: Any) -> None:
-            work = cgutils.make_anonymous_struct(
-                builder, [cgutils.alloca_once_value(builder, _WORD(0)), *values[1:]]
-            )
-            with _job(context, builder, values[0], work) as (job, shared):
-                tickets, stop, packed = cgutils.unpack_tuple(job, job.load(shared))
+            threads, count, packed = values
+            claim = builder.add(builder.udiv(count, builder.mul(threads, _WORD(CLAIMS))), _WORD(1))
+            tickets = cgutils.alloca_once_value(builder, _WORD(0))
+            work = cgutils.make_anonymous_struct(builder, [tickets, claim, count, packed])
+            with _job(context, builder, threads, work) as (job, shared):
+                tickets, claim, count, packed = cgutils.unpack_tuple(job, job.load(shared))
+                unpacked = cgutils.unpack_tuple(job, packed)
                 job.branch(again := job.append_basic_block())
                 job.position_at_end(again)
-                index = job.atomic_rmw("add", tickets, _WORD(1), "monotonic")
-                with job.if_then(job.icmp_signed(">=", index, stop)):
-                    job.ret(cgutils.true_bit)
-                _call(
-                    context, job, dispatcher.overloads[signature], [index, *cgutils.unpack_tuple(job, packed)]
-                )
+                first = job.atomic_rmw("add", tickets, claim, "monotonic")
+                with cgutils.for_range_slice(job, first, job.add(first, claim), _WORD(1)) as (index, _):
+                    with job.if_then(job.icmp_signed(">=", index, count)):
+                        job.ret(cgutils.true_bit)
+                    _call(context, job, dispatcher.overloads[signature], [index, *unpacked])
                 job.branch(again)
 
         return types.none(types.int64, types.int64, arguments), emit
