@@ -14,7 +14,7 @@ from relay.backend.drafter.feedback import encode_feedback
 from relay.backend.formats import PANEL
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.rowwise import rms_norm
+from relay.backend.kernels.rowwise import finite_rows, rms_norm
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
 from relay.backend.memory import reserve
@@ -51,7 +51,7 @@ class Sampler:
             batch = slice(start, start + len(self._logits))
             logits = self._logits[: len(draws[batch])]
             self._project(states[batch], logits)
-            if not (finite := np.isfinite(logits[:, : self.vocabulary]).all(axis=1)).all():
+            if not (finite := finite_rows(logits, threads())).all():
                 raise NonFiniteError((start + np.flatnonzero(~finite)).tolist())
             drawn, reports = draw_tokens(logits, self.vocabulary, draws[batch])
             tokens += drawn

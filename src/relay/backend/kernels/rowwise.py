@@ -1,11 +1,13 @@
 """What is done to each row between matrix products. Widths are whole vectors."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import inner, kernel
-from relay.backend.kernels.maths import gelu, silu
-from relay.backend.kernels.simd import LANES, fma, load, splat, store, sum_lanes
+from relay.backend.kernels.maths import INFINITY_BITS, gelu, silu
+from relay.backend.kernels.simd import LANES, fma, load, max_lanes, maximum, splat, store, sum_lanes, to_bits
+from relay.backend.kernels.thread_pool import for_each
 
 THREADED_FLOATS = 65_536  # In all the rows. Below it, sharing them out costs more than it saves.
 
@@ -39,6 +41,21 @@ def add(x: Floats, addend: Floats) -> None:
         source = min(row, addend.shape[0] - 1)
         for column in range(x.shape[1]):
             x[row, column] += addend[source, column]
+
+
+@for_each
+def _check(row: int, x: Floats, finite: NDArray[np.bool_]) -> None:
+    sizes = to_bits(splat(0.0, LANES))
+    for at in range(row * x.shape[1], (row + 1) * x.shape[1], LANES):
+        sizes = maximum(to_bits(load(x, at, LANES)) & 0x7FFFFFFF, sizes)
+    finite[row] = max_lanes(sizes) < INFINITY_BITS
+
+
+@kernel
+def finite_rows(x: Floats, threads: int) -> NDArray[np.bool_]:
+    finite = np.empty(len(x), np.bool_)
+    _check(row_threads(x, threads), len(x), (x, finite))
+    return finite
 
 
 @inner
