@@ -29,6 +29,8 @@ _EVENNESS = 1.4  # Times a step's share of the streams.
 _BLEND = 0.1
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2: see journal/step-timing.md.
 _MIN_PRICE = 0.002
+# A new ring has measured little, and cheap drafts would flood a thin link. So its price falls from this.
+_SLOW_START_PRICE, _SLOW_START_S = 0.3, 1.5
 _MAX_LOAD = 0.98
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
 _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
@@ -60,7 +62,7 @@ class TokenBudget:
         self.last_row_weight = 1.0  # The mean, in the last step.
         self._held_share = 1.0  # Of a trip: spent in stages and queues.
         self.first_is_slowest = True
-        self._has_carried_rows = False
+        self._carrying_from_s = math.inf  # When rows first came back.
 
     @property
     def last_step_s(self) -> float:
@@ -107,7 +109,7 @@ class TokenBudget:
 
     def draft_room(self, room: int, left: int) -> int:
         """Of a step's `room`, committed rows have `left` this much."""
-        if not self._has_carried_rows:
+        if self._carrying_from_s == math.inf:
             return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
         return max(left, int(_DRAFT_RIDE * room)) if self.first_is_slowest else left
 
@@ -132,7 +134,8 @@ class TokenBudget:
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        return max(price, _MIN_PRICE)
+        doubt = min(1 - (now_s - self._carrying_from_s) / _SLOW_START_S, 1)
+        return max(price, _MIN_PRICE, _SLOW_START_PRICE * doubt)
 
     def on_idle(self) -> None:
         self._began_s = None
@@ -168,7 +171,8 @@ class TokenBudget:
 
     def _learn(self, loads: tuple[Load, ...]) -> None:
         self.loads = loads
-        self._has_carried_rows |= loads[-1].busy_share > 0
+        if loads[-1].busy_share > 0:
+            self._carrying_from_s = min(self._carrying_from_s, self._answered_s)
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         self.far_share = max(load.cost.far_slot_s for load in loads) / self.row_s
