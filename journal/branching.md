@@ -1,5 +1,8 @@
 # Branching on second choices
 
+*The choice: draft a tree, with up to four choices after a row, and not a chain. It stands. Here a "guess" is a draft token, "the head" the
+first stage, a "cell" a slot and an "attempt" a sequence.*
+
 **The problem.** A wrong guess costs a whole trip, so a single chain of guesses cannot pass `1/(1-p)` tokens
 a trip. With a chain, `steady` at 300 streams ran at a price of 0.04: rows were going cheap, and there was
 nothing good left to spend them on. Meanwhile, where the early head's first choice is wrong (24% of tokens),

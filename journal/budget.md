@@ -1,5 +1,9 @@
 # One budget, and its price
 
+*The choice: one budget for all requests, in which a draft goes if its expected gain reaches a price derived from the ring's load. It
+stands. Since then the price has been refined, and the last stage's drafter and the stopping of doomed rows have gone: see
+[where the last tenth could come from](step-timing.md). Here a "guess" is a draft token, "the head" the first stage, and a "guess head" a drafter.*
+
 **The problem.** The first version gave each request a depth that followed its accept depth, and made 1.50 times
 speculation off on `steady`. A depth knows nothing of *this* guess, nor of what a row costs everyone else, and no
 fixed setting keeps the 0.95 floor on `lan` and `saturated`.

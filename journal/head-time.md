@@ -1,5 +1,8 @@
 # The head's own time
 
+*The choice: keep the draft trees in arrays, and work on them in compiled code. It stands, but the dictionary beside them has gone:
+see [a step in three parts](one-step.md). Here "the head" is the first stage, a "guess" a draft token, and an "attempt" a sequence.*
+
 **The problem.** In virtual time the budget made 2.44 times speculation off on `steady`. Real processes made about
 2.0 (10.2 tokens a second; 9.5 to 10.5 over three runs on 32 quiet cores, with the quick heads). The stages' own meters said why:
 three of them ran at their modelled 5 ms and 40 µs a row, and the head did not. Its one Python thread was never idle.

@@ -29,7 +29,7 @@ class PausingStage(Stage):
         return Step(step.rows + PAUSE_ROWS)
 
 
-class UnskippingTail(LastStage):
+class UnskippingLastStage(LastStage):
     """Pays for the rows that it knows to be wrong. Its `skipped_rows` are those that it could have spared."""
 
     def step(self, now_s):
@@ -37,11 +37,11 @@ class UnskippingTail(LastStage):
         if (step := super().step(now_s)) is None:
             return None
         wrong = self._gauge.skipped_rows - before
-        taken, judgement, ran, began_s = self._running
+        taken, verification, ran, began_s = self._running
         computed = len(ran.computed)
         column = np.zeros(len(ran.outputs) + wrong, np.int32)
         paid = Ran(column, Rows(column, column, column), column[: computed + wrong])
-        self._running = taken, judgement, paid, began_s
+        self._running = taken, verification, paid, began_s
         return Step(step.rows + wrong)
 
 

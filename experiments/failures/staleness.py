@@ -1,4 +1,4 @@
-"""Stale windows: how many the fence drops, how many rows the tail skips, and what each is worth."""
+"""Stale windows: how many the fence drops, how many rows the last stage skips, and what each is worth."""
 
 import numpy as np
 from matplotlib.axes import Axes
@@ -15,12 +15,12 @@ CASES = {
 }
 ARMS = {
     "stale rows all run": ({"fence": False, "skipping": False}, "C3"),
-    "the tail skips": ({"fence": False}, "C1"),
+    "the last stage skips": ({"fence": False}, "C1"),
     "and the fence drops (ours)": ({}, "C0"),
 }
 SHOWN = (
     *("median", "windows", "drafts", "abandoned_rows", "fenced_windows", "fenced_rows"),
-    *("fenced_at_melbourne", "fenced_at_tail", "skipped_rows", "rebuilds"),
+    *("fenced_at_melbourne", "fenced_at_last_stage", "skipped_rows", "rebuilds"),
 )
 TRIALS = [case._replace(**changes) for case in CASES.values() for changes, _ in ARMS.values()]
 
@@ -43,7 +43,7 @@ def draw(results: dict[Trial, Figures]) -> Figure:
 def _rows(axes: Axes, ours: list[Figures]) -> None:
     for offset, key, name, colour in (
         (-0.27, "abandoned_rows", "wrong rows sent", "0.6"),
-        (0, "skipped_rows", "skipped by the tail", "C1"),
+        (0, "skipped_rows", "skipped by the last stage", "C1"),
         (0.27, "fenced_rows", "dropped by a fence", "C0"),
     ):
         labels = [

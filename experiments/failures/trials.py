@@ -8,8 +8,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from experiments.failures.stages import PausingStage, SlowStage, UnskippingTail, unfenced
-from experiments.failures.windows import OneSyntheticWindow, OneWindow, RepairingHead, Repairs
+from experiments.failures.stages import PausingStage, SlowStage, UnskippingLastStage, unfenced
+from experiments.failures.windows import OneSyntheticWindow, OneWindow, RepairingFirstStage, Repairs
 from experiments.traced.record import Trace, read
 from experiments.traced.ring import Ring, Shares
 from experiments.traced.synthetic import coin_flips
@@ -50,7 +50,7 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
     if trial.arm in REPAIR_TRIPS:
         policy = OneSyntheticWindow(traces) if trial.synthetic_rate else OneWindow()
         speculation = SimpleNamespace(policy=lambda *_: policy, describe=lambda _: trial.arm)
-        machines["FirstStage"] = partial(RepairingHead, repairs)
+        machines["FirstStage"] = partial(RepairingFirstStage, repairs)
     else:
         speculation = Speculation.parse(trial.arm)
     with patch.multiple("relay.worker.stage_runner", **machines):
@@ -65,7 +65,7 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         "abandoned_rows": tally.abandoned_rows,
         "fenced_windows": sum(load.fenced_windows for load in loads),
         "fenced_rows": sum(load.fenced_rows for load in loads),
-        "fenced_at_tail": loads[-1].fenced_rows,
+        "fenced_at_last_stage": loads[-1].fenced_rows,
         "fenced_at_melbourne": loads[0].fenced_rows,
         "skipped_rows": loads[-1].skipped_rows,
         "rebuilds": tally.rebuilds,
@@ -79,6 +79,6 @@ def _traces(folder: Path, trial: Trial) -> list[Trace]:
 
 
 def _later_stages(trial: Trial) -> dict:
-    kinds = [Stage, PERTH[trial.perth], LastStage if trial.skipping else UnskippingTail]
-    *middles, tail = kinds if trial.fence else map(unfenced, kinds)
-    return {"Stage": lambda *arguments: middles.pop(0)(*arguments), "LastStage": tail}
+    kinds = [Stage, PERTH[trial.perth], LastStage if trial.skipping else UnskippingLastStage]
+    *middles, last = kinds if trial.fence else map(unfenced, kinds)
+    return {"Stage": lambda *arguments: middles.pop(0)(*arguments), "LastStage": last}

@@ -1,6 +1,6 @@
 """The design that we compare against: one full window in flight, and repair trips after an early reject.
 
-It is treated kindly. Its drafts beyond the tail's cost nothing, and its repair trips carry no rows.
+It is treated kindly. Its drafts beyond the last stage's cost nothing, and its repair trips carry no rows.
 """
 
 from dataclasses import dataclass
@@ -46,7 +46,7 @@ class Repairs:
     early_rejects: int = 0
 
 
-class RepairingHead(FirstStage):
+class RepairingFirstStage(FirstStage):
     """A reject before a window's last draft holds the sequence while further batches go round the ring."""
 
     def __init__(self, repairs: Repairs, *arguments) -> None:

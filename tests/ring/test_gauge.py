@@ -25,7 +25,7 @@ def test_dear_tokens_set_the_pace_of_a_stage_that_runs_nothing_else():
 
 
 def test_dear_tokens_do_not_set_the_pace_of_rows_that_are_only_recalled():
-    """As at a slow head, while a replacement further on is prefilled."""
+    """As at a slow first stage, while a replacement further on is prefilled."""
     assert row_s_when_tokens_cost_130_us(recalled=400) < 40e-6
 
 

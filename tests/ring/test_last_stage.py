@@ -1,4 +1,4 @@
-"""What the tail answers to windows that reach it together."""
+"""What the last stage answers to windows that reach it together."""
 
 import numpy as np
 import pytest
@@ -13,21 +13,21 @@ from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 PROMPT = (5, 6, 7)
 
 
-def answers(tail: LastStage, embed, windows: list[Window]) -> dict[int, int]:
-    """Every token that the tail vouches for, by position, when all the windows wait for one step."""
+def answers(last: LastStage, embed, windows: list[Window]) -> dict[int, int]:
+    """Every token that the last stage vouches for, by position, when all the windows wait for one step."""
     for window in windows:
         states = embed(np.array(window.tokens, np.int32)).tobytes()
-        tail.receive(Batch(1, 1, 0, step_rows=64, windows=(window,), states=states), now_s=0)
+        last.receive(Batch(1, 1, 0, step_rows=64, windows=(window,), states=states), now_s=0)
     tokens = {}
-    while tail.step(now_s=0):
-        for verdict in tail.finish(now_s=0)[0].message.verdicts:
+    while last.step(now_s=0):
+        for verdict in last.finish(now_s=0)[0].message.verdicts:
             tokens |= dict(enumerate(verdict.tokens, verdict.position))
     return tokens
 
 
 @pytest.mark.parametrize("drafted", [0, 2])
-def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tail(drafted):
-    """The head has rebuilt, then hears the old epoch's verdict, and goes on without awaiting the new."""
+def test_penalties_stay_exact_when_a_late_verdict_puts_the_first_stage_ahead_of_the_last(drafted):
+    """The first stage rebuilds, hears the old epoch's verdict, and goes on without awaiting the new."""
     sampling, layers = Sampling(seed=1, frequency_penalty=2.0), whole_model(tiny_checkpoint())
     text = (*PROMPT, *decode(layers, PROMPT, sampling, 30))
     first, second = len(PROMPT) + drafted, len(PROMPT) + 6
@@ -35,11 +35,11 @@ def test_penalties_stay_exact_when_a_late_verdict_puts_the_head_ahead_of_the_tai
         0, 1, 0, text[:first], len(PROMPT), rollback=(), opening=Opening(64, sampling, len(PROMPT), PROMPT)
     )
     caught_up = Window(0, 1, first, text[first:second], given=second)
-    tail = LastStage(1, Cache(layers), Cost(0, 0), timeless_constraints(tiny_checkpoint()))
+    last = LastStage(1, Cache(layers), Cost(0, 0), timeless_constraints(tiny_checkpoint()))
 
-    tokens = answers(tail, layers.embed, [rebuilt, caught_up])
+    tokens = answers(last, layers.embed, [rebuilt, caught_up])
     for slot in range(second, len(text) - 1):
-        tokens |= answers(tail, layers.embed, [Window(0, 1, slot, text[slot : slot + 1], given=slot + 1)])
+        tokens |= answers(last, layers.embed, [Window(0, 1, slot, text[slot : slot + 1], given=slot + 1)])
 
     assert tokens == {position: text[position] for position in tokens}
     assert len(text) - 1 in tokens

@@ -1,4 +1,4 @@
-"""The head holds rows back to drain a queue, and no longer."""
+"""The first stage holds rows back to drain a queue, and no longer."""
 
 from relay.ring.messages import Cost, Load
 from relay.ring.token_budget import TokenBudget
@@ -8,18 +8,18 @@ COST = Cost(0.005, 0.001)
 
 def test_one_long_step_does_not_freeze_a_ring_whose_trips_take_no_time():
     """As in a ring of one, when its process has been paused."""
-    pace = TokenBudget([COST], row_bytes=512, now_s=0)
-    pace.on_answer(pace.on_send(began_s=6), (Load(COST, held_s=6),), now_s=6)
-    pace.on_step(rows=16, now_s=6)
-    assert pace.room(step_rows=16, now_s=7) == 16
+    budget = TokenBudget([COST], row_bytes=512, now_s=0)
+    budget.on_answer(budget.on_send(began_s=6), (Load(COST, held_s=6),), now_s=6)
+    budget.on_step(rows=16, now_s=6)
+    assert budget.room(step_rows=16, now_s=7) == 16
 
 
 def test_no_draft_leaves_until_rows_have_measured_the_links():
-    pace = TokenBudget([COST] * 2, row_bytes=512, now_s=0)
-    pace.on_answer(pace.on_send(began_s=0), (Load(COST), Load(COST)), now_s=0.2)
-    assert pace.draft_room(room=100, left=100) == 0
-    pace.on_answer(pace.on_send(began_s=0.2), (Load(COST), Load(COST, busy_share=0.1)), now_s=0.4)
-    assert pace.draft_room(room=100, left=100) == 100
+    budget = TokenBudget([COST] * 2, row_bytes=512, now_s=0)
+    budget.on_answer(budget.on_send(began_s=0), (Load(COST), Load(COST)), now_s=0.2)
+    assert budget.draft_room(room=100, left=100) == 0
+    budget.on_answer(budget.on_send(began_s=0.2), (Load(COST), Load(COST, busy_share=0.1)), now_s=0.4)
+    assert budget.draft_room(room=100, left=100) == 100
 
 
 def test_a_step_has_room_for_an_efficient_batch_unless_it_would_take_seconds():

@@ -7,12 +7,12 @@ from relay.speculation.tree.forest import Drafts
 
 def rows_given_to_a_prompt(committed: tuple[int, ...]) -> int:
     """Of a step of 100 rows, when 200 streams have a token waiting."""
-    backlog = WaitingQueue(row_bytes=512)
+    queue = WaitingQueue(row_bytes=512)
     for number, prompt in enumerate([(1,)] * 200 + [(1,) * 500]):
         submit = Submit(1, number, Job("tenant", prompt, 50, Sampling(0)), committed if number == 200 else ())
         sequence = Sequence(number, 0, submit, Tally(), now_s=0)
-        backlog.add(sequence, now_s=0)
-    return backlog.take(room=100, max_tokens=200, far_share=0).rows.get(sequence, 0)
+        queue.add(sequence, now_s=0)
+    return queue.take(room=100, max_tokens=200, far_share=0).rows.get(sequence, 0)
 
 
 def test_committed_tokens_go_before_a_new_prompt():

@@ -118,6 +118,12 @@ def test_each_token_that_has_followed_a_match_is_a_candidate():
     assert after_the_root == {2, 3}
 
 
+def test_a_loop_is_followed_past_the_end_of_the_text():
+    forest = planted(stream((9, 1, 2, 3, 1, 2)))
+    forest.grow_chains(length=8, room=100, now_s=0.0)
+    assert forest.drafts()[0].tokens == [3, 1, 2, 3, 1, 2, 3, 1]
+
+
 @settings(deadline=None)
 @given(st.lists(st.sampled_from([1, 2, 3]), min_size=2, max_size=40), st.integers(1, 30))
 def test_the_hints_along_a_run_are_as_long_as_those_of_distillation(prompt, room):

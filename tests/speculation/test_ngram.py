@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.speculation.ngram import LONGEST_MATCH, append, follow, hints_along, index_text
+from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, hints_along, index_text, longest_match
 
 TEXTS = st.lists(st.sampled_from([1, 2, 3, 1025]), min_size=1, max_size=120)
 
@@ -16,15 +16,23 @@ def by_search(text: list[int]) -> tuple[list[int], int]:
     return [], 0
 
 
+def follow(index: NgramIndex, path: list[int]) -> tuple[list[int], int]:
+    """As a draft tree asks: with its path written after the committed text."""
+    end = int(index.length[0]) + len(path)
+    index.text[end - len(path) : end] = path
+    source, matched = longest_match(index, end)
+    return [index.text[source]] if matched else [], matched
+
+
 @settings(deadline=None)
 @given(TEXTS, TEXTS, TEXTS, TEXTS)
 def test_the_index_agrees_with_a_search_whatever_was_asked_before(prompt, abandoned, output, path):
     index = index_text(prompt, limit=500)
-    follow(index, abandoned, 4)
+    follow(index, abandoned)
     for token in output:
         append(index, token)
-    assert follow(index, path, 1) == by_search(prompt + output + path)
-    assert follow(index, [], 1) == by_search(prompt + output)
+    assert follow(index, path) == by_search(prompt + output + path)
+    assert follow(index, []) == by_search(prompt + output)
 
 
 @settings(deadline=None)
@@ -33,7 +41,3 @@ def test_distillation_sees_the_hints_that_serving_gives(text):
     followers, lengths = hints_along(np.array(text, np.int32))
     for last in range(len(text)):
         assert ([followers[last]] if lengths[last] else [], lengths[last]) == by_search(text[: last + 1])
-
-
-def test_a_loop_is_followed_past_the_end_of_the_text():
-    assert follow(index_text([9, 1, 2, 3, 1, 2], limit=14), [], 100) == ([3, 1, 2, 3, 1, 2, 3, 1], 2)

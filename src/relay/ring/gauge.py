@@ -1,4 +1,4 @@
-"""Everything that one stage measures of itself, summed up as the `Load` that travels to the head."""
+"""Everything that one stage measures of itself, summed up as the `Load` that travels to the first stage."""
 
 import numpy as np
 
@@ -23,7 +23,7 @@ class Gauge:
 
     @property
     def cost(self) -> Cost:
-        """The fit is of the rows that were run, but the head paces all rows by it.
+        """The fit is of the rows that were run, but the first stage paces all rows by it.
 
         After a failover most are only recalled. The few that run are streams' newest tokens, a window
         each, and on a slow processor the dearest rows that there are.

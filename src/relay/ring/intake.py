@@ -1,4 +1,4 @@
-"""The queue in front of every stage but the head. Fences rise, and sequences end, as a batch arrives."""
+"""The queue in front of every stage but the first. Fences rise, and sequences end, as a batch arrives."""
 
 from collections import deque
 from dataclasses import dataclass, field
@@ -11,7 +11,9 @@ from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts, Window
 from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
 from relay.ring.track import Track
 
-MAX_QUEUED_BYTES = 256 * 2**20  # Past either of these a batch is dropped, which the head sees as a gap.
+MAX_QUEUED_BYTES = (
+    256 * 2**20
+)  # Past either of these a batch is dropped, which the first stage sees as a gap.
 MAX_QUEUED_BATCHES = 4096
 
 
@@ -44,7 +46,7 @@ class Intake:
         if batch.generation != self._generation:
             return
         if not isinstance(batch, Batch):
-            raise ProtocolError("verdicts are for the head")
+            raise ProtocolError("verdicts are for the first stage")
         check_batch(batch, self._cache.layers)
         rows = len(batch.states) // self._cache.layers.row_bytes
         self._gauge.link.observe(rows, batch.sent_s, now_s)

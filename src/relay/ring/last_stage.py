@@ -1,4 +1,4 @@
-"""The last stage: runs only rows that may still be true, samples, and answers the head directly."""
+"""The last stage: runs only rows that may still be true, samples, and answers the first stage directly."""
 
 from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache, Ran, StepRows
@@ -6,37 +6,37 @@ from relay.ring.intake import Taken
 from relay.ring.later_stage import LaterStage
 from relay.ring.machine import Effect, Forward, Step
 from relay.ring.messages import Cost
-from relay.ring.verifier import Judgement, Verifier
+from relay.ring.verifier import Verification, Verifier
 
 
 class LastStage(LaterStage):
     def __init__(self, generation: int, cache: Cache, cost: Cost, constraints: Constraints) -> None:
         super().__init__(generation, cache, cost)
-        self._judge = Verifier(cache, constraints)
-        self._running: tuple[Taken, Judgement, Ran, float] | None = None
+        self._verifier = Verifier(cache, constraints)
+        self._running: tuple[Taken, Verification, Ran, float] | None = None
 
     def step(self, now_s: float) -> Step | None:
         if (taken := self._intake.take()) is None:
             return None
         if any(batch.roster for batch in taken.batches):
-            self._judge.keep_only(self._cache.tracks)
+            self._verifier.keep_only(self._cache.tracks)
         layers, rows = self._cache.layers, StepRows()
         sources: list[int] = []
         for track, window, first in taken.admitted:
-            offsets = self._judge.sift(window)
+            offsets = self._verifier.select(window)
             self._gauge.skipped_rows += len(window.tokens) - len(offsets)
-            if self._judge.knows(window.sequence):  # With no row to run, it may still bring keys to seal.
+            if self._verifier.knows(window.sequence):  # With no row to run, it may still bring keys to seal.
                 rows.add(track, window, offsets)
                 sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, taken.states(layers)[sources])
-        judgement = self._judge.judge(ran.outputs)
-        self._running = taken, judgement, ran, now_s
+        verification = self._verifier.verify(ran.outputs)
+        self._running = taken, verification, ran, now_s
         return Step(len(ran.computed))
 
     def finish(self, now_s: float) -> list[Effect]:
         assert self._running
-        (taken, judgement, ran, began_s), self._running = self._running, None
+        (taken, verification, ran, began_s), self._running = self._running, None
         self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
         loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
         latest = max(taken.batches, key=lambda batch: batch.serial)
-        return [Forward(judgement.message(latest, tuple(taken.gaps), loads))]
+        return [Forward(verification.message(latest, tuple(taken.gaps), loads))]

@@ -1,4 +1,4 @@
-"""What every stage but the head has in common: it acts only on the batches that reach it."""
+"""What every stage but the first has in common: it acts only on the batches that reach it."""
 
 import math
 

@@ -32,7 +32,7 @@ class _Jump:
 
 @dataclass(slots=True)
 class _Backlog:
-    """Batches that each had to wait for the one before, and so came at the link's own pace.
+    """Batches that each had to wait for the one before, and so came at the link's own budget.
 
     When all are of one size, the fit has no slope to find, and only this tells what a row costs.
     """

@@ -1,4 +1,4 @@
-"""What stages say to each other, and what a head and a gateway say.
+"""What stages say to each other, and what a first stage and a gateway say.
 
 Types and ranges are checked as a frame is decoded. What only a receiver can check, it checks
 before use, and raises `ProtocolError`.
@@ -110,7 +110,7 @@ class Batch(Struct, frozen=True, tag=True):
     """What one step hands to the next stage. One with no windows takes the ring's pulse."""
 
     generation: Id
-    serial: Id  # The head numbers its steps. A step that merges batches carries the highest.
+    serial: Id  # The first stage numbers its steps. A step that merges batches carries the highest.
     sent_s: Seconds  # By the sender's clock; only differences between batches mean anything.
     step_rows: Count  # A stage merges waiting batches up to this many rows.
     windows: tuple[Window, ...]
@@ -141,13 +141,13 @@ class Verified(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Verdicts(Struct, frozen=True, tag=True):
-    """What one step of the tail sends straight to the head."""
+    """What one step of the last stage sends straight to the first stage."""
 
     generation: Id
     serial: Id
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
-    feedback: bytes  # For the early head: an equal share for each slot in `verified`.
+    feedback: bytes  # For the drafter: an equal share for each slot in `verified`.
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
@@ -240,7 +240,7 @@ class Queued(Struct, frozen=True, tag=True):
 
 
 class Tally(Struct):
-    """A head's running totals since its generation began."""
+    """A first stage's running totals since its generation began."""
 
     prompt_rows: Id = 0
     cached_rows: Id = 0  # Prompt rows that the prefix cache spared.
@@ -256,7 +256,7 @@ class Tally(Struct):
 
 
 class RingStatus(Struct, frozen=True, tag=True):
-    """What a head tells every gateway, several times a second."""
+    """What a first stage tells every gateway, several times a second."""
 
     ring: Count
     generation: Id

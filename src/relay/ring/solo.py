@@ -1,4 +1,4 @@
-"""A ring of one stage: a head whose own output is judged on the spot."""
+"""A ring of one stage: a first stage whose own output is verified on the spot."""
 
 from relay.backend.constraint import Constraints
 from relay.ring.cache import Cache
@@ -9,44 +9,44 @@ from relay.ring.verifier import Verifier
 
 
 class Solo:
-    def __init__(self, head: FirstStage, cache: Cache, constraints: Constraints) -> None:
-        self._head, self._cache, self._judge = head, cache, Verifier(cache, constraints)
+    def __init__(self, first: FirstStage, cache: Cache, constraints: Constraints) -> None:
+        self._first, self._cache, self._verifier = first, cache, Verifier(cache, constraints)
 
     @property
     def wake_s(self) -> float:
-        return self._head.wake_s
+        return self._first.wake_s
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
         return []  # No other stage is in this ring, so it comes from an older generation.
 
     def step(self, now_s: float) -> Step | None:
-        step = self._head.step(now_s)
-        return step and self._head.follow_up()._replace(rows=step.rows)  # The verdicts will not wait for it.
+        step = self._first.step(now_s)
+        return step and self._first.follow_up()._replace(rows=step.rows)  # The verdicts will not wait for it.
 
     def follow_up(self) -> Step:
         return Step()
 
     def finish(self, now_s: float) -> list[Effect]:
-        return self._loop_back(self._head.finish(now_s), now_s)
+        return self._loop_back(self._first.finish(now_s), now_s)
 
     def tick(self, now_s: float) -> list[Effect]:
-        return self._loop_back(self._head.tick(now_s), now_s)
+        return self._loop_back(self._first.tick(now_s), now_s)
 
     def _loop_back(self, effects: list[Effect], now_s: float) -> list[Effect]:
         result: list[Effect] = []
         for effect in effects:
             if isinstance(effect, Forward) and isinstance(effect.message, Batch):
-                result += self._head.receive(self._answer(effect.message), now_s)
+                result += self._first.receive(self._answer(effect.message), now_s)
             else:
                 result.append(effect)
         return result
 
     def _answer(self, batch: Batch) -> Verdicts:
         if batch.roster:
-            self._judge.keep_only(self._cache.tracks)
+            self._verifier.keep_only(self._cache.tracks)
         sources, first = [], 0
         for window in batch.windows:
-            sources += [first + offset for offset in self._judge.sift(window)]
+            sources += [first + offset for offset in self._verifier.select(window)]
             first += len(window.tokens)
         outputs = self._cache.layers.decode_rows(batch.states)
-        return self._judge.judge(outputs[sources]).message(batch, (), batch.loads)
+        return self._verifier.verify(outputs[sources]).message(batch, (), batch.loads)

@@ -1,4 +1,4 @@
-"""A stage between the head and the tail: runs the windows that pass its fence, and hands them on."""
+"""A stage between the first and the last: runs the windows that pass its fence, and hands them on."""
 
 from relay.ring.cache import Cache, Ran, StepRows
 from relay.ring.intake import Taken

@@ -1,8 +1,8 @@
-"""How many rows the head may send, from what every stage and link has measured of itself.
+"""How many rows the first stage may send, from what every stage and link has measured of itself.
 
 Two things must be avoided. Unbounded steps form convoys: everyone ends up in one batch, which then
-waits for itself at every stage. And a queue anywhere but at the head delays committed tokens, which
-only the head can let go first.
+waits for itself at every stage. And a queue anywhere but at the first stage delays committed tokens, which
+only the first stage can let go first.
 """
 
 import math
@@ -116,7 +116,7 @@ class TokenBudget:
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
 
-        Stages only ever merge batches. Unless the head splits them again, they grow into convoys.
+        Stages only ever merge batches. Unless the first stage splits them again, they grow into convoys.
         """
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
@@ -134,8 +134,9 @@ class TokenBudget:
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
-        doubt = min(1 - (now_s - self._carrying_from_s) / _SLOW_START_S, 1)
-        return max(price, _MIN_PRICE, _SLOW_START_PRICE * doubt)
+        age_s = now_s - self._carrying_from_s
+        least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
+        return max(price, least, _MIN_PRICE)
 
     def on_idle(self) -> None:
         self._began_s = None

@@ -1,6 +1,6 @@
 """One sequence's cache on one stage, and the rules for which window may touch it.
 
-What must always hold: the first `length` slots are the first `length` slots that the head sent in
+What must always hold: the first `length` slots are the first `length` slots that the first stage sent in
 `epoch`. A window that would break this is stale, and dropped, or follows a gap, which is reported.
 """
 

@@ -1,4 +1,4 @@
-"""The tail's verification: which rows lie on the true path, and the tokens that follow them.
+"""The last stage's verification: which rows lie on the true path, and the tokens that follow them.
 
 What must always hold: a draft is accepted only if its parent is the last accepted row and its token
 is the one sampled there. So the output is plain decoding's, whatever was drafted.
@@ -39,7 +39,7 @@ class _Row(NamedTuple):
     is_scored: bool = False  # A row of the prompt, sampled only to learn how likely the next token was.
 
 
-class Judgement(NamedTuple):
+class Verification(NamedTuple):
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
     feedback: bytes
@@ -55,7 +55,7 @@ class Judgement(NamedTuple):
 
 
 class Verifier:
-    """For each step: `sift` every window, run the rows that it names, then `judge` their outputs."""
+    """For each step: `select` every window, run the rows that it names, then `verify` their outputs."""
 
     def __init__(self, cache: Cache, constraints: Constraints) -> None:
         self._constraints = constraints
@@ -76,7 +76,7 @@ class Verifier:
     def knows(self, sequence: int) -> bool:
         return sequence in self._cases
 
-    def sift(self, window: Window) -> list[int]:
+    def select(self, window: Window) -> list[int]:
         """The offsets of the window's rows that are not already known to be wrong."""
         if opening := window.opening:
             self._open(window.sequence, opening)
@@ -84,9 +84,9 @@ class Verifier:
             return []
         offsets = list(range(min(window.given - window.start, len(window.tokens))))
         if offsets:
-            self._sift_given(case, window, len(offsets))
+            self._select_given(case, window, len(offsets))
         for offset in range(len(offsets), len(window.tokens)):
-            if self._sift_draft(case, window, offset):
+            if self._select_draft(case, window, offset):
                 offsets.append(offset)
         return offsets
 
@@ -97,7 +97,7 @@ class Verifier:
             constraint = Constraint(self._constraints, opening.tenant, grammar, opening.prompt_length)
         self._cases[sequence] = _Case(opening, list(opening.text), constraint)
 
-    def _sift_given(self, case: _Case, window: Window, count: int) -> None:
+    def _select_given(self, case: _Case, window: Window, count: int) -> None:
         stop = window.start + count
         case.awaited = None
         if case.opening.sampling.reads_history:
@@ -119,7 +119,7 @@ class Verifier:
             )
             self._draws.append(Draw(sampling, slot + 1, allowed=only))
 
-    def _sift_draft(self, case: _Case, window: Window, offset: int) -> bool:
+    def _select_draft(self, case: _Case, window: Window, offset: int) -> bool:
         slot, token = window.start + offset, window.tokens[offset]
         parent = slot - (window.backs[offset] if window.backs else 1)
         if (parent, token) == case.awaited:
@@ -160,7 +160,7 @@ class Verifier:
             return None
         return place.state.mask if place else None
 
-    def judge(self, outputs: Floats) -> Judgement:
+    def verify(self, outputs: Floats) -> Verification:
         assert len(outputs) == self._count, (len(outputs), self._count)
         spoiled: set[int] = set()
         while True:
@@ -179,7 +179,7 @@ class Verifier:
         verified, feedback = self._feed_back(outputs)
         too_costly = tuple(self._too_costly)
         self._begin_step()
-        return Judgement(verdicts, verified, feedback, tuple(spoiled), too_costly)
+        return Verification(verdicts, verified, feedback, tuple(spoiled), too_costly)
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._soundness.sample(self._layers, states, self._draws) if self._rows else ([], [])

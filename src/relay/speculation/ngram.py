@@ -33,21 +33,8 @@ def index_text(tokens: Sequence[int], limit: int) -> NgramIndex:
     return index
 
 
-def follow(index: NgramIndex, path: Sequence[int], count: int) -> tuple[list[int], int]:
-    """Up to `count` tokens to follow the text and then `path`, and the length of the match behind them.
-
-    A run may copy from itself, so a loop goes on for ever.
-    """
-    end = int(index.length[0]) + len(path)
-    index.text[end - len(path) : end] = path
-    source, matched = longest_match(index, end)
-    if not matched:
-        return [], 0
-    return np.resize(index.text[source:end], min(count, len(index.text) - end)).tolist(), matched
-
-
 def hints_along(tokens: Ints) -> tuple[Ints, Ints]:
-    """What `follow` says after each prefix of `tokens`: the next token and the match length."""
+    """For each prefix of `tokens`: what followed its longest earlier match, and that match's length."""
     followers, lengths = np.zeros_like(tokens), np.zeros_like(tokens)
     _hints_along(index_text([], len(tokens)), tokens, followers, lengths)
     return followers, lengths
