@@ -19,6 +19,39 @@ rolled back wrongly. A copy takes about 10 µs, and 65 on average over a 5,000-t
 It is given our own spelling of each token, not `tokenizer.json`, so that the grammar judges exactly the bytes that a client
 gets, and so that `<tool_call>` is plain text to it.
 
+## Results
+
+Real processes on a quiet machine, at commit bf3da73, each cluster on 16 of its 32 cores. Three runs of each; every output
+was the reference's. The figures are the median stream's tokens a second.
+
+SmolLM2 over `harbourline`'s delays with no modelled cost, 32 schemas, 8 at a time. The schemas forced **47.8%** of the tokens.
+Each request ends where its JSON does, since the ends that would follow are free.
+
+    relay bench --workload schemas --model $MODEL --streams 32 --concurrency 8 --profile harbourline,layer_step_ms=0,layer_row_us=0
+
+| | runs | over off |
+|---|---|---|
+| Speculation off | 5.19, 5.50, 5.48 | |
+| The grammar and the text's own repeats | 13.4, 14.3, 14.9 | **2.6, 2.6, 2.7** |
+| With a drafter from nine minutes of `relay distill` | 15.3, 17.8, 18.1 | **2.9**, 3.2, 3.3 |
+
+So the target of three times needs a drafter, and one run missed it even then. Forced tokens alone cannot pass
+1 / (1 - 0.478), or 1.9 times: each free token that no draft foresaw still costs a trip.
+
+The toy, with a tenth of `steady`'s 300 streams under a schema (`experiments/beside_schemas.py` has the commands):
+
+| | runs |
+|---|---|
+| The other 270, in plain `steady` | 10.57, 12.16, 12.60 |
+| The same, beside the schemas | 9.70, 11.50, 11.75 |
+| Their loss | **8.3%, 5.4%, 6.8%** |
+| Streams under a schema | 42, 58, 56 |
+
+**That misses the target of 5%.** It is not the rows that they take: in virtual time, where Python is free, the others get 15.1
+alone and 15.3 beside them. So it is processor time, most likely the guide's Python and masks on the first stage, which we have
+not profiled. On 16 cores real time already bounds this ring, at about 12 against that 15, so each added microsecond shows. We had no
+quiet run with 32 cores to a cluster.
+
 ## What each part of drafting is worth
 
 `python -m experiments.grammar_drafts`: the toy in virtual time, 64 schemas, 8 streams, `harbourline`. The schemas force 57% of

@@ -82,3 +82,10 @@ a grant. Later stages need no protocol for it: to them a preempted sequence simp
 
 On the toy, from a busy machine, `relay attack fresh-prompts cache-hog many-streams --seconds 10` left all 20 of the other
 tenant's streams exact and unrefused in each, with gaps of at most 0.67 s and first tokens within 0.77 s.
+
+## Bytes
+
+A step is bounded by the bytes of its rows *and* of its openings: 300 two-token prompts, each with a long grammar, make a 38 MB frame
+even on a tiny model.
+One run of real processes, two stages with twins, had a 70B model's row and KV widths in two thin layers.
+A prompt of 4,000 tokens was exact, with no batch lost and no link dropped.
