@@ -41,3 +41,17 @@ def test_a_slow_drafter_raises_the_price_but_a_rest_does_not():
         return budget.load_price(now_s=5)
 
     assert price(0.025, rests=False) > 2 * price(0.025, rests=True)
+
+
+def test_rows_stop_when_answers_only_trickle_back_and_go_on_when_the_queue_has_drained():
+    cheap = Cost(0.005, 40e-6)
+    budget, loads = TokenBudget([cheap] * 2, row_bytes=512, now_s=0), (Load(cheap), Load(cheap))
+    budget.on_answer(budget.on_send(began_s=0), loads, now_s=0.2)
+    first, *_, last = (budget.on_send(began_s=0.2 + step * 0.015) for step in range(20))
+    assert not budget.is_backed_up(now_s=0.5)
+
+    budget.on_answer(first, loads, now_s=1.5)
+    assert budget.flowing(now_s=1.5) and budget.is_backed_up(now_s=1.5)
+
+    budget.on_answer(last, loads, now_s=3)
+    assert not budget.is_backed_up(now_s=3)

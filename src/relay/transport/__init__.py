@@ -1,1 +1,1 @@
-"""Framed, mutually authenticated connections between nodes."""
+"""Framed, mutually authenticated connections between nodes, which keep their speed when packets are lost."""
