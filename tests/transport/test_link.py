@@ -60,6 +60,14 @@ def test_a_longer_route_is_not_taken_for_a_full_link(delay_s: float) -> None:
     assert fmean(path.stream(BATCH_BYTES, STEP_S, for_s=3)) < 0.005
 
 
+def test_wide_jitter_is_not_taken_for_a_full_link() -> None:
+    path = Path()
+    path.set(jitter_s=0.04)
+    path.stream(2 * BATCH_BYTES, STEP_S, for_s=5)
+
+    assert fmean(path.stream(2 * BATCH_BYTES, STEP_S, for_s=1)) < 0.06
+
+
 @pytest.mark.parametrize(("mbit_s", "loss_share"), [(4, 0), (32, 0), (32, 0.02)])
 def test_a_full_link_is_used_but_not_flooded(mbit_s: float, loss_share: float) -> None:
     path = Path(mbit_s)

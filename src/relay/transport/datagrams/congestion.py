@@ -3,7 +3,7 @@
 Two signs do that. A full link has a queue, which shows in the one-way delay. And the loss of a full link
 goes away when we send less, so whatever is still lost just after we have backed off is the path's own.
 Loss beyond that shrinks the window, as TCP's does. With no queue the window grows quickly, except near
-where it last met a limit. With one it grows as slowly as TCP's, so that neither starves the other.
+where it last met a limit. With a queue that has overflowed it grows more slowly than TCP's, or not at all.
 
 It decides once a *round*: a round trip's worth of acks.
 """
@@ -26,7 +26,7 @@ _MIN_ROUND_S = 0.025
 _MIN_PACING_ROUND_S = 0.005
 _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
-_SLOW_GROWTH_BYTES = 1500
+_SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
 _MAX_RANDOM_LOSS = 0.25
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
@@ -162,10 +162,12 @@ class Congestion:
             self._random_loss += (ended.lost_share - self._random_loss) / 16
         if is_congested:
             self._back_off(ended, now_s)
-        elif has_queue:
-            self._grow(_SLOW_GROWTH_BYTES * was_limited, ended)
+        elif has_queue and self.bottleneck.is_known:  # No need to overflow it again: that hurts others too.
+            self._grow(0 if is_our_queue else _SLOW_GROWTH_BYTES, ended)
+        elif has_queue:  # Until it overflows, it may be no more than jitter.
+            self._grow(self.window_bytes * _UNSURE_GROWTH * was_limited, ended)
         elif self._is_near_limit:  # Ever more slowly up to it, and ever faster past it, as CUBIC does.
-            self._grow(abs(self._limit_bytes - self.window_bytes) / 3 + self.window_bytes / 100, ended)
+            self._grow(abs(self._limit_bytes - self.window_bytes) / 6 + self.window_bytes / 100, ended)
 
     def _excused_losses(self, packets: int, is_our_queue: bool) -> float:
         expected = self._random_loss * packets
