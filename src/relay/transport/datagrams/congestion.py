@@ -22,6 +22,8 @@ QUEUE_S = 0.015  # Less than this may be jitter.
 
 _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
 _TIMER_S = 0.002  # Pacing cannot be finer than the shell's timer.
+# Once the capacity is known, we pace a little above it, so that the estimate can rise, and queue little.
+_PROBING_GAIN, _FULL_QUEUE_S = 1.2, 0.025
 _MIN_ROUND_S = 0.025
 _MIN_PACING_ROUND_S = 0.005
 _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
@@ -96,8 +98,8 @@ class Congestion:
 
     @property
     def _bytes_per_s(self) -> float:
-        gain = 1.2 if self.is_bulk or self._is_near_limit else 4
-        most_bytes = max(self.bottleneck.most_bytes_per_s * self._pacing_round_s, MIN_WINDOW_BYTES)
+        gain = _PROBING_GAIN if self.is_bulk or self._is_near_limit else 4
+        most_bytes = max(_PROBING_GAIN * self.bottleneck.bytes_per_s * self._pacing_round_s, MIN_WINDOW_BYTES)
         return min(gain * self.paced_window_bytes, most_bytes) / self._pacing_round_s
 
     @property
@@ -176,7 +178,8 @@ class Congestion:
 
     def _grow(self, by_bytes: float, during: Round) -> None:
         """Twice what has been used leaves room for a burst, and no more is known to be safe."""
-        grown_bytes = min(self.window_bytes + by_bytes, 2 * during.peak_bytes, MAX_WINDOW_BYTES)
+        full_bytes = self.bottleneck.bytes_per_s * (max(self.round_trip_s - self.queue_s, 0) + _FULL_QUEUE_S)
+        grown_bytes = min(self.window_bytes + by_bytes, 2 * during.peak_bytes, full_bytes, MAX_WINDOW_BYTES)
         self.window_bytes = max(self.window_bytes, int(grown_bytes))
 
     def _back_off(self, ended: Round, now_s: float) -> None:
