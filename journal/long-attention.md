@@ -34,7 +34,7 @@ were the reference's tokens. A four-token request that arrived in the middle too
 ## A wrong guess about memory
 
 A core streams weights at 32 GB/s, but the KV cache at 20. We blamed the pages, since one head's keys lie in 4 KB pieces far apart,
-and were about to lay the cache out head by head. A test of the inner loops alone, on one core, said no:
+and were about to lay the cache out head by head. A throwaway test of the inner loops alone, on one core, said no:
 
 | GB/s | scoring keys | summing values |
 |---|---|---|

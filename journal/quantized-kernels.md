@@ -10,6 +10,7 @@ One core multiplies Q4_K at 510 to 610 GOP/s with VNNI, of about 670 that this a
 
 Unless a figure says otherwise, it is from a 32-core Zen 5 virtual machine **while it was busy** (load 30 to 70).
 `experiments/large_models/kernels.py` prints the two tables of GOP/s, whose columns were taken in turns.
+The other figures came from small changes to the code that we did not keep.
 
 ## The arithmetic
 
