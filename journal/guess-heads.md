@@ -1,5 +1,7 @@
 # The guess heads
 
+*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+
 ## The problem
 
 Each wrong guess costs a trip, so a stream with hit rate `p` cannot pass `1/(1-p)` tokens a trip. On `steady`

@@ -1,5 +1,7 @@
 # The early head's real time
 
+*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+
 **The problem.** The first stage's process is short of real time ([the head's own time](head-time.md)). A pass of the early head
 was dozens of small NumPy calls under the interpreter's lock, and its attention read 512 bytes for every cell of the context.
 

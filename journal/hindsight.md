@@ -1,5 +1,7 @@
 # Hindsight
 
+*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+
 **The problem.** The early head was right 0.758 of the time on fresh text, and we reckoned each 0.01 to be worth 2.5% of a full ring's
 speed. More weights were not to be had: the heads were at their limit, and half a layer more must buy 0.03. So we looked for
 *information* that the head was not using.
