@@ -14,7 +14,7 @@ from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.distill.samples import ROWS, Sample, random_sampling, random_temperature
 
-MEDIAN_PROMPT_TOKENS = 256  # Lengths are log-normal, so that a few prompts are very long.
+MEDIAN_PROMPT_TOKENS, PROMPT_SPREAD = 256, 0.8  # Lengths are log-normal, so that a few are very long.
 LONGEST_SAMPLE = 4096
 FIRST_BATCH = 4  # Samples. From its speed, later batches are cut to fit the time.
 BATCH_TIME_SHARE = 0.25
@@ -83,9 +83,8 @@ class Collection:
 
     def _prompt(self, rng: np.random.Generator) -> list[int]:
         longest = self._longest - ROWS
-        return self._prompts.draw(rng, min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal(0, 0.8)) + 1, longest))[
-            -longest:
-        ]
+        length = min(int(MEDIAN_PROMPT_TOKENS * rng.lognormal(0, PROMPT_SPREAD)) + 1, longest)
+        return self._prompts.draw(rng, length)[-longest:]
 
     def _keep(self, samples: Sequence[Sample]) -> None:
         with self._lock:

@@ -59,7 +59,8 @@ class Sample(NamedTuple):
 
 def studied_and_held_out(folder: Path) -> tuple[list[Path], list[Path]]:
     paths = sorted(folder.iterdir())
-    return [path for index, path in enumerate(paths) if index % HELD_OUT_EVERY], paths[::HELD_OUT_EVERY]
+    studied = [path for index, path in enumerate(paths) if index % HELD_OUT_EVERY]
+    return studied or paths, paths[::HELD_OUT_EVERY]
 
 
 def random_temperature(rng: np.random.Generator) -> float:

@@ -33,6 +33,7 @@ FROZEN = ("input_scale", "final_scale", "calibration.")
 WEIGHTS_A_LESSON = 3_000_000  # A worker takes more lessons at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 PATIENCE_S = 1.0
+BLEND = 0.005  # Of each new agreement, into the running mean.
 
 
 class Course(NamedTuple):
@@ -139,7 +140,7 @@ def _work(seed: int, course: Course, shared: _Shared) -> None:
         ]
         with shared.lock:
             shared.gradient.add_(gradient)
-            shared.agreement.lerp_(torch.tensor(agreements).mean(), 0.002 if shared.agreement else 1.0)
+            shared.agreement.lerp_(torch.tensor(agreements).mean(), BLEND if shared.agreement else 1.0)
             shared.handed_in.release()
 
 
