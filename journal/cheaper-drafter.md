@@ -6,11 +6,12 @@ tables that are looked up. It is right less often, and wins only a little: the t
 
 | the toy's | share of a layer that it runs | hit rate, mean and median request | real time a row, one busy core |
 |---|---|---|---|
-| two drafters of 9fe4d89 | 1.01 on the first stage, 0.29 on the last | 0.770, 0.753 | 57 µs |
-| this one | 0.46 on the first stage | HIT | TIME µs |
+| two drafters of 9fe4d89 | 1.01 on the first stage, 0.29 on the last | 0.770, 0.753 | 69 µs |
+| this one | 0.46 on the first stage | 0.740, 0.724 | 30 µs |
 
-(`python -m experiments.drafters.hit_rates steady`: 100 requests of the project's own `steady`, on which nothing was trained.
-RING)
+That is `python -m experiments.drafters.hit_rates steady`: 100 requests of the project's own `steady`, on which nothing was trained.
+The times are from one run of each on a busy machine. With the real model and drafter in virtual time
+(`experiments/drafters/on_a_ring.py`, 300 streams, one run each), the median stream went from 14.6 tokens a second to **15.1**, and the trip from 224 ms to 210.
 
 ## What it is
 
@@ -47,18 +48,18 @@ Where they are applied hardly matters: gates on the state, the queries, the MLP 
 
 Size against training:
 
-| | share | 2,400 steps | 9,600 steps | TOKENS tokens |
+| | share | 2,400 steps | 9,600 steps | about 400 million tokens |
 |---|---|---|---|---|
 | MLP of 64 | 0.36 | 0.734 | 0.744 | |
-| **MLP of 128** | 0.45 | 0.741 | 0.752 | **FINAL** |
+| **MLP of 128** | 0.45 | 0.741 | 0.752 | **0.763** |
 | MLP of 256 | 0.61 | 0.748 | 0.760 | |
 | two blocks | 0.69 | | 0.764 | |
 
 From 64 to 128 pays (0.010 for each 0.1); beyond it does not (0.005). Nothing on this line is more than about 1% from the best.
 
-**Far longer training** stopped paying at about 100 million tokens: 0.752 at 20 million, 0.760 at about 100 and FINAL at TOKENS. It is not
+**Far longer training** stopped paying at about 100 million tokens: 0.752 at 20 million, 0.760 at about 100 and 0.763 at about 400. It is not
 overfitting (the gap to held-out text grew by 0.002). A network this small is full. After most of that training a window of 1,024 gave
-0.7625 against 0.7617, which would not repay its real time.
+0.7625 against 0.7617, and on `steady` no more hits for half as much real time again.
 
 **Two levels from one pass.** Run again on a token that the first stage has not seen, with its parent's state instead, the same network scores
 0.708, against 0.740 with the state. That surprised us: two whole layers are worth only 0.03. But training for both costs the first level 0.011,
@@ -72,7 +73,7 @@ Trimming the toy's vocabulary to its more frequent half keeps only 0.90. Real vo
 
 ## Wrong guesses
 
-- We expected long training and large tables to win back what the small network lost. They won back about half.
+- We expected long training and large tables to win back what the small network lost. Tables and twenty times the training won back 0.03, and left it 0.025 short.
 - We first priced 0.01 of hit rate at 1.7%, from mending misses at random. Real misses fall on the hard requests, and the median request is one.
 - Standardising each column of the states, as real models seemed to need, cost the toy 0.007.
 - Experts were not tried: a step of 130 rows reads them all, so honestly charged they would save only the cost by the row.

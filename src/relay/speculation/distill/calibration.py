@@ -21,7 +21,7 @@ from relay.speculation.distill.lessons import Lesson, random_lesson
 from relay.speculation.distill.network import Network, Weights, log_odds
 from relay.speculation.distill.samples import ROWS, Sample, random_sampling, random_temperature
 
-OTHER_TEMPERATURE_SHARE = 0.15  # Of lessons, tried at another temperature than they were written at.
+OTHER_TEMPERATURE_SHARE = 0.05  # Of lessons, tried at another temperature than they were written at.
 MAX_TRIAL_BYTES = 400 * 2**20
 MAX_STEPS, MAX_EPOCHS, STEP_ROWS, RATE = 4000, 20, 1024, 0.01
 
@@ -50,8 +50,8 @@ class Examiner:
         return expected, *self._readout.shortlist(expected, lesson.hinted.numpy(), boosts, draws)
 
     def examine(self, sample: Sample, rng: np.random.Generator) -> Trials:
-        """Under fresh noise."""
-        own, lesson = rng.random() > OTHER_TEMPERATURE_SHARE, random_lesson(sample, rng)
+        """Under fresh noise, and only on text that the model wrote, as nothing is drafted in a prompt."""
+        own, lesson = rng.random() > OTHER_TEMPERATURE_SHARE, random_lesson(sample, rng, earlier_share=0)
         sampling = random_sampling(rng, sample.temperature if own else random_temperature(rng))
         draws = [Draw(sampling, lesson.position + row + 1) for row in range(ROWS)]
         expected, tokens, evidence = self.shortlist(lesson, draws)

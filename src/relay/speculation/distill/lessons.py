@@ -63,8 +63,8 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
     return torch.from_numpy(np.minimum(rows - last_miss, MAX_LAG))
 
 
-def random_lesson(sample: Sample, rng: np.random.Generator) -> Lesson:
-    earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < EARLIER_SHARE else 0
+def random_lesson(sample: Sample, rng: np.random.Generator, earlier_share: float = EARLIER_SHARE) -> Lesson:
+    earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < earlier_share else 0
     lesson = plain_lesson(sample, random_lags(rng, rng.choice(HIT_RATES)), earlier)
     lesson.known.copy_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
     if rng.random() < SKIPPED_SHARE:

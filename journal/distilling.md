@@ -1,0 +1,58 @@
+# Distilling a model that needs splitting
+
+**The problem.** `relay distill` loaded the whole model in each of its processes, and a drafter needed a restart of every worker.
+**The choice:** one recipe with two teachers. On one machine the model runs as a chain of stage processes. With `--url` the teacher is a running
+cluster, and distilling is just another client of it. Only the first stage loads a drafter, and it watches the file.
+
+## Learning through a cluster
+
+A sample is two states for each token: the first stage's output, and the final state. We weighed two ways to get them from a ring.
+
+- **Tap the ring.** The first stage holds both states of every row, prompts included. But every tenant's rows pass the same tap, so a flag would be
+  all that kept them apart, and it would take new messages from the first stage to the gateway. This was not built.
+- **Ask as a client**, which was. A completion may return the final state behind each token, beside its log-probabilities. The distiller
+  runs the first stage's layers again itself, which is a quarter of the model. It cannot see what it did not send; and it gets
+  failover, fairness and keys from the gateway for nothing.
+
+The price is that a prompt's rows teach nothing. On a GPU that would matter, as reading is far cheaper than writing. On a CPU it is not. We built
+a reader of plain corpus text, measured one thread of a busy machine, and took it out again:
+
+| ms a token | reading 1,024 tokens | writing, 24 at a time | of which the output matrix and the draw |
+|---|---|---|---|
+| SmolLM2 135M | 1.7 | 1.3 | 0.3 |
+| Gemma 3 270M | 1.5 | 2.1 | 1.2 |
+
+## Large vocabularies
+
+Gemma's output matrix is larger than all its layers. So the drafter scores only the 16,384 tokens that its samples used most, and each row's n-gram hint,
+which covers the rare names that a request repeats. Training scores an eighth of those, drawn by priority sampling so that sums stay unbiased. On the toy, 1,024
+tokens of 4,096 learned as much in a step (0.729 against 0.730), in 0.6 of the time.
+
+## Columns of unlike sizes
+
+A normed state of Gemma's has one column of 23, and a median column of 0.06. SmolLM2's and the toy's are far more even. Agreement on held-out samples, after
+a few minutes on two busy cores (one run each; Gemma's on only three samples):
+
+| scale the columns | toy | SmolLM2 | Gemma |
+|---|---|---|---|
+| not at all | 0.741 | 0.585 | 0.53 |
+| all to one size (and for the toy, centred) | 0.734 | 0.574 | 0.60 |
+| **only those under 0.35, up to that** | as not at all | as not at all | 0.62 |
+
+We had expected standardising to help everywhere. Our guess at why it does harm: the drafter's features are normed, and a large column is somewhere to put
+weight when it is unsure.
+
+## A change of split
+
+The planner gives the first stage the layers that the drafter was fitted to. If memory forbids that, or the file comes later, the drafter is used anyway.
+The toy's, fitted after two layers, is right 0.59 of the time after one and 0.62 after three, against 0.74; n-grams are right 0.39. It then overstates its
+chances by 0.09, which the draft tree corrects from the verdicts.
+
+## What an 8B would cost
+
+`relay distill --minutes 6 --cores 3` on a Q4_K_M file of Llama 8B's shape, with random weights, so it shows cost and not a hit rate. The file is 4.9 GB. The four stage
+processes peaked at 1.6 to 1.8 GB each. They wrote 3,763 tokens in 311 seconds of CPU: **83 ms a token**, in batches too small to be efficient. The drafter has 51 million
+weights; each training process peaked at 2.4 GB, and the command itself at 4.0.
+
+So 20 minutes on 32 cores would sample about 250,000 tokens, far too few. Ten million would take **230 core-hours**, or seven hours of such a machine, and 80 GB of disk.
+That is why `--url` exists, and why a model with a small sibling should start with `--draft-model`.
