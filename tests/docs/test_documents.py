@@ -10,7 +10,12 @@ from relay.cli import app
 
 ROOT = Path(__file__).parents[2]
 # The journal is left out: it tells of the code as it was.
-DOCUMENTS = [ROOT / "README.md", ROOT / "experiments/README.md", *sorted(ROOT.glob("docs/*.md"))]
+DOCUMENTS = [
+    ROOT / "README.md",
+    ROOT / "CONTRIBUTING.md",
+    ROOT / "experiments/README.md",
+    *sorted(ROOT.glob("docs/*.md")),
+]
 
 
 def missing_files(text: str, folder: Path) -> list[str]:
