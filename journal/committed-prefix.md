@@ -1,5 +1,7 @@
 # Who owns the committed prefix
 
+*The choice.* The gateway, and behind it the client, owns the committed tokens. Nothing on the token path is replicated.
+
 **The problem.** A token that a client has seen is final. Any process may die, so something that survives
 must know exactly which tokens those are. This was settled by argument, and then tested; only the chosen design was built.
 

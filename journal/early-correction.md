@@ -1,5 +1,7 @@
 # An early correction from a middle stage
 
+*The choice.* A middle stage that corrects the first one early gains at most 2%, so it is not in.
+
 **The problem.** The head learns of a wrong guess a whole trip later, about 220 ms at 300 streams. Melbourne
 has run four layers, and is 40 ms away there and back. Perth has run six, but its way back is 60 ms, so its
 word comes only some 40 ms before the tail's. Could either tell the head in time to start the right branch?

@@ -1,5 +1,7 @@
 # The link emulator
 
+*The choice.* A relay of our own emulates the cities without root, and real packets check it.
+
 ## The problem
 
 Every speed figure is tokens a trip, divided by the trip. So whatever makes the trip must be right, must

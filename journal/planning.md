@@ -1,5 +1,7 @@
 # Planning: whom to believe, and whom to seat
 
+*The choice.* The planner remembers only what it has seen, never what it decided.
+
 ## The problem
 
 A replacement costs every stream on the ring a stall, so the planner must act on the first word of a death and

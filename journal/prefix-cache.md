@@ -1,5 +1,7 @@
 # The prefix cache
 
+*The choice.* The first stage assumes that the others hold what it holds. A miss is a gap like any other.
+
 **The problem.** A coding agent sends mostly the same prompt again. 4,000 tokens are 160 ms of every stage's
 time and 2 MB on every link. But four stages hold four caches, which fail and evict apart, and a page wrongly
 taken for another would give wrong tokens with no error.

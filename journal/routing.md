@@ -1,5 +1,7 @@
 # Routing: load first, then prefix
 
+*The choice.* Route by load first, and then to where the prefix went before.
+
 ## The problem
 
 Agents send mostly the same prompt again, so a request should go where its prefix is cached. But rows are

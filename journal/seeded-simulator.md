@@ -1,5 +1,7 @@
 # The seeded simulator, and what it found
 
+*The choice.* Run the real state machines on a fake clock and network, from a seed.
+
 ## The problem
 
 The faults that break a protocol are coincidences, and real clusters meet few in an hour. The state machines take time

@@ -1,5 +1,7 @@
 # Text from tokens, so that any gateway can resume a stream
 
+*The choice.* Text is a function of the tokens, however they were grouped, so any gateway can resume a stream.
+
 **The problem.** The ring guarantees the tokens. A client also gets text and a finish reason, and those
 have state of their own: half a character, or what may become a stop string. Speculation delivers one
 token or fifty at a time, and a resumed stream starts on a gateway that has seen none of them. Neither

@@ -1,5 +1,7 @@
 # Why etcd, and why every call goes to all of its members
 
+*The choice.* etcd holds membership and plans, off the token path, and every call goes to all of its members.
+
 ## The problem
 
 Two heads must never both believe that a worker is theirs, and someone has to decide who replaces a dead

@@ -1,5 +1,7 @@
 # The window protocol
 
+*The choice.* Rows are numbered in the order sent and name their parents; the next window is the rollback, so a reject costs no repair trip.
+
 **The problem.** The head sends rows for about a trip before it hears whether they were right. Four caches
 must follow it through every reject, with no trip spent on repair, and never give a wrong token when a
 window is lost, late or repeated.
