@@ -22,6 +22,8 @@ drafter, *attempt* for a sequence and *cell* for a KV cache slot. Current result
 
 ## Drafters
 
+- [A cheaper drafter](cheaper-drafter.md). One drafter at half the cost, right a little less often. The trade is nearly flat.
+- [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a client of a running cluster.
 - [A draft model that keeps no step with the ring](draft-model.md). A small sibling drafts from a cache of paths that it fills on demand, so it costs nothing while it does not pay.
 - [Drafts with no training: several followers, under the noise](followers.md). With no training, score every token that has followed this one, under the request's noise.
 - [Hindsight](hindsight.md). Correct each draft by the errors made in like places earlier in the request.
