@@ -17,7 +17,7 @@ Grammars, preemption and a second kind of drafter were all about to be added to 
   cost the drafter's real work hides in the layers' modelled time, and is charged after it.
 - **A stage reports only counts of rows.** `worker/modelled_cost.py` alone turns them into time.
 - **Rows are no longer taken back** after the drafter has doubted them. That needed windows that could shrink, and on `thin`, the one profile
-  where it acted, the median stayed at 2.26 times off without it.
+  where it acted, the median went from 10.2 tokens a second to 10.1 without it.
 
 The rewrite was checked against the old code in virtual time, on the same traces: 2.79 times off on `steady` before and after, at 3.3 rows a token.
 

@@ -41,7 +41,7 @@ The code of the third, fourth and fifth is in commit `456f01e`.
 5 ms to spare in each step. With the old drafter they had, and we reckoned on 5%. With the cheap one they are 85% busy, and have 2 ms. The drafter cannot move to the second stage either: a
 level would then take 40 ms more. The last stage is still only half busy, and could put prompts after tokens; we reckon that at 1%.
 
-**Settings** are flat, as the [first sweep](budget.md) found. Each of these stayed within 1.5% of 3.14: the price times 0.7 or 1.4; steps half as long; prompts that wait 0.3 s before
+**Settings** are flat, as the [first sweep](budget.md) found. Each of these stayed within 2% of 3.14: the price times 0.7 or 1.4; steps half as long; prompts that wait 0.3 s before
 drafts give way; discounts for depth, for lateness, and for unlikely choices; and no favour for slow streams.
 
 ## What we kept
@@ -49,7 +49,7 @@ drafts give way; discounts for depth, for lateness, and for unlikely choices; an
 - **The price counts all of the first stage's time.** It was derived from the layers' cost alone, and missed the drafter and the interpreter. It now also
   uses the share of the first stage's cycle that is not fixed cost, and the fudge factor fell from 1.4 to 1.1. With the usual drafter nothing changes (2.88, 2.89). With one
   that costs two layers, as on a slow processor, 2.26 became 2.33.
-- **A prompt may wait 50 ms** before drafts give way to it, unless a link is the bottleneck. That is worth 0.3% on `steady` and about 5% on `repetitive`, and adds about 40 ms to the first token's p99.
+- **A prompt may wait 50 ms** before drafts give way to it, unless a link is the bottleneck. Twice that was worth 0.6% on `steady` and 11% on `repetitive`, but added 70 ms to the first token's p99.
 - **A new ring's price starts high**, and falls over 1.5 s. With 30 streams of `storm` on `thin`, drafts flooded the link before it had been measured,
   and the first token's p99 was 0.86 s against off's 0.62. It is now 0.61.
 - **Rows are compressed when a link is the bottleneck** (`control/packing.py`), without loss. Only the byte that holds the exponent is coded, which saves 16% of the toy's
@@ -69,4 +69,4 @@ drafts give way; discounts for depth, for lateness, and for unlikely choices; an
 **Wrong guesses.** We expected levels to be the large gain, since the tree grows so slowly, and expected timing steps to the verdicts to be nearly free. And we first
 put 0.01 of hit rate at 1.7%, from misses mended at random. A real drafter's losses fall on the streams that do not loop, and those set the median.
 
-**What would pass 3.** The old hit rate at the new cost; or half the streams on a ring, as with `--standby`. Four needs both.
+**What would pass 3.** The old hit rate at the new cost; or half the streams on a ring, as with `--standby`. Both together come to about 3.9.
