@@ -55,3 +55,17 @@ def test_rows_stop_when_answers_only_trickle_back_and_go_on_when_the_queue_has_d
 
     budget.on_answer(last, loads, now_s=3)
     assert not budget.is_backed_up(now_s=3)
+
+
+def test_on_a_quiet_ring_a_large_output_matrix_makes_drafts_dear():
+    def price(draft_row_s: float) -> float:
+        budget, cheap = TokenBudget([Cost(0.002, 1e-4)] * 2, row_bytes=512, now_s=0), Cost(0.002, 1e-4)
+        for now_s in (trip / 5 for trip in range(50)):
+            budget.on_step(rows=10, now_s=now_s)
+            budget.on_idle()
+            loads = Load(cheap), Load(cheap, busy_share=0.1, draft_row_s=draft_row_s)
+            budget.on_answer(budget.on_send(now_s), loads, now_s + 0.2)
+            budget.tokens.add(2, now_s + 0.2)
+        return budget.load_price(now_s=10)
+
+    assert price(draft_row_s=0.002) > 0.02 > 5 * price(draft_row_s=0)

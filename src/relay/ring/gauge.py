@@ -17,7 +17,7 @@ class Gauge:
         self.link = LinkMeter()
         self.skipped_rows = 0
         self._steps, self._recent = CostMeter(prior), RecentRows()
-        self._context = ContextMeter()
+        self._context, self._drafts = ContextMeter(), CostMeter(Cost(prior.step_s, 0))
         self._busy = Rate(_BUSY_SPAN_S)
         self._held_s = 0.0
 
@@ -38,6 +38,11 @@ class Gauge:
             self._learn_cost(rows, _far_slots(ran), now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
 
+    def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
+        """A step of the last stage. Its `rows` are those that arrived to be sampled at, skipped or not."""
+        if rows > prompt_rows:
+            self._drafts.observe(rows, max(seconds - prompt_rows * self._steps.cost.row_s, 0))
+
     def _learn_cost(self, rows: int, far_slots: int, seconds: float) -> None:
         if far_slots > rows * _FAR_SLOTS_A_ROW:
             self._context.observe(far_slots, seconds - self._steps.cost.of(rows))
@@ -55,6 +60,7 @@ class Gauge:
             fenced_windows=cache.fenced_windows,
             fenced_rows=cache.fenced_rows,
             skipped_rows=self.skipped_rows,
+            draft_row_s=self._drafts.cost.row_s,
             non_finite_steps=cache.soundness.events,
         )
 

@@ -37,6 +37,8 @@ class LastStage(LaterStage):
         assert self._running
         (taken, verification, ran, began_s), self._running = self._running, None
         self._gauge.observe_step(ran, taken.arrived_s, began_s, now_s)
+        prompt_rows = sum([min(len(w.tokens), max(w.given - 1 - w.start, 0)) for _, w, _ in taken.admitted])
+        self._gauge.observe_drafts(taken.rows - prompt_rows, prompt_rows, now_s - began_s)
         loads = (*taken.batches[-1].loads, self._gauge.load(self._cache, now_s))
         latest = max(taken.batches, key=lambda batch: batch.serial)
         return [Forward(verification.message(latest, tuple(taken.gaps), loads))]

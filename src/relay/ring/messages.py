@@ -104,6 +104,8 @@ class Load(Struct, frozen=True, array_like=True):
     skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
     non_finite_steps: Id = 0  # In which this stage's own arithmetic gave a NaN or an infinity.
     link: LinkReport | None = None  # The one that leaves this stage.
+    # What a draft costs the last stage, which may skip it, or run it and then the output matrix too.
+    draft_row_s: Seconds = 0
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -57,6 +57,7 @@ class TokenBudget:
         self._queue_s = 0.0
         # The first stage's time beyond its steps' fixed cost. Unlike `row_s`, it counts the drafter too.
         self._own_load = Rate(_RATE_SPAN_S)
+        self._steps = Rate(_RATE_SPAN_S)
         self._began_s: float | None = None  # Of the last step, unless the stage has been idle since.
         self._last_rows = 0.0
         self.last_row_weight = 1.0  # The mean, in the last step.
@@ -133,10 +134,17 @@ class TokenBudget:
         lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
-        price = _PRICE_SCALE * self.tokens.per_s(now_s) * self.row_s * self._held_share / (1 - load)
+        row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
+        delay_s = max(row_s * self._held_share / (1 - load), self._delay_at_leisure_s(now_s))
+        price = _PRICE_SCALE * self.tokens.per_s(now_s) * delay_s
         age_s = now_s - self._carrying_from_s
         least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
         return max(price, least, _MIN_PRICE)
+
+    def _delay_at_leisure_s(self, now_s: float) -> float:
+        """When steps are few, a row still delays its own batch at every stage, and that batch's streams."""
+        row_s = sum(max(load.cost.row_s, load.draft_row_s) for load in self.loads)
+        return row_s / max(self._steps.per_s(now_s) * self.trip_s, 1)
 
     def on_idle(self) -> None:
         self._began_s = None
@@ -147,6 +155,7 @@ class TokenBudget:
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
         self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
         self.rows.add(rows, now_s)
+        self._steps.add(1, now_s)
         if self._began_s is not None:
             self._own_load.add(min(max(now_s - self._began_s - self.step_s, 0), self.longest_step_s), now_s)
         self._began_s = now_s
