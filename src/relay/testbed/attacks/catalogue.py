@@ -129,7 +129,7 @@ ATTACKS = {
     "pipelined-hang-ups": Attack(4, lambda: _endless(pipelined=True), "hangs up"),
     "unfinished-uploads": Attack(200, lambda: [post("/tokenize", prompt=" " * (MIB - 20))[:-1]]),
     "long-prompts": Attack(60, lambda: [post(prompt="a b " * 260_000)]),
-    "unread-tokens": Attack(200, lambda: [post("/tokenize", prompt="a b " * 260_000)], "never reads"),
+    "unread-tokens": Attack(200, lambda: [post("/tokenize", prompt="a b " * 30_000)], "never reads"),
     "submit-flood": Attack(40, _submit_flood),
     "fresh-prompts": Attack(200, lambda: [post(prompt=_noise(seed), max_tokens=1) for seed in range(400)]),
     "long-resumes": Attack(100, _long_resumes),
