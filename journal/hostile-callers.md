@@ -51,6 +51,12 @@ resumes then took a millisecond *each* in every pass, and the bystander's first 
 queue by tenant, so a pass has one such turn for each tenant. And the first run of `long-prompts` peaked at 544 MB, all
 to refuse a prompt: a long text is now counted in parts, and refused before it is tokenized whole.
 
+`tiny-requests`, a thousand clients that each ask for one token, failed twice more, for reasons outside our code. The
+event loop accepts one connection in a pass, so the flood waited in the kernel's queue, which knows no tenants, and the
+bystander's first token took 3 s. The listener is now watched 32 times over. What remained were pauses of 0.1 to 0.3 s, which
+we took for the burst itself. They were Python's collector: cancelling a `TaskGroup` leaves a cycle, so *every* request had
+been garbage that only a full collection freed, reply and all. With the cycles broken, full collections can be rare.
+
 ## Results
 
 `relay attack` prints the table.

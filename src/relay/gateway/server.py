@@ -26,6 +26,8 @@ BACKLOG_CONNECTIONS = 4096
 # The event loop accepts one connection for each descriptor in a pass. With only one, a flood of connections
 # waits in the kernel's queue, which knows no tenants, and everyone else waits behind it.
 ACCEPTS_A_PASS = 32
+# With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
+GC_THRESHOLDS = (5000, 4, 50)
 MAX_OPEN_FILES = 65536
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once no stream is left.
@@ -80,6 +82,7 @@ async def serve(
         loop.add_signal_handler(signal.SIGTERM, lambda: tasks.create_task(stop(drain_s)))
         loop.add_signal_handler(signal.SIGINT, lambda: tasks.create_task(stop(0)))
         gc.freeze()  # Or each full collection walks every imported module, while tokens wait.
+        gc.set_threshold(*GC_THRESHOLDS)
         log.info("listening", url=settings.address)
         await server.serve([listener.dup() for _ in range(ACCEPTS_A_PASS)])
     log.info("stopped")

@@ -6,6 +6,7 @@ an error with the committed prefix; and however the exchange ends, every stream 
 
 import asyncio
 import time
+import traceback
 from collections.abc import Coroutine, Iterable, Iterator, Sequence
 
 import structlog
@@ -50,10 +51,11 @@ class Exchange(Response):
         try:
             with self._admissions.counting(self._order):
                 async with asyncio.TaskGroup() as tasks:
-                    serving = tasks.create_task(self._serve(scope, receive, send))
+                    serving = tasks.create_task(_until_cancelled(self._serve(scope, receive, send)))
                     # The body has been read, so the next message says that the reply or the client has gone.
                     await receive()
-                    serving.cancel()
+                    if self._outcome == "disconnected":
+                        serving.cancel()
         finally:
             self._close_streams()
             self._account()
@@ -90,6 +92,8 @@ class Exchange(Response):
             self._close_streams()
             error = self._explain(failures.exceptions[0])
             self._outcome = error.code
+            for failure in (failures, *failures.exceptions):
+                _break_cycles(failure)
             return error
         return None
 
@@ -166,6 +170,20 @@ class Exchange(Response):
             completion_tokens=sum(len(choice.output.tokens) for choice in self._choices),
             duration_s=round(time.monotonic() - self._arrived_s, 3),
         )
+
+
+async def _until_cancelled(work: Coroutine[None, None, None]) -> None:
+    try:
+        await work
+    except asyncio.CancelledError as cancelled:
+        _break_cycles(cancelled)
+
+
+def _break_cycles(error: BaseException | None) -> None:
+    """What a `TaskGroup` raises refers to itself, and would keep a whole reply until a full collection."""
+    while error:
+        traceback.clear_frames(error.__traceback__)
+        error = error.__context__
 
 
 def _in_parts(progress: Progress) -> Iterator[Progress]:
