@@ -6,7 +6,7 @@ import os
 import shutil
 import socket
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,7 +26,7 @@ from relay.testbed import probes
 from relay.testbed.machines import Machine, Machines
 from relay.transport.frames import header
 from relay.transport.tcp import split_address
-from relay.transport.tls import Credentials
+from relay.transport.tls import Credentials, trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 
 pytestmark = pytest.mark.xdist_group("joining")
@@ -172,6 +172,20 @@ def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> Non
     assert httpx.get(url, verify=joined.first.folder.registrar.client_context(), trust_env=False).is_success
     with pytest.raises(httpx.TransportError):
         httpx.get(url, verify=joined.second.folder.worker.registrar_context(), trust_env=False)
+
+
+def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -> None:
+    worker = joined.second.folder.worker
+    silent, plain = (
+        socket.create_connection(split_address(worker.gateways()[0]), TIMEOUT_S) for _ in range(2)
+    )
+
+    with silent, trusting(worker.registrar_authority.read_bytes()).wrap_socket(plain) as slow:
+        slow.sendall(b"POST /enrol HTTP/1.1\r\nHost: relay\r\nContent-Length: 100\r\n\r\n{")
+        for link in (silent, slow):
+            link.settimeout(45)  # Less than a TLS handshake, or an idle connection, is given by default.
+            with suppress(ConnectionError):
+                assert link.recv(1) == b""
 
 
 def is_answered(cluster: Cluster, caller: Machine, role: str) -> bool:

@@ -40,6 +40,7 @@ class GatewayDuties:
         self._folder, self._name = machine.folder, machine.identity.name
         self._registrars = Registrars(self._folder.gateway.registrar_context(), gossip.TIMEOUT_S)
         self.gossiper = Gossiper(self._folder, self._name, self._registrars, holdings, self._on_roster)
+        self._last_refusal = "", ""
         self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT)
         self._outside_etcd = holdings.replica.charter.layout.etcd
         self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self._etcd, self._outside_etcd)
@@ -55,7 +56,9 @@ class GatewayDuties:
         return News(roster.addresses, roster.removed_nodes, stamp, address, self._readiness.problem)
 
     def on_refusal(self, caller: str, reason: str) -> None:
-        self._terminal.say(f"Refused a machine at {caller}: {reason}")
+        if (caller, reason) != self._last_refusal:  # Or any stranger could fill the log.
+            self._last_refusal = caller, reason
+            self._terminal.say(f"Refused a machine at {caller}: {reason}")
 
     async def begin(self, stack: AsyncExitStack) -> list[Chore]:
         """Returns once the registrar is listening, with what must then run for as long as `stack` is open."""

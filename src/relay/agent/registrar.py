@@ -4,10 +4,11 @@ A caller is who its certificate says. Only the way to a first or a fresh certifi
 """
 
 import asyncio
+import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
-from typing import Protocol
+from contextlib import asynccontextmanager, closing, suppress
+from typing import Protocol, cast
 
 import aiohttp
 import msgspec
@@ -27,12 +28,13 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.transport.certificates import Authority
-from relay.transport.tcp import ask_for_bbr
+from relay.transport.tcp import allow_many_connections, ask_for_bbr
 from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_APPLICATION_BYTES = 8192  # Anyone at all may send one.
-APPLICATION_TIMEOUT_S = 10.0
+HANDSHAKE_S = 5.0
+STRANGER_S = 12.0  # How long a connection with no certificate may last. An admission takes less.
 IDLE_CONNECTION_S = 75.0
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -75,9 +77,8 @@ class Registrar:
         )
         await runner.setup()
         try:
-            ask_for_bbr(listener := listen_on(host, port))  # Every connection that it accepts has the same.
-            await web.SockSite(runner, listener, ssl_context=context).start()
-            yield
+            with closing(await _accept(listen_on(host, port), context, cast(web.Server, runner.server))):
+                yield
         finally:
             await runner.cleanup()
 
@@ -96,8 +97,7 @@ class Registrar:
         return web.Response(body=self._authority.pem)
 
     async def _enrol(self, request: web.Request) -> web.Response:
-        async with asyncio.timeout(APPLICATION_TIMEOUT_S):
-            body = await request.clone(client_max_size=MAX_APPLICATION_BYTES).read()
+        body = await request.clone(client_max_size=MAX_APPLICATION_BYTES).read()
         application = msgspec.json.decode(body, type=Application)
         try:
             return _json(await self._admissions.admit(application, self._host.replica.charter.layout.sites))
@@ -144,6 +144,23 @@ class Registrar:
         if self._member is None:
             raise EtcdError("this cluster uses its operator's own etcd")
         return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=Readmission)))
+
+
+async def _accept(listener: socket.socket, context: ssl.SSLContext, server: web.Server) -> asyncio.Server:
+    """Anyone can connect, and workers' leases pass this way, so a stranger cannot stay and use up sockets."""
+    loop = asyncio.get_running_loop()
+
+    def drop_stranger(connection: web.RequestHandler) -> None:
+        if connection.transport and not connection.transport.get_extra_info("peercert"):
+            connection.transport.abort()
+
+    def connect() -> web.RequestHandler:
+        loop.call_later(STRANGER_S, drop_stranger, connection := server())
+        return connection
+
+    allow_many_connections()
+    ask_for_bbr(listener)  # Every connection that it accepts has the same.
+    return await loop.create_server(connect, sock=listener, ssl=context, ssl_handshake_timeout=HANDSHAKE_S)
 
 
 @web.middleware

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import ipaddress
-import resource
 import signal
 import socket
 
@@ -21,6 +20,7 @@ from relay.gateway.keys import ApiKeys
 from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, listed
+from relay.transport.tcp import allow_many_connections
 
 BACKLOG_CONNECTIONS = 4096
 # The event loop accepts one connection for each descriptor in a pass. With only one, a flood of connections
@@ -28,7 +28,6 @@ BACKLOG_CONNECTIONS = 4096
 ACCEPTS_A_PASS = 32
 # With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
 GC_THRESHOLDS = (5000, 4, 50)
-MAX_OPEN_FILES = 65536
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once no stream is left.
 
@@ -64,7 +63,7 @@ async def serve(
     drain_s: float,
 ) -> None:
     """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
-    _allow_many_connections()
+    allow_many_connections()
     intake = open_intake(model)
     any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)
@@ -109,9 +108,3 @@ class _Server(uvicorn.Server):
     def capture_signals(self) -> contextlib.AbstractContextManager[None]:  # type: ignore[override]
         """Uvicorn would stop listening at the signal. We go on answering 503 until the streams have ended."""
         return contextlib.nullcontext()
-
-
-def _allow_many_connections() -> None:
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    wanted = MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_OPEN_FILES)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, wanted), hard))

@@ -3,11 +3,13 @@
 import asyncio
 import ipaddress
 import re
+import resource
 import socket
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 MAX_PROXY_REPLY_BYTES = 4096
+MAX_OPEN_FILES = 65536
 MAX_PORT = 65535
 CONNECT_AGAIN_S, MAX_CONNECT_TRIES = 0.25, 16
 # What the kernel may hold unsent. The rest waits with us, where it can be counted.
@@ -36,6 +38,12 @@ def tune(sock: socket.socket) -> None:
     ask_for_bbr(sock)
     with suppress(OSError, AttributeError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+
+
+def allow_many_connections() -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_OPEN_FILES)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, wanted), hard))
 
 
 def ask_for_bbr(sock: socket.socket) -> None:
