@@ -40,6 +40,22 @@ matter, and an old disk cannot undo anything. `relay remove` returns once most g
 The price is that nothing can be numbered: two gateways cannot agree on who is `perth-2`. A name is its site and five digits
 of a keyed hash of its public key. In return a machine can join, and be removed, while etcd has no quorum.
 
+## Under faults
+
+`experiments/gateway_faults.py` strikes three gateways on one host, under four streams, and waits until all three serve and vote
+again. Seeds 5, 6 and 7, side by side on a busy machine, where starting a worker takes most of each reboot:
+
+| fault | whole again within, s |
+|---|---|
+| a member is killed, or loses its disk; a member, an agent or a machine wakes from a pause of 7 s | 1.6 to 1.8, which is the first look |
+| one, two or all three machines reboot | 8.4 to 10.1 |
+| a machine loses its whole disk, and has joined anew | 4.6 to 4.8 |
+| two members lose their disks, so etcd starts afresh | 21 |
+
+No token was wrong, in 164 whole streams and 35 that were cut off with their own gateway. Its first run found a bug. A machine that
+restarted at once found its worker's port still held by its own dying worker, and took the next, which was its registrar's. So the
+registrar moved, and every token pointed at the wrong port. Ports are now remembered, and waited for.
+
 ## Smaller things
 
 - **etcd's strict check on reconfiguration is off.** It refuses a new member while any member is down, which is exactly

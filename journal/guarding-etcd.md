@@ -44,4 +44,4 @@ Each call takes one more hop, on the gateway's machine, through Python. We did n
 
 `relay up` has no registrars: its nodes reach etcd directly, as before. They are one user's processes, and the authority's
 key is in the folder beside them, so a guard would protect nothing there. But it also means that the fault runs, which
-use `relay up`, do not pass through the guard. Only `tests/agent/` and [the run on separate machines](joining.md) do.
+use `relay up`, do not pass through the guard. Only `tests/agent/`, `experiments/gateway_faults.py` and [the run on separate machines](joining.md) do.

@@ -54,6 +54,14 @@ class Folder:
     def save_identity(self, identity: Identity) -> None:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
 
+    def last_port(self, node_port: int) -> int | None:
+        """The worker's last port. The first that is free may be a gateway's on this host, also restarting."""
+        file = self.path / f"port-from-{node_port}"
+        return int(file.read_text()) if file.exists() else None
+
+    def save_port(self, node_port: int, port: int) -> None:
+        write_whole(self.path / f"port-from-{node_port}", str(port).encode())
+
     @property
     def roster(self) -> Roster:
         file = self.path / "roster.json"

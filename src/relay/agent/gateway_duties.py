@@ -21,7 +21,7 @@ from relay.control.joining.client import Registrars
 from relay.control.joining.messages import News
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Gateway, Roster, next_stamp
-from relay.processes import LOOPBACK, ProcessGroup
+from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.tcp import split_address
 
@@ -65,8 +65,8 @@ class GatewayDuties:
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
         is_new = self._name not in self.gossiper.roster.gateways
-        registrar_port, peer_port = self._announce()
-        own_url = f"https://{LOOPBACK}:{listeners.claim(peer_port + 1, LOOPBACK)}"
+        registrar_port = self._announce()
+        own_url = f"https://{LOOPBACK}:{stack.enter_context(closing(Ports())).reserve()}"
         door = EtcdDoor(self._outside_etcd or [own_url], self._etcd_context())
         stack.push_async_callback(door.close)
         member = None
@@ -85,17 +85,18 @@ class GatewayDuties:
             *([member.run(is_new=is_new)] if member else []),
         ]
 
-    def _announce(self) -> tuple[int, int]:
-        """Takes last time's ports if they are free, because tokens and the other machines remember them."""
+    def _announce(self) -> int:
+        """Returns the registrar's port: last time's if it is free, since tokens and machines know it."""
         machine, gateways = self._machine, self.gossiper.roster.gateways
-        wanted = [machine.worker_port + 1] * 2
-        if last := gateways.get(self._name):
-            wanted = [split_address(each)[1] for each in (last.address, last.peer_url)]
-        registrar_port, peer_port = map(machine.listeners.claim, wanted)
+        before = gateways.get(self._name)
+        last = [split_address(each)[1] for each in (before.address, before.peer_url)] if before else [0, 0]
+        registrar_port, peer_port = (
+            machine.listeners.claim(machine.worker_port + 1, last=port) for port in last
+        )
         stamp = next_stamp(max((each.stamp for each in gateways.values()), default=0), time.time())
         ours = Gateway(stamp, machine.address(registrar_port), f"https://{machine.address(peer_port)}")
         self.gossiper.merge(Roster(gateways={self._name: ours}))
-        return registrar_port, peer_port
+        return registrar_port
 
     def _etcd_context(self) -> ssl.SSLContext:
         credentials = self._folder.outside_etcd if self._outside_etcd else self._folder.registrar

@@ -3,15 +3,17 @@
 import re
 import socket
 import sys
+import time
 from contextlib import ExitStack, suppress
 
 import psutil
 
 from relay.errors import UserError
-from relay.processes import LOOPBACK
+from relay.processes import LOOPBACK, POLL_S
 from relay.transport.tcp import is_loopback, join_address
 
 MAX_PORTS_TRIED = 500
+RELEASE_S = 1.5  # After a quick restart, our own last processes may still be dying.
 ANYWHERE = "192.0.2.1"  # Reserved for examples, so the default route is the one that leads there.
 
 
@@ -52,8 +54,14 @@ class Listeners:
         """How this machine reaches itself, which may not be as others do."""
         return join_address({"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.bind, self.bind), port)
 
-    def claim(self, first_port: int, host: str | None = None) -> int:
-        """The first free port from `first_port` on."""
+    def claim(self, first_port: int, host: str | None = None, *, last: int | None = None) -> int:
+        """The first free port from `first_port` on, or rather `last`, which others may remember."""
+        deadline_s = time.monotonic() + RELEASE_S
+        while last and time.monotonic() < deadline_s:
+            with suppress(OSError):
+                self.hold(last, host or self.bind)
+                return last
+            time.sleep(POLL_S)
         for port in range(first_port, min(first_port + MAX_PORTS_TRIED, 2**16)):
             with suppress(OSError):
                 self.hold(port, host or self.bind)
