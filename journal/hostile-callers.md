@@ -59,11 +59,51 @@ been garbage that only a full collection freed, reply and all. With the cycles b
 
 ## Results
 
-`relay attack` prints the table.
+`relay attack --seconds 10 --parallel 2`, on four cities. **These are from one run on a busy machine** (32 cores, at a load of
+45 to 100), so the times guide and no more. The first four columns are the bystander's: its exact requests, its median
+speed, and its worst gap and first token. Lag is the gateway's event loop's. The attacker's statuses are counted; a
+blank means that its requests were still running.
+
+```
+attack                exact  tokens/s  gap s  first s  gateway MB  p99 lag ms  the attacker got
+none                  20/20      19.8   0.30     0.41         337          50
+stop-strings          20/20       6.6   0.51     0.67         336         100  200:1
+whole-logprobs        20/20       6.2   1.19     1.23         346         200    FAILED
+unread-logprobs       20/20       6.0   0.69     1.55         371         200  200:4
+endless-headers       20/20      19.8   0.37     0.54         336          50  431:2143
+half-headers          20/20      17.8   0.40     0.74         358         100  closed:32951
+tiny-chunks           20/20      17.9   0.37     0.83         337         200  413:889
+cache-hog             20/20      16.1   0.33     0.42         337          20
+many-streams          20/20       6.8   0.45     0.99         337         100  429:16
+pipelined-hang-ups    20/20      13.7   0.39     0.52         337          50
+unfinished-uploads    20/20      19.8   0.32     0.50         438         100  429:12862
+long-prompts          20/20      21.5   0.28     0.38         384          20  400:157 429:2
+unread-tokens         20/20      21.8   0.28     0.43         342          20  200:80
+submit-flood          20/20       7.7   0.68     0.74         337          20  200:8 429:401
+fresh-prompts         20/20       5.6   0.57     0.71         362          20  200:21 429:388
+long-resumes          20/20      19.4   0.29     0.41         337          10
+many-messages         20/20      21.6   0.30     0.40         364          20  400:16
+template-kwargs       20/20      20.6   0.28     0.39         404          10  200:5
+costly-schemas        20/20      12.8   0.35     0.48         337          10  200:39 400:235
+costly-grammars       20/20      17.8   0.39     0.49         337          10
+many-tools            20/20       6.6   0.65     0.82         338          20  200:13 400:51
+tiny-requests         20/20      18.1   0.35     0.49         337         100  200:3367
+metrics-flood         20/20      21.8   0.27     0.40         337          20  200:2285
+```
+
+The bystander was exact and never refused in every run since preemption arrived. `whole-logprobs` broke the limit of 1 s at a load of 100; it
+had a gap of 0.53 s in the run before. `fresh-prompts` and `costly-grammars` have also broken it on the busy machine, at up to
+1.75 s and 1.18 s. The first of those is not the gateway's doing: under a backlog of prompts the ring takes large steps, and a trip
+grows from 0.2 s to 0.7.
+
+**The bystander is protected from stalls, but it is slowed.** Beside an attack that keeps the ring busy it falls to
+about the speed of speculation off. Drafts go to whichever streams are likeliest to gain, with no share for each
+tenant, and output that is forced to be all a's always wins.
 
 ## What is left
 
 - Without keys a tenant is whatever `user` says, so an attacker can be many tenants. Shares shrink as holders
   multiply, which bounds memory only loosely. Use keys for callers who may mean harm.
 - A flood of new connections costs the loop before any key is read. That is for a proxy or a firewall.
+- A request with log-probabilities is cut into turns, but 64 choices of it still make a long pass of the loop.
 - Shares are for each gateway, not for the cluster.

@@ -54,4 +54,20 @@ rule now has no negation. Its price is that a value has no `<` within its `minLe
 
 ## The next turn
 
-`python -m experiments.next_turn` times it.
+An agent sends its whole history again each turn, so the prefix cache decides how it feels. `python -m experiments.next_turn`
+adds 212 tokens to a conversation of 7,800, on the toy and four cities. These are medians of five conversations, with the
+worst in brackets, in one run **on a busy machine**. A trip took 0.21 s, and the target is two trips plus the new tokens' cost.
+
+| first token, s | next turn | target | the same prompt, uncached |
+|---|---|---|---|
+| chat | 0.32 (0.40) | 0.46 | 0.96 |
+| Responses | 0.28 (0.31) | 0.46 | 0.85 |
+| Messages | 0.29 (0.36) | 0.46 | 0.89 |
+
+The first turn was a chat each time, so this also shows that the dialects share a cache.
+
+## Scoring a prompt
+
+`prompt_logprobs` could have been a second job whose *output* is forced to be the prompt. That needs no new message, but
+moves at the speed of drafts. Instead the last stage samples at each row of the prompt as it passes, with only the true next
+token allowed, and the scores ride with the first token. So they cost one pass, and any recovery simply scores again.
