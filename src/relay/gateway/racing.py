@@ -30,7 +30,7 @@ def races_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
     """
     if ring.has_gone_quiet(now_s):
         for record in _movable(ring, now_s):
-            if max(now_s - record.advanced_s, ring.quiet_s(now_s)) > ring.patience_s:
+            if max(now_s - record.advanced_s, ring.quiet_s(now_s)) > ring.race_after_s:
                 yield record
 
 

@@ -15,6 +15,7 @@ FORMING_S = 3.0  # Streams may go to a new generation this long before it has sh
 GIVE_UP_S = 2.0  # If a ring has been down this long, no repair is on its way, and streams move to others.
 STATUS_LIFE_S, STATUS_LIFE_PATIENCES = 5.0, 3  # Whichever is longer. A first stage is mute while it computes.
 MIN_PATIENCE_S = 0.35  # An idle ring's answers are reported as much as 0.2 s apart.
+MAX_HASTE_S = 0.15
 MIN_QUIET_S = 0.1
 SHAKY_S = 2.0  # After a stall, new streams go elsewhere for this long.
 WARM_AFTER_S = 6.0  # By then its twin has sent a new ring the pages of some hundreds of streams.
@@ -77,6 +78,11 @@ class RingHealth:
     def patience_s(self) -> float:
         """The longest that a stream should wait for a token: a trip, with a long step at every stage."""
         return max(self._steps_s + (self.status.trip_s if self.status else 0), MIN_PATIENCE_S)
+
+    @property
+    def race_after_s(self) -> float:
+        """A little less: long steps at every stage are rare, and if they are short a false alarm is cheap."""
+        return self.patience_s - min(self._steps_s / 2, MAX_HASTE_S)
 
     @property
     def _steps_s(self) -> float:
