@@ -59,6 +59,12 @@ streams. After five seconds of symptoms the stage loses its seat, if one can be 
 - On separate machines, a new first stage that was taking in its twin's pages ran four times slower for some seconds, and was evicted for it.
   A stage's cost is now not judged in its ring's first 15 s.
 - With 100 ms more on one route, noise in the pings named a culprit. The margin went from 20 ms to 50, and a stage must now be later than its own city's spares too.
+- A last stage's cost swings tenfold on a model with a large vocabulary, as only sampled rows pay for the output matrix. That evicted a healthy
+  stage of Gemma. The last stage's cost now counts only if its pings are late too, so a merely slow processor there goes unnoticed.
+
+We also deleted the old rule that a city with several accused stages is not tried again, trusting the gateway's ears instead, and gave its tests
+those ears. A reviewer ran the old tests: when Perth is cut from its neighbours but not from Sydney, its stages were passed from ring to ring, and
+five rings took 37 s to recover instead of 4. The rule is back, and so are the tests.
 
 **Left undone.** Without a twin, a link that drops for a second is still taken for a death, because waiting would slow real ones. A path that
 is slow between just two workers has no culprit, so its ring is only kept free of streams. Gateways do not vote on limping: one whose own path to a stage is bad may have it replaced.

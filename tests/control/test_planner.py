@@ -3,6 +3,7 @@
 from collections import Counter
 from itertools import count
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -70,6 +71,11 @@ class Cluster:
             idle={self.plans[ring].generation for ring in idle},
             limping={self.members[name].peer for name in limping},
         )
+
+    def accuse_perth(self) -> None:
+        """The gateway still hears it."""
+        for ring in self.plans:
+            self.accuse(2, ring)
 
     def lose_perth(self) -> None:
         """Its leases have yet to lapse."""
@@ -356,18 +362,30 @@ def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     assert cluster.decide(after_s=1) == []
 
 
-def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either():
+def test_nor_are_the_stages_of_a_city_that_only_the_gateway_can_hear():
+    cluster = Cluster(7, rings=6)
+    for ring in range(6):
+        cluster.accuse(2, ring)
+    mended = cluster.decide() + cluster.decide(after_s=1)
+    seated = [plan.seats[2].worker.name for plan in mended]
+    assert sorted(seated) == ["bri6", "mel6", "per6", "syd6"]  # The spares, of which one is yet to be tried.
+    assert cluster.decide(after_s=1) == []
+
+
+@pytest.mark.parametrize("lose", [Cluster.lose_perth, Cluster.accuse_perth])
+def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either(lose):
     cluster = Cluster(5, rings=5)
-    cluster.lose_perth()
+    lose(cluster)
     cluster.decide()
     cluster.decide(after_s=3)
     assert (cluster.rings, cluster.workers(3)[2]) == (4, "per3")
     assert cluster.decide() == []
 
 
-def test_broken_rings_are_merged_into_fewer_whole_ones():
+@pytest.mark.parametrize("lose", [Cluster.lose_perth, Cluster.accuse_perth])
+def test_broken_rings_are_merged_into_fewer_whole_ones(lose):
     cluster = Cluster(4, rings=4)
-    cluster.lose_perth()
+    lose(cluster)
     assert cluster.decide() == []
     cluster.decide(after_s=3)
     seated = [name for ring in range(4) for name in cluster.workers(ring)]

@@ -1,5 +1,6 @@
 """What a second ring buys, one fault at a time, in virtual time."""
 
+from functools import partial
 from itertools import pairwise
 
 import pytest
@@ -156,6 +157,20 @@ def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
     delay(sim, name := sim.stage(2))
     sim.run_until(lambda: sim.stage(2) != name, limit_s=10)
     assert_unnoticed(sim, longest_gap_s=2)
+
+
+@pytest.mark.parametrize(("stage", "is_replaced"), [(1, True), (3, False)])
+def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings_in_time(stage, is_replaced):
+    sim = Simulation(speculation=Speculation("off"))
+    for first in range(8):
+        sim.submit([first, *range(1, 40)], max_tokens=130)
+    sim.run_for(16)
+    name, engine = sim.stage(stage), sim.workers[sim.stage(stage)].engine
+    for step in range(300):
+        sim.clock.after(0.03 * step, partial(engine.stall, 0.029))
+    sim.run_for(9)
+    assert (sim.stage(stage) != name) == is_replaced
+    assert_exact_and_freed(sim)
 
 
 @pytest.mark.parametrize("standby", [False, True])

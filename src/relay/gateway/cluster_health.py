@@ -1,5 +1,7 @@
 """All that one gateway knows at first hand: which workers it hears, and how each ring is doing. No I/O."""
 
+from statistics import median
+
 from relay.control import wire
 from relay.control.plan import Peer, Plan, Suspicion, View
 from relay.control.planner import Observation
@@ -96,7 +98,12 @@ class ClusterHealth:
             ring.limping.excuse(elapsed_s)
         else:
             timings = twin.limping.timings if twin and twin.route == ring.route else None
-            ring.limping.judge(timings, bool(twin) and self._lags_twin(ring, now_s), elapsed_s, now_s)
+            lags_twin = bool(twin) and self._lags_twin(ring, now_s)
+            ring.limping.judge(timings, lags_twin, self._last_is_late(ring), elapsed_s, now_s)
+
+    def _last_is_late(self, ring: RingHealth) -> bool:
+        *others, last = (self.reachability.lateness_s(seat.worker) for seat in ring.plan.seats)
+        return last > 2 * median(others or [0]) + STILL_LATE_S
 
     def _lags_twin(self, ring: RingHealth, now_s: float) -> bool:
         """Pings catch a stage that keeps pausing, which batches may fall into step with."""

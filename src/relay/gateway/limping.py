@@ -73,12 +73,16 @@ class Limping:
         else:
             self._past = self._past.towards(self.timings, _PAST_BLEND)
 
-    def judge(self, twin: Timings | None, lags_twin: bool, elapsed_s: float, now_s: float) -> None:
+    def judge(
+        self, twin: Timings | None, lags_twin: bool, last_is_late: bool, elapsed_s: float, now_s: float
+    ) -> None:
         """`twin` is given if it takes the same route. `lags_twin` is a symptom that the caller has seen."""
         if self.timings is None or (usual := twin or self._past) is None:
             return
         slow_links = self.timings.links_s > SLOW_LINKS_RATIO * usual.links_s + SLOW_LINKS_S
         slow_stage = self._find_slow_stage(self.timings, usual)
+        if slow_stage == len(usual.stages) - 1 and not last_is_late:
+            slow_stage = None  # A sampled row pays for the output matrix, so its cost swings with the mix.
         if not (slow_links or lags_twin or slow_stage is not None):
             self.excuse(elapsed_s)
             return

@@ -5,6 +5,7 @@ given time as well, because its streams have already left.
 """
 
 import math
+from collections import Counter
 from typing import NamedTuple
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
@@ -46,6 +47,7 @@ class Evidence:
         self._limping: set[Peer] = set()
         self._history: dict[Peer, _Blame] = {}
         self._lit_sites: set[str] = set()  # Where some worker is heard.
+        self._cut_off_sites: set[str] = set()  # Where several stages have lately been blamed at once.
 
     def observe(self, view: View, seen: Observation, now_s: float) -> None:
         self._view, self.seen, self._now_s = view, seen, now_s
@@ -85,12 +87,19 @@ class Evidence:
         return peer in self._limping
 
     def is_trusted(self, peer: Peer) -> bool:
-        lately_blamed = peer in self._history and self._now_s - self._history[peer].at_s < SUSPECTED_FOR_S
-        return not lately_blamed and peer not in self.seen.unheard_s
+        return not self._was_lately_blamed(peer) and peer not in self.seen.unheard_s
 
     def fell_with_its_site(self, peer: Peer) -> bool:
         """A lost city is one event. Its spares keep their leases for a while, but are not worth a try."""
         return peer in self.seen.unheard_s and peer.site not in self._lit_sites
+
+    def is_hopeless(self, peer: Peer) -> bool:
+        """Not worth trying even as a last resort: each try would put off the merging of broken rings.
+
+        The gateway may well hear a city that its neighbours in the rings cannot reach.
+        """
+        is_cut_off = peer.site in self._cut_off_sites and self._was_lately_blamed(peer)
+        return is_cut_off or self.fell_with_its_site(peer)
 
     def live_culprits(self, site: str) -> int:
         """How many of its workers have lately been blamed though alive. If several, its links are bad."""
@@ -108,6 +117,9 @@ class Evidence:
 
     def age_s(self, plan: Plan) -> float:
         return self._generations.seconds.get(plan.generation, 0)
+
+    def _was_lately_blamed(self, peer: Peer) -> bool:
+        return peer in self._history and self._now_s - self._history[peer].at_s < SUSPECTED_FOR_S
 
     def _culprit(self, plan: Plan, stage: int) -> Peer | None:
         """Who is to blame, if this stage has gone unheard by those whom it sends to."""
@@ -147,3 +159,6 @@ class Evidence:
         self._history = {p: blame for p, blame in self._history.items() if now_s - blame.at_s < REMEMBERED_S}
         for peer in self._blamed | self._limping:
             self._history[peer] = _Blame(now_s, was_heard=peer not in self.seen.unheard_s)
+        self._cut_off_sites &= {peer.site for peer in self._history if self._was_lately_blamed(peer)}
+        blamed = Counter(peer.site for peer in self._blamed)
+        self._cut_off_sites |= {site for site, count in blamed.items() if count > 1}

@@ -68,7 +68,7 @@ def replacement(draft: Draft, seat: Seat, workers: Sequence[Member]) -> Member |
         return draft.evidence.doubt(worker.peer), distance_ms, worker.first_layer != seat.first_layer
 
     able = (worker for worker in workers if can_hold(worker, seat.layers, draft.settings))
-    hopeful = (worker for worker in able if not draft.evidence.fell_with_its_site(worker.peer))
+    hopeful = (worker for worker in able if not draft.evidence.is_hopeless(worker.peer))
     return min(hopeful, key=rank, default=None)
 
 
