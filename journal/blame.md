@@ -33,7 +33,7 @@ still hears Brisbane. So each stage now reports on the stage after it too, and o
 
 **Going home** needs a spare at home. With exactly eight machines there is none: after Perth returns, one ring has two Melbourne
 workers and the other two of Perth's, and each holds what the other needs. So one ring takes its twin's worker, which
-already has the pages, and the twin is formed afresh. That costs one gap of under a second. A ring with no twin goes home only when idle.
+already has the pages, and the twin is formed afresh. That cost one gap of under a second in virtual time. A ring with no twin goes home only when idle.
 
 ## Limping
 
