@@ -126,7 +126,8 @@ def _patiently(call: Callable[[], Result], terminal: Terminal) -> Result:
             return call()
         except NoAnswerError as error:
             problem = (
-                f"no gateway answers ({error}); check that Relay is running there, and that port is open"
+                f"no gateway in this token answers ({error}); check that Relay is running there, and "
+                "that port is open; or, if that machine is gone, run `relay token` on a gateway that is left"
             )
             if time.monotonic() > deadline_s:
                 raise UserError(problem) from None
