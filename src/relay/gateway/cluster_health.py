@@ -120,7 +120,9 @@ class ClusterHealth:
         """The stage that computes slowly, or else the one that alone is late to answer our pings."""
         workers = [seat.worker for seat in ring.plan.seats]
         if ring.limping.slow_stage is not None:
-            return workers[ring.limping.slow_stage]
+            # Its timings stopped when another stage fell silent, and that one will want the spare.
+            slow = workers[ring.limping.slow_stage]
+            return None if (set(workers) - {slow}) & self.reachability.unheard_s.keys() else slow
         lateness_s = self.reachability.lateness_s
         *others, latest = sorted(workers, key=lateness_s)
         # If the others in its city are as late, the fault is the city's, and a spare there would not help.

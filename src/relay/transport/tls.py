@@ -22,7 +22,7 @@ from relay.disk import Watched
 
 LOOK_EVERY_S = 1.0
 WARN_EVERY = timedelta(hours=1)
-WARN_AT_SHARE = 0.9  # Of a certificate's life. It should have been renewed long before.
+WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
 
 Role = Literal["worker", "gateway"]
 
@@ -104,8 +104,8 @@ class Credentials:
                 shown, certificate = latest, x509.load_pem_x509_certificate(latest)
                 for context in list(self._contexts):
                     context.load_cert_chain(self.certificate, self.key)
-                begins, ends = certificate.not_valid_before_utc, certificate.not_valid_after_utc
-                warn_after = begins + WARN_AT_SHARE * (ends - begins)
+                ends = certificate.not_valid_after_utc
+                warn_after = ends - (1 - WARN_AT_SHARE) * (ends - datetime.now(UTC))
             if datetime.now(UTC) > warn_after:
                 log.warning("this node's certificate has not been renewed", expires=ends.isoformat())
                 warn_after = datetime.now(UTC) + WARN_EVERY
