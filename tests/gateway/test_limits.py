@@ -35,6 +35,14 @@ def test_a_full_ring_refuses_with_429_until_streams_end(lone):
         lone.wait_until(lambda: metric(http, "vllm:kv_cache_usage_perc") == 0)
 
 
+def test_choices_that_an_empty_ring_could_not_hold_together_get_400_and_not_429():
+    small = Options(profile="lan", stages=1, spares=0, memory_gb=0.5)
+    with local_cluster(small) as cluster, connect(cluster.url) as http:
+        response = http.post("/v1/completions", json=request(prompt=[5] * 4000, n=64, max_tokens=1))
+
+    assert (response.status_code, response.json()["error"]["code"]) == (400, "too_large")
+
+
 def test_a_stream_that_loses_its_only_ring_ends_with_its_prefix_and_can_be_resumed(lone):
     fields = {"max_tokens": 100, "speculation": "off", "stop": "é!", **HALF_CHARACTERS}
     with connect(lone.url) as http, ThreadPoolExecutor(1) as thread:

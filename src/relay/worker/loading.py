@@ -19,7 +19,7 @@ from relay.speculation.draft_model import DraftModel
 from relay.speculation.interface import Drafter
 
 _TIMED_ROWS = 128
-_TIMINGS = 5
+_MIN_TIMINGS, _TIMING_S = 5, 0.3
 
 log = structlog.get_logger()
 
@@ -79,5 +79,9 @@ def time_one_layer(checkpoint: Checkpoint) -> Cost:
         layers.run(rows, states)
         return time.perf_counter() - began_s
 
-    one_s, many_s = (min(seconds(count) for _ in range(_TIMINGS)) for count in (1, most))
+    # A machine is busiest as it starts, so timings are spread over long enough to meet a quiet moment.
+    until_s, timings = time.monotonic() + _TIMING_S, [(seconds(1), seconds(most))]
+    while len(timings) < _MIN_TIMINGS or time.monotonic() < until_s:
+        timings.append((seconds(1), seconds(most)))
+    one_s, many_s = map(min, zip(*timings, strict=True))
     return Cost(one_s, max(many_s - one_s, 0) / most)

@@ -39,6 +39,12 @@ class Admissions:
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
+    def check_room(self, order: Order) -> None:
+        """Choices are admitted together, each charged its whole prompt, so no retry could help."""
+        slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self._cluster.view.plans.values())
+        if 0 < slots < order.prompt_tokens * len(order.seeds):
+            raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
+
     def fit(self, order: Order) -> Order:
         """On small machines a ring's whole KV cache may be shorter than the model's context."""
         pages = max((plan.capacity_pages for plan in self._cluster.view.plans.values()), default=0)

@@ -94,6 +94,7 @@ class Api:
                 return HeldAnswer(order.json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
             assert route.reply is not None
             self._admissions.check_share(order)
+            self._admissions.check_room(order)
             order = self._admissions.fit(order)
             choices = make_choices(order, self._model)
             reply = route.reply(order, choices, self._model)
