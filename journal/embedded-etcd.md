@@ -38,7 +38,13 @@ that copy existed and could be merged, etcd added nothing to it. So gateways jus
 matter, and an old disk cannot undo anything. `relay remove` returns once most gateways have synced it to disk.
 
 The price is that nothing can be numbered: two gateways cannot agree on who is `perth-2`. A name is its site and five digits
-of a keyed hash of its public key. In return a machine can join, and be removed, while etcd has no quorum.
+of a keyed hash of its public key. In return a machine can be removed while etcd has no quorum, which is how a quorum is got back.
+
+We first let any gateway admit machines from its own copy, reasoning that merging loses nothing. The independent audit broke that:
+revoke a token on two gateways, switch one off, bring the other back on an old disk, and the token admits a machine for good. Nothing
+was lost, but it had not been *heard* yet. Now each admission first exchanges rosters, and goes ahead only on the word of all gateways,
+or of a majority that have each heard from all since they last started. A gateway on an old disk still takes the API keys that it had
+then, until it hears from one that knows better.
 
 ## Under faults
 

@@ -82,6 +82,11 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         stamp = second.folder.roster.etcd_stamp
         power_off(machines, third)
         shutil.rmtree(third.folder.etcd)
+        # Meanwhile the gateway that is left cannot know what the other has revoked, so it admits nobody.
+        early = machines.join("early", second.token(), "--site=e")
+        machines.wait_until(lambda: early.has_said("too few gateways are up") or early.folder.identity)
+        assert early.folder.identity is None
+        early.power_off()
         machines.reboot(third)
         machines.wait_until(lambda: second.folder.roster.etcd_stamp > stamp and is_whole([second, third]))
         with connect(third.url) as http:

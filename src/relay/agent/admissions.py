@@ -36,8 +36,8 @@ def removal_notice(name: str) -> str:
     return f"{name} has been removed from this cluster; to join as a new machine, give an empty --state-dir"
 
 
-class NotKnownYetError(Exception):
-    """Another gateway may have admitted this machine a moment ago."""
+class NotYetError(Exception):
+    """This gateway cannot tell whether to admit a machine. Another may, or it may later."""
 
 
 class Admissions:
@@ -49,6 +49,11 @@ class Admissions:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""
         key = certificates.key_in_request(application.request)
         digest = certificates.key_digest(key)
+        if not await self._gossiper.catch_up():
+            raise NotYetError(
+                "too few gateways are up to know who has been shut out; "
+                "start the others, or `relay remove` those that are gone for good"
+            )
         if application.token is not None:
             self._check_token(application.token, gateway=application.gateway)
             await _call_back(application.address)
@@ -56,7 +61,7 @@ class Admissions:
         name = next((name for name, known in roster.machines.items() if known == digest), None)
         if name is None:
             if application.token is None:
-                raise NotKnownYetError
+                raise NotYetError("this machine is not on the roster here")
             name = self._enter(
                 digest, application.site or _vacant_site(sites, roster) or application.hostname
             )

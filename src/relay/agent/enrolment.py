@@ -126,7 +126,7 @@ def _patiently(call: Callable[[], Result], terminal: Terminal) -> Result:
             return call()
         except NoAnswerError as error:
             problem = (
-                f"no gateway in this token answers ({error}); check that Relay is running there, and "
+                f"no gateway in this token has admitted us ({error}); check that Relay is running there, and "
                 "that port is open; or, if that machine is gone, run `relay token` on a gateway that is left"
             )
             if time.monotonic() > deadline_s:

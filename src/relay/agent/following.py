@@ -5,7 +5,7 @@ no gateway answers nothing changes, and the nodes go on as they were.
 """
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, suppress
 
 from relay.agent import enrolment
 from relay.agent.holdings import Holdings
@@ -52,7 +52,8 @@ class Follower:
             if self._is_gateway:
                 enrolment.renew_as_gateway(machine.folder, machine.identity.name, machine.listeners.advertise)
             else:
-                enrolment.renew(self._credentials)
+                with suppress(NoAnswerError):  # The certificate is good for a long while yet.
+                    enrolment.renew(self._credentials)
         # A gateway's own registrar comes first, and knows best whether that gateway serves.
         return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
 

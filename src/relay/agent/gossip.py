@@ -35,13 +35,15 @@ class Gossiper:
         self.name = name
         self.roster = folder.roster
         self.has_quorum = False
+        # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
+        self._is_caught_up = name not in self.roster.gateways
         self._holdings = holdings
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
 
     @property
     def gossip(self) -> Gossip:
-        return Gossip(self.roster, self.has_quorum, self._holdings.replica.charter.stamp)
+        return Gossip(self.roster, self.has_quorum, self._holdings.replica.charter.stamp, self._is_caught_up)
 
     @property
     def others(self) -> list[str]:
@@ -69,11 +71,26 @@ class Gossiper:
         """Tell those that are answering now, rather than at their next turn."""
         await asyncio.gather(*map(self._exchange, self.answering))
 
+    async def catch_up(self) -> bool:
+        """Whether we now know of every removal and revocation that was confirmed, which took a majority.
+
+        That takes a word from every other gateway, or from a majority that have not been restarted since
+        they last had one.
+        """
+        began_s = time.monotonic()
+        await self.spread()
+        fresh = [
+            heard.gossip for at, heard in self._heard.items() if at in self.others and heard.at_s >= began_s
+        ]
+        sure = self._is_caught_up + sum(each.is_caught_up for each in fresh)
+        return len(fresh) == len(self.others) or 2 * sure > 1 + len(self.others)
+
     async def run(self) -> None:
         """For ever, or until another gateway refuses us. One that is dead holds up none of the rest."""
         calls: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
             while True:
+                self._is_caught_up |= self._heard.keys() >= set(self.others)
                 for address in self.others:
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))

@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import etcd_guard
-from relay.agent.admissions import Admissions, NotKnownYetError, removal_notice
+from relay.agent.admissions import Admissions, NotYetError, removal_notice
 from relay.agent.etcd_door import EtcdDoor
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.folder import Folder
@@ -173,9 +173,7 @@ async def _explain_failures(request: web.Request, handler: Handler) -> web.Strea
         return web.Response(
             status=400, text=f"the request is malformed, or of another version of Relay: {error}"
         )
-    except NotKnownYetError:
-        return web.Response(status=503, text="this machine is not on the roster here")
-    except EtcdError as error:
+    except (NotYetError, EtcdError) as error:
         return web.Response(status=503, text=str(error))
 
 

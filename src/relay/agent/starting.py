@@ -6,7 +6,7 @@ before anything is started or written.
 
 import asyncio
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -163,7 +163,8 @@ def _latest_charter(folder: Folder, identity: Identity, terminal: Terminal) -> C
         terminal.wait("Asking the cluster what it serves")
         try:
             if not identity.is_gateway:
-                enrolment.renew(folder.worker)
+                with suppress(NoAnswerError):  # Unless it has expired, the last certificate will do.
+                    enrolment.renew(folder.worker)
             with closing(Registrars(folder.worker.registrar_context(), following.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "charter", Charter)
         except NoAnswerError as error:

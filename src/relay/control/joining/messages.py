@@ -76,6 +76,7 @@ class Gossip(Struct, frozen=True):
     roster: Roster
     has_quorum: bool = False  # The sender's member of etcd can commit.
     charter_stamp: int = 0
+    is_caught_up: bool = False  # It has heard from every other gateway since it started.
 
 
 class Readmission(Struct, frozen=True):
