@@ -56,3 +56,10 @@ weights; each training process peaked at 2.4 GB, and the command itself at 4.0.
 
 So 20 minutes on 32 cores would sample about 250,000 tokens, far too few. Ten million would take **230 core-hours**, or seven hours of such a machine, and 80 GB of disk.
 That is why `--url` exists, and why a model with a small sibling should start with `--draft-model`.
+
+## What twenty minutes gave
+
+[The figures](../docs/drafters.md#what-it-gives) are from a busy machine that gave each run six or eight cores at the lowest priority, and so about a million tokens.
+That is too few: SmolLM2's drafter reached 0.76 on the text that it studied and 0.68 on held-out text. An earlier run on 222,000 tokens reached 0.74 and 0.63, which is why
+sampling went from 42% of the time to 55%. The sizes for real models (two blocks, MLPs of twice the width) and the learning rates are first guesses.
+A comparison of those on a quiet machine ran out of time and gave nothing, so it is the first thing to do next.
