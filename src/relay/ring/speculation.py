@@ -7,7 +7,7 @@ from relay.speculation.interface import Drafter
 from relay.speculation.tree.budget import DraftBudget, DraftPolicy, FixedDepth
 
 MAX_FIXED_DEPTH = 64
-NO_DRAFTER = "n-grams only. For twice the speed, run `relay distill --model MODEL --minutes 20`"
+NO_DRAFTER = "n-grams only. For more speed, run `relay distill --model MODEL --minutes 20`"
 
 
 class Speculation(NamedTuple):
