@@ -2,6 +2,7 @@
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from starlette.datastructures import Headers
@@ -11,6 +12,7 @@ from relay.gateway.api.exchange import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
 from relay.testbed.local import local_cluster
+from relay.testbed.machines import Machines
 from relay.testbed.options import Options
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
 
@@ -35,10 +37,12 @@ def test_a_full_ring_refuses_with_429_until_streams_end(lone):
         lone.wait_until(lambda: metric(http, "vllm:kv_cache_usage_perc") == 0)
 
 
-def test_choices_that_an_empty_ring_could_not_hold_together_get_400_and_not_429():
-    small = Options(profile="lan", stages=1, spares=0, memory_gb=0.5)
-    with local_cluster(small) as cluster, connect(cluster.url) as http:
-        response = http.post("/v1/completions", json=request(prompt=[5] * 4000, n=64, max_tokens=1))
+def test_choices_that_an_empty_ring_could_not_hold_together_get_400_and_not_429(tmp_path):
+    with closing(Machines(tmp_path)) as machines:
+        small = machines.serve("toy", "--memory-gb=0.5")
+        machines.wait_until(small.is_serving)
+        with connect(small.url) as http:
+            response = http.post("/v1/completions", json=request(prompt=[5] * 4000, n=64, max_tokens=1))
 
     assert (response.status_code, response.json()["error"]["code"]) == (400, "too_large")
 
