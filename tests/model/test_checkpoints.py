@@ -25,6 +25,7 @@ from relay.model.stored import KINDS
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
+from tests.speculation.test_drafter import random_drafter
 
 TEXT = "def f(x):\n\n    return x*1234567 + 'café'  # It's ☃\r\n"
 PRECISIONS = (torch.float32, torch.float16, torch.bfloat16)
@@ -169,14 +170,14 @@ def test_a_missing_part_and_a_cut_file_are_named(tmp_path):
         open_checkpoint(first)
 
 
-def test_one_gguf_files_drafters_do_not_stop_its_neighbour_from_loading(toy, tmp_path):
+def test_one_gguf_files_drafters_do_not_stop_its_neighbour_from_loading(tmp_path):
     for name in ("llama", "qwen2"):
         write_gguf(tmp_path / f"{name}.gguf", random_model(name))
     llama, qwen2 = (open_checkpoint(tmp_path / f"{name}.gguf") for name in ("llama", "qwen2"))
 
-    read_drafter(toy).save(default_path(llama))
+    random_drafter(llama, readout_tokens=50).save(default_path(llama))
 
-    assert read_drafter(toy, default_path(llama)) is not None and read_drafter(qwen2) is None
+    assert read_drafter(llama) is not None and read_drafter(qwen2) is None
 
 
 @pytest.mark.parametrize("split", ["gpt-2", "qwen2"])

@@ -252,6 +252,18 @@ def test_clients_resume_elsewhere_when_a_city_goes_with_its_gateway():
     assert sim.is_whole
 
 
+def test_rings_go_round_a_city_that_only_the_gateways_city_can_reach():
+    sim = Simulation(rings=5, spares=0)
+    sim.run_for(6)
+    streams = [sim.submit([first, *PROMPT], max_tokens=120) for first in range(15)]
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    for city in ("melbourne", "brisbane"):
+        sim.network.cut([*sim.between_cities("perth", city), *sim.between_cities(city, "perth")])
+    sim.finish()
+    sim.network.heal()
+    assert_unnoticed(sim, longest_gap_s=6)
+
+
 def test_a_cancelled_stream_is_freed_on_every_stage():
     sim = Simulation()
     stream = under_way(sim, streams=1)
@@ -292,19 +304,22 @@ def test_a_stream_that_finds_no_room_after_a_failover_waits_its_turn_and_goes_fi
 
 def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
     sim = Simulation(checkpoint=toy_checkpoint(), standby=True, poison=False)
-    seat = sim.plans[0].seats[1]
-    stage = sim.workers[seat.worker.name]
-    sim.network.cut([(seat.worker.name, seat.twin.name)])
-    streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(8)]  # 15 MB a ring.
+    sim.network.cut([(sim.stage(1, 0), sim.stage(1, 1)), (sim.stage(1, 1), sim.stage(1, 0))])
+    streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(8)]
 
     sim.run_until(lambda: all(stream.tokens for stream in streams))
+    gateway = sim.gateways["gateway-0"].dispatcher
+    fuller = max(gateway.health.rings.values(), key=lambda ring: len(ring.placements))  # 15 MB at least.
+    seat, to_resume = fuller.plan.seats[1], len(fuller.placements)
+    stage = sim.workers[seat.worker.name]
     assert MAX_UNSENT_MIRROR_BYTES < stage.links.backlog_bytes(seat.twin) < 2 * MAX_UNSENT_MIRROR_BYTES
 
     sim.network.heal()
     sim.run_for(1)
     sim.crash(seat.worker.name)
     sim.finish()
-    assert sim.gateways["gateway-0"].dispatcher.recoveries
+    assert gateway.recoveries == to_resume
+    assert sum(status.tally.cached_rows for status in sim.statuses) >= to_resume * 2496  # Whole pages.
     assert not any(status.tally.rebuilds for status in sim.statuses)
 
 

@@ -214,9 +214,13 @@ def test_a_mended_ring_takes_its_share_back_from_pages_that_it_was_sent():
 def test_a_lost_city_is_one_event_and_its_stages_go_home(city, spares):
     sim = busy_twins(streams=6, max_tokens=400, spares=spares)
     paths = [*sim.between_cities(city, None), *sim.between_cities(None, city)]
+    before, tried = set(generations(sim)), set()
     sim.network.cut(paths)
-    sim.run_for(1.5)
+    for _ in range(150):
+        sim.run_for(0.01)
+        tried.update(generations(sim))
     mended = generations(sim)
+    assert tried - before <= set(mended)  # Each ring's first repair was its last.
     assert all(city not in ring for ring in cities(sim))
     sim.run_for(15)
     assert generations(sim) == mended

@@ -120,22 +120,22 @@ def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Choices
     return expected, Choices(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
 
 
-def assert_served_as_trained(bench: Bench) -> None:
+def assert_served_as_trained(bench: Bench, agreement: float = 0.99, chance_error: float = 0.001) -> None:
     """Serving drops negligible weights and rounds differently, which may swap two close drafts."""
-    expected, choices = trained(bench, 8, skipped=slice(20))
-    bench.drafter.skip(bench.rows(bench.all[:20]))
+    expected, choices = trained(bench, 8, skipped=slice(5, 20))
+    bench.drafter.skip(bench.rows(bench.all[5:20]))
     bench.note(bench.rows(bench.all[20:]), bench.tokens[20:])
     assert np.abs(bench.in_runs(8, bench.expect)[0] - expected).mean() < 0.003 * np.abs(expected).mean()
 
     bench.note(bench.rows(bench.all[20:]), bench.tokens[20:])
     tokens, chances = bench.in_runs(8, bench.draft)
-    assert (tokens[:, 0] == choices.tokens[:, 0]).mean() > 0.98
-    # The readout rounds its input to eight bits, which makes much of the least difference.
-    assert np.abs(chances - choices.chances).max(axis=1).mean() < 0.006
+    assert (tokens[:, 0] == choices.tokens[:, 0]).mean() > agreement
+    assert np.abs(chances - choices.chances).max(axis=1).mean() < chance_error
 
 
 def test_the_served_drafter_drafts_what_the_trained_one_does(bench: Bench) -> None:
-    assert_served_as_trained(bench)
+    # The toy's readout rounds its input to eight bits, which makes much of the least difference.
+    assert_served_as_trained(bench, agreement=0.98, chance_error=0.006)
 
 
 def random_drafter(model: Checkpoint, readout_tokens: int) -> DrafterFile:

@@ -195,6 +195,16 @@ def test_a_bad_option_gets_one_line_of_advice(arguments: str, advice: str, tmp_p
     assert advice in complaint("up", "--port=0", f"--state-dir={tmp_path}", arguments)
 
 
+def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_demands_it() -> None:
+    with local_cluster(replace(SMALLEST, host="0.0.0.0")) as cluster:
+        key = (cluster.state_dir / "api-keys").read_text().split()[0]
+        replies = (
+            httpx.get(f"{cluster.url}/v1/models", headers=headers, trust_env=False)
+            for headers in ({}, {"x-api-key": key})
+        )
+        assert [reply.status_code for reply in replies] == [401, 200]
+
+
 def test_a_taken_port_gets_one_line_of_advice() -> None:
     with socket.create_server((LOOPBACK, 0)) as taken:
         assert "another --port" in complaint("up", f"--port={taken.getsockname()[1]}")

@@ -1,0 +1,37 @@
+"""What an authority issues, and who can read its keys."""
+
+import stat
+from ipaddress import ip_address
+from pathlib import Path
+
+from cryptography import x509
+
+from relay.transport.certificates import issue
+
+
+def issued(tls_dir: Path, name: str, *hosts: str) -> x509.Certificate:
+    return x509.load_pem_x509_certificate(issue(tls_dir, name, hosts).certificate.read_bytes())
+
+
+def test_a_node_added_later_has_the_same_authority(tmp_path: Path) -> None:
+    issued(tmp_path, "first")
+    later = issued(tmp_path, "later")
+
+    later.verify_directly_issued_by(x509.load_pem_x509_certificate((tmp_path / "first/ca.pem").read_bytes()))
+
+
+def test_keys_are_private_and_the_authoritys_is_in_no_nodes_folder(tmp_path: Path) -> None:
+    issued(tmp_path, "node")
+
+    keys = [path for path in tmp_path.rglob("*.pem") if b"PRIVATE KEY" in path.read_bytes()]
+
+    modes = {str(path.relative_to(tmp_path)): stat.S_IMODE(path.stat().st_mode) for path in keys}
+    assert modes == {"ca-key.pem": 0o600, "node/node-key.pem": 0o600}
+
+
+def test_hosts_are_named_in_the_certificate(tmp_path: Path) -> None:
+    certificate = issued(tmp_path, "etcd-1", "etcd-1.example", "192.0.2.1")
+
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+
+    assert {"etcd-1.example", ip_address("192.0.2.1")} <= {name.value for name in names}
