@@ -1,5 +1,129 @@
 # A lost packet costs no round trip
 
-On TCP, a ring kept a seventh of its speed at 0.1% packet loss. Links now carry their frames in UDP datagrams with
-Reed-Solomon parity, sealed under keys from the mutual-TLS connection, which remains as the fallback.
-`python -m experiments.transports.hop` compares the transports that were tried.
+Relay exists for links between cities, and those lose packets. Over TCP, a ring kept a seventh of its speed at 0.1% loss,
+and with BBR a quarter at 1%. Links now carry their frames in **UDP datagrams with Reed-Solomon parity**, sealed under keys
+that travel over the mutual-TLS connection, which stays as the fallback. On four separate machines, `steady` at 300 streams now runs at **13.9 tokens a second with 1% of packets lost**,
+where the better TCP gave 3.6.
+
+![Tokens a second against packet loss, for each design](lossy-links.png)
+
+On separate machines (8 cores for the first stage, gateway and clients, and 4 for each other), with `harbourline`'s delays and costs and
+1,500-byte packets, by `relay serve`, `relay join` and `relay bench --url`. **One run each**, all 300 outputs exact, and no stage replaced. They were made
+before the last two changes to congestion control. The plot's TCP lines are earlier runs of the same kind, at commit 9fe4d89.
+
+| loss | median, on / off | slowest 1% | total | first token p99, s | parity | blocks resent |
+|---|---|---|---|---|---|---|
+| 0.1% | 13.40 / 5.00 | 10.34 / 4.86 | 2,440 / 1,110 | 0.63 / 0.56 | 4% | 1 |
+| 1% | 13.89 / 5.03 | 10.65 / 4.91 | 2,532 / 1,114 | 0.59 / 0.56 | 8% | 0 |
+
+**The full table on a quiet machine is still owed.** It is `relay bench --packets --repeats 3`, with a `--profile` such as
+`harbourline,loss_percent=1,loss_burst=4` for each row. We ran nine clusters side by side on 32 cores to save time. The load passed 150, probably from the
+kernels' spinning threads, and every arm fell to between a third and two thirds of its speed. Run two at a time. What those runs do show is that
+no loss, 0.1%, 1%, 1% in fours, 5% and 10 ms of jitter were all exact, with no stage replaced, in two runs each with speculation and one without.
+Rows that ran at the same moment were within 7% of each other.
+
+The same datagrams with no parity (`experiments/transports/no_parity/`) lost too. On a full ring on a badly overloaded machine they gave 6.4 and 5.2 tokens a
+second at 0.1% and 1%, and `--tcp-only` 7.6 and 4.3. Those say little, as the load differed between them; the one-hop figures below are the better evidence.
+
+## Why TCP cannot do it
+
+A full ring sends a batch of about 70 packets every 15 ms on each hop. At 1% loss, half of all batches lose a packet. TCP replaces
+it a round trip later (120 ms on the longest hop), and delivers nothing meanwhile, so eight batches wait for it. BBR cures the
+other half of the trouble, the collapsing window, and we landed it first. No setting cures the wait. Only sending the repair
+*before* the loss is known does.
+
+## Would an existing transport serve?
+
+One hop, Perth to Brisbane, at a full ring's pace, on real packets (`python -m experiments.transports.hop`). How late a batch
+is, in order, as mean / p99 in ms; and the cores that sender and receiver use.
+
+| on a busy machine | no loss | 1% | 1%, in fours | cores at 1% |
+|---|---|---|---|---|
+| TCP with BBR | 14 / 290 | 138 / 413 | 89 / 313 | 0.03 + 0.02 |
+| aioquic's datagrams, 20% parity | 54% came | 2% came | 6% came | 0.9 + 0.6, with no loss |
+| qh3's datagrams, 20% parity | 99% came | 97% came | 98% came | 0.14 + 0.19 |
+| SRT, resending | 14 / 21 | 131 / 287 | 81 / 242 | 0.09 + 0.07 |
+| SRT with its parity | 15 / 22 | 16 / 35 | 11% came | 0.12 + 0.11 |
+| **ours** | 3 / 7 | **3 / 8** | **3 / 9** | 0.08 + 0.08 |
+
+The QUIC arms resend nothing, and their cores are from an earlier run on a less busy machine, in which qh3 delivered everything, at 4 / 9.
+At 400 Mbit/s (`--frame-kb 750`) ours takes 0.25 of a core to send and 0.34 to receive, and 0.28 and 0.41 at 1% loss.
+
+- **aioquic** handles each packet in Python and applies CUBIC to datagrams too, so it cannot keep up even without loss.
+- **qh3** keeps up, with our parity on top. But it appears not to limit datagrams at all, and tells the application neither what was lost
+  nor how much may be sent. Parity, repairs, ordering, congestion control and the fallback would all still be ours. It would replace
+  only `sealing.py` and `prober.py`, 130 lines, for about twice the processor time.
+- **SRT** is the nearest miss. Its row-and-column parity hides 1% of random loss, but not bursts. And the parity is fixed at 30%, live mode has no
+  congestion control, its keys come from a shared passphrase, and there is no wheel to install.
+- We did not try `iroh`, or `aiopquic`, which needs Python 3.12.
+
+So we joined standard parts: AES-GCM and HKDF from `cryptography`, with IPsec's replay window and QUIC's limit on a key's use; and
+a Reed-Solomon library. Choosing that took longer than expected. For 72 shards of 1,408 bytes with 8 of parity, on a busy machine:
+
+| | encode | mend two | wheels |
+|---|---|---|---|
+| `reed-solomon-leopard` | 16 µs | 300 µs | none for Python 3.13 |
+| `zfec` | 490 µs | 130 µs | none for ARM Linux |
+| `pyeclib`, by its own interface | 35 µs | 1,800 µs | all that we need; 80 bytes more a shard |
+
+We take `pyeclib`'s wheel and call the ISA-L inside it. That also lets us make any parity shard at any time, so a repair needs only
+the *number* of shards missing, and an ack is one byte a block.
+
+## The design
+
+- **One sequence of blocks.** Frames wait in three lanes, and priority is applied as blocks are cut, so the receiver has one order to keep.
+  The price is that an urgent frame can wait behind a bulk block that parity failed to mend.
+- **Any block can go either way.** Each is kept until it is delivered. When UDP stops or returns, those that are kept go again by the other
+  way. That one rule covers the first round trip of a link, blocked UDP, a shrinking MTU, a cut, and closing.
+- **Parity follows runs of loss, not its rate.** We count lost runs by length, and give each block the least parity that fails one
+  time in 5,000. So 1% costs 8% of parity when it is random, and 17% when it comes in fours. With no loss it is one packet a batch.
+- **The interpreter's lock is never let go.** The first stage's Python thread is the ring's bottleneck, and a call that releases the
+  lock waits up to 0.5 ms to get it back. A verdict of ten packets, read by ten `recv` calls, could take 5 ms. So `recvmmsg`, segmented `sendmsg` and ISA-L are called with the lock held.
+  We expected to have to seal whole batches to afford AES-GCM. It takes 0.6 µs a packet, so each packet is sealed, and a forged one never reaches the decoder.
+
+## Congestion control was the hard part
+
+Random loss was handled by the first draft. A *full* link took six more, each found in virtual time,
+by a greedy sender or a whole ring on 4 or 32 Mbit/s with a 50 ms buffer.
+
+| what we did | what happened | what we do now |
+|---|---|---|
+| Learned parity from all loss | Overflow raised the parity, which raised the overflow: 88% parity, and 60% of the link's speed | A round whose loss is put down to overflow teaches nothing |
+| Took a round's *least* delay for the queue | Bursts overflowed the buffer while the least stayed near zero | The median |
+| Sent each block in one burst, and repairs outside the window | At 4 Mbit/s, repairs overflowed again and again | Blocks leave in paced bursts, and all obey the window |
+| Took any loss that outlasted a back-off for random | At a full link it "learned" 12% | Only with no queue, and then the back-off is undone |
+| Let the window grow while the link was idle | The next surge of prompts overflowed it | Once the capacity is known, no more is in flight than the link holds |
+| Backed off from what one burst got through | On `thin`, trips reached a second while the link stood a third idle | Back off from the delivery rate, and pace by it for 30 s |
+
+**Sharing is fair with CUBIC, and we lose to BBR.** Beside a greedy sender of ours on `thin`, a CUBIC download keeps 35 to 61% of the link, and beside a full ring 56%
+(`python -m experiments.transports.ring download --control cubic`). (Our
+TCP with BBR leaves it 2 to 8% after the first seconds.) A BBR download keeps a standing queue and heeds no loss, and leaves us 5 to 9%. Two cures lost:
+
+- Holding 80 KB in the queue whatever the loss (commit "Keep a share of a link beside a sender that heeds no loss") won 11%, and lost 45% of our packets.
+- Handing the link to TCP with BBR (commit "Hand a link to TCP while a sender that heeds no loss crowds our datagrams out") won 33% in its first run, and we believed it.
+  Three more gave 3 to 10%, and plain TCP with BBR, arriving second, gets only 6 to 19% itself. It was not worth a mode.
+
+These figures of sharing are from a busy machine.
+
+## The scheduler: a longer route is not a queue
+
+The first stage drafts less when a link has a queue. It took any added delay for one, and forgot it at 1 ms a second. Now
+(`ring/link_meter.py`) a *jump* in transit greater than a batch's own time on the wire cannot be our queue, and is discounted at once; if it
+lasts a second it is the new least. A rise that creeps in is accepted after it has stayed level for two seconds.
+
+Our first version simply forgot any long queue within seconds. Behind a starved link it forgot a real one, and a trip reached 90 s. So the first stage
+now also stops, on its own clock, whenever its oldest batch is twice as late as usual. That needs no report from the link.
+
+With 100 ms added each way between Melbourne and Perth under a sustained load (`python -m experiments.transports.ring delay`), the ring gave 2,740, 2,698 and 2,299
+tokens a second in the next three spans of 5 s. One that had the delay from the start gave 2,870, 2,518 and 1,903. That is one pair, on a busy machine.
+
+**On `thin`, the first token's p99 is not settled.** Prompts alone overfill that link, and no draft is sent while they wait, so on and off should be alike.
+In virtual time with the real datagram protocol (`experiments/transports/virtual.py`) three seeds gave 7.0, 10.0 and 11.4 s against off's 9.8, 5.8 and 11.2. The spread
+is the first stage's estimate of a row's time on the link, which wanders between 100 and 180 µs where the truth is about 140. On real packets we have
+only two pairs, from the overloaded machine: 30 and 25 s against 28 and 27. The transport knows a full link's capacity, and should one day tell the scheduler.
+
+## Not done
+
+- A TCP handshake and TLS still open each link, so loss can delay a new link, though no longer a batch. A lost SYN is replaced after 0.25 s.
+- Only Linux sends datagrams. There is no ECN.
+- Reordering is not loss, and is not counted as such, but it causes needless repairs.
