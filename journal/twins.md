@@ -56,6 +56,7 @@ it starts a trip behind and goes no faster. So the new one only proves that its 
 stream is placed afresh, which costs what a rejected draft does.
 
 Where two placements overlap, their tokens are compared. In the simulator a difference fails the seed, and a planted double commit is caught (`tests/simulator/test_seeds.py`).
+Its random runs now include stutters, delay, loss, flapping links and cut-off cities. `relay simulate --seeds 0:1250` was clean; we did not run all 10,000.
 
 ## Real processes
 
@@ -88,7 +89,7 @@ Those medians are of all streams, of which the limping ring had half; the lower 
 **With no fault** (`relay bench --speculation adaptive --threads 2`, with and without `--standby`, side by side on those 32 cores, three times), the median was
 14.43, 14.97 and 15.09 tokens a second against 11.33, 11.65 and 11.69: 1.27 to 1.29 times. Held at 300 streams in virtual time, where prompts never let up, it is only 1.14.
 
-**The hour at full load was not run.** Half an hour in virtual time, on a tiny model at the toy's cost (`python -m experiments.twins.soak`), served 5,867
+**The hour at full load was not run.** 35 minutes in virtual time, on a tiny model at the toy's cost (`python -m experiments.twins.soak`), served 6,824
 requests with nothing replaced or raced, and no gap above 0.42 s. On real processes no cluster ran for longer than five minutes.
 
 ## On separate machines
