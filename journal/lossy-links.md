@@ -22,6 +22,13 @@ kernels' spinning threads, and every arm fell to between a third and two thirds 
 no loss, 0.1%, 1%, 1% in fours, 5% and 10 ms of jitter were all exact, with no stage replaced, in two runs each with speculation and one without.
 Rows that ran at the same moment were within 7% of each other.
 
+The other rows, on one **busy** machine (load 40 to 55 on 32 cores), by `relay bench --packets --threads 3 --parallel 2`. One run each, all exact:
+
+| | no loss | 1%, in fours | 5% | 10 ms of jitter |
+|---|---|---|---|---|
+| median, tokens a second | 12.71 | 12.65 | 12.95 | 11.88 |
+| first token p99, s | 0.73 | 0.82 | 0.59 | 0.65 |
+
 The same datagrams with no parity (`experiments/transports/no_parity/`) lost too. On a full ring on a badly overloaded machine they gave 6.4 and 5.2 tokens a
 second at 0.1% and 1%, and `--tcp-only` 7.6 and 4.3. Those say little, as the load differed between them; the one-hop figures below are the better evidence.
 
