@@ -82,9 +82,9 @@ class Ports:
     def __init__(self) -> None:
         self._held: list[socket.socket] = []
 
-    def reserve(self) -> int:
+    def reserve(self, among: range = _PORTS) -> int:
         sock = socket.socket()
-        port = next(port for port in random.sample(_PORTS, len(_PORTS)) if _binds(sock, port))
+        port = next(port for port in random.sample(among, len(among)) if _binds(sock, port))
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._held.append(sock)
         if sys.platform != "linux":

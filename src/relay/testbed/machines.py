@@ -20,6 +20,7 @@ from relay.options import flags
 from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
 from relay.testbed import probes
 
+_PORT_BLOCKS = range(12000, 24000, 100)
 WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.
 
 
@@ -75,6 +76,8 @@ class Machines:
     def __init__(self, folder: Path, environment: Mapping[str, str] | None = None) -> None:
         self._folder, self._environment = folder, environment
         self._group, self._ports = ProcessGroup(), Ports()
+        # A block of its own, or another cluster on this host could take a machine's ports while it reboots.
+        self._node_port = self._ports.reserve(_PORT_BLOCKS) + 1
 
     def serve(self, model: str, *arguments: str) -> Machine:
         return self._start("first", ["serve", model, *arguments], has_api=True)
@@ -100,6 +103,7 @@ class Machines:
     def _start(self, label: str, arguments: list[str], *, has_api: bool) -> Machine:
         folder, log, port = self._folder / label, self._folder / f"{label}.log", self._ports.reserve()
         defaults = flags(state_dir=folder, advertise=LOOPBACK, threads=1, port=port if has_api else None)
+        defaults += flags(node_port=self._node_port)
         command = [*RELAY, *arguments[:2], *defaults, *arguments[2:]]
         log.unlink(missing_ok=True)
         process = self._group.spawn(command, log, self._environment)
