@@ -52,8 +52,8 @@ def unfenced(kind: type) -> type:
         def receive(self, message, now_s):
             effects = super().receive(message, now_s)
             for window in message.windows:
-                if track := self._cache.tracks.get(window.sequence):
-                    track.fence_epoch = 0
+                if state := self._cache.sequences.get(window.sequence):
+                    state.fence_epoch = 0
             return effects
 
     return Unfenced

@@ -12,16 +12,16 @@ from relay.backend.interface import Sampling
 from relay.control import wire
 from relay.ring.machine import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
-from relay.testbed.chaos.forgery import Forger
+from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.simulator import Simulation
 from relay.worker.stage_runner import StageRunner
 
 LIE_SHARE = 0.1
 
 
-def deceive(occupant: StageRunner, forger: Forger, outcomes: Counter[str]) -> None:
+def deceive(runner: StageRunner, forger: Forger, outcomes: Counter[str]) -> None:
     """Stand on the link into a worker."""
-    receive = occupant.receive
+    receive = runner.receive
 
     def intercept(message: wire.ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         lying = forger.chance.random() < LIE_SHARE
@@ -34,7 +34,7 @@ def deceive(occupant: StageRunner, forger: Forger, outcomes: Counter[str]) -> No
         outcomes["refused"] += 1
         return []
 
-    occupant.receive = intercept
+    runner.receive = intercept
 
 
 def run_among_liars(seed: int) -> Counter[str]:
@@ -44,7 +44,7 @@ def run_among_liars(seed: int) -> Counter[str]:
         Counter(),
     )
     for worker in sim.workers.values():
-        deceive(worker.occupant, forger, outcomes)
+        deceive(worker.runner, forger, outcomes)
     for number in range(8):
         sampling = Sampling(
             number, temperature=0.1 * number, repetition_penalty=1 + number % 2, logprobs=number % 3 or None

@@ -34,7 +34,7 @@ def test_any_split_under_any_speculation_writes_the_unsplit_models_tokens(stages
 
 def test_stale_repeated_and_delayed_windows_change_no_token():
     sim = Simulation(seed=2, speculation=Speculation.parse("fixed:6"))
-    sim.network.mischief.chance = 0.1
+    sim.network.message_faults.chance = 0.1
     for seed in range(8):
         sim.submit_job(Job("a", prompt(seed, 40), 80, Sampling(seed, temperature=0.2)))
     finish_exactly(sim)

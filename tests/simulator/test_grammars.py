@@ -85,7 +85,7 @@ def test_forced_tokens_travel_as_drafts_and_no_draft_breaks_the_grammar():
 @pytest.mark.parametrize("victim", [0, 3, "gateway"])
 def test_a_grammar_goes_on_exactly_after_a_failover_or_a_resume(victim):
     sim = Simulation(checkpoint=TOY, gateway_count=2)
-    sim.network.mischief.chance = 0.05
+    sim.network.message_faults.chance = 0.05
     streams = [sim.submit_job(job_for(json_grammar(draw_schema(seed)), seed, 80)) for seed in range(6)]
     sim.run_until(lambda: all(len(stream.tokens) > 8 for stream in streams))
     sim.crash("gateway-0" if victim == "gateway" else sim.stage(victim))

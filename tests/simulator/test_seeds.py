@@ -16,7 +16,7 @@ SEEDS, SEEDS_A_TEST = 200, 10
 
 # The file, the text that is right, and what to put in its place.
 PLANTED_BUGS = {
-    "no epoch fence": ("ring/track.py", "window.epoch < self.epoch or (", "False and ("),
+    "no epoch fence": ("ring/sequence_state.py", "window.epoch < self.epoch or (", "False and ("),
     "no generation fence": ("ring/intake.py", "if batch.generation != self._generation:", "if False:"),
     "no generation fence on verdicts": (
         "ring/first_stage.py",
@@ -25,8 +25,8 @@ PLANTED_BUGS = {
     ),
     "rollback off by one": (
         "ring/cache.py",
-        "max(window.start, track.sealed_slots)",
-        "max(window.start - 1, track.sealed_slots)",
+        "max(window.start, state.sealed_slots)",
+        "max(window.start - 1, state.sealed_slots)",
     ),
     "resume off by one": ("ring/sequence.py", "*submit.committed]", "*submit.committed[1:]]"),
     "a double commit between racing placements": (

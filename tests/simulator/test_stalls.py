@@ -55,7 +55,7 @@ def test_a_request_larger_than_any_ring_is_refused_for_good():
 
 def test_a_request_that_a_healthy_ring_never_answers_ends_with_an_error():
     sim = Simulation(stall_s=5)
-    first_stage = sim.workers[sim.stage(0)].occupant
+    first_stage = sim.workers[sim.stage(0)].runner
     receive = first_stage.receive
 
     def lose_the_first_sequences_verdicts(message, source, now_s):

@@ -31,7 +31,7 @@ def serve_exactly(sim: Simulation, job: Job = JOB) -> None:
 
 
 def layers_of(sim: Simulation, stage: int):
-    return sim.workers[sim.stage(stage)].occupant.loaded.layers
+    return sim.workers[sim.stage(stage)].runner.loaded.layers
 
 
 def spare_calling(sim: Simulation, stage: int, ring: int = 0):

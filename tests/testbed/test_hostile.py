@@ -19,7 +19,7 @@ from relay.options import flags
 from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
 from relay.testbed.chaos.findings import tracebacks
-from relay.testbed.chaos.forgery import Forger
+from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways

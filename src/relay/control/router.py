@@ -24,7 +24,7 @@ MAX_REMEMBERED_PREFIXES = 100_000
 class Candidate(NamedTuple):
     status: RingStatus
     unreported: int  # Requests that this gateway has placed there since `status`.
-    round_trip_s: float  # To its head.
+    round_trip_s: float  # To its first stage.
 
     @property
     def load(self) -> int:

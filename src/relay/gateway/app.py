@@ -22,7 +22,7 @@ from relay.gateway.keys import ApiKeys, KeyGate
 from relay.gateway.monitoring.loop_lag import watch_loop
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 from relay.gateway.monitoring.ring_metrics import RingMetrics
-from relay.gateway.monitoring.routes import insight_router
+from relay.gateway.monitoring.routes import monitoring_router
 
 
 def build_app(
@@ -49,7 +49,7 @@ def build_app(
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
     app.include_router(Api(model, intake, cluster, RequestMetrics(registry, model.name)).router())
-    app.include_router(insight_router(cluster, model, registry))
+    app.include_router(monitoring_router(cluster, model, registry))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.

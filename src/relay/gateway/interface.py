@@ -88,7 +88,7 @@ class Cluster(Protocol):
 
     @property
     def rings(self) -> Mapping[int, RingStatus]:
-        """The latest word from each ring's current head."""
+        """The latest word from each ring's first stage."""
 
     def link_to(self, worker: Peer) -> LinkReport | None:
         """Of what this gateway sends it."""

@@ -1,6 +1,6 @@
 """A stage's sequences in one generation: admits windows, runs their rows, and frees what has ended.
 
-What must always hold: a sequence that has ended never gets a track again, and the tracks' pages
+What must always hold: a sequence that has ended is never opened again, and the sequences' pages
 add up to no more than the layers' capacity.
 """
 
@@ -12,8 +12,8 @@ import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.ring.messages import Gap, Roster, Window
+from relay.ring.sequence_state import Fit, SequenceState
 from relay.ring.soundness import Soundness, non_finite_rows
-from relay.ring.track import Fit, Track
 
 MAX_SEQUENCES = 4096
 
@@ -29,10 +29,10 @@ class Ran(NamedTuple):
 
 
 class StepRows:
-    """The rows gathered for one step. Those that a track already holds are recalled, not run again."""
+    """The rows gathered for one step. Those that a sequence already holds are recalled, not run again."""
 
     def __init__(self) -> None:
-        self.tracks: dict[int, Track] = {}
+        self.sequences: dict[int, SequenceState] = {}
         self._handles: list[int] = []
         self._slots: list[int] = []
         self._backs: list[int] = []
@@ -41,12 +41,12 @@ class StepRows:
     def __len__(self) -> int:
         return len(self._slots)
 
-    def add(self, track: Track, window: Window, offsets: Sequence[int] | None = None) -> None:
+    def add(self, state: SequenceState, window: Window, offsets: Sequence[int] | None = None) -> None:
         """Add a window's rows, or only those at `offsets`."""
-        self.tracks[window.sequence] = track
+        self.sequences[window.sequence] = state
         start, stop = window.start, window.start + len(window.tokens)
-        if start < (recalled := min(track.sealed_slots, window.given, stop)):
-            self._recalls.append((len(self), track.handle, start, recalled))
+        if start < (recalled := min(state.sealed_slots, window.given, stop)):
+            self._recalls.append((len(self), state.handle, start, recalled))
         if offsets is None:
             self._slots += range(start, stop)
             self._backs += window.backs or repeat(1, stop - start)
@@ -54,8 +54,8 @@ class StepRows:
             self._slots += [start + offset for offset in offsets]
             self._backs += [window.backs[o] for o in offsets] if window.backs else repeat(1, len(offsets))
         if offsets is None or offsets:
-            track.written = self._slots[-1] + 1
-        self._handles += repeat(track.handle, len(self._slots) - len(self._handles))
+            state.written = self._slots[-1] + 1
+        self._handles += repeat(state.handle, len(self._slots) - len(self._handles))
 
     def run(self, layers: Layers, soundness: Soundness, inputs: Floats) -> Ran:
         rows = Rows(*np.array([self._handles, self._slots, self._backs], np.int32).reshape(3, -1))
@@ -78,7 +78,7 @@ def pick(rows: Rows, indices: Ints) -> Rows:
 class Cache:
     def __init__(self, layers: Layers, soundness: Soundness | None = None) -> None:
         self.layers, self.soundness = layers, soundness or Soundness()
-        self.tracks: dict[int, Track] = {}
+        self.sequences: dict[int, SequenceState] = {}
         self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
         self._roster = Roster(0, frozenset())
@@ -89,46 +89,48 @@ class Cache:
         """The first stage sees to it that there is, unless an ending has been lost on its way here."""
         return self.held_pages + pages <= self.layers.capacity_pages
 
-    def _reach(self, track: Track, slots: int) -> bool:
-        if (more := pages_for(slots) - track.pages) > 0:
+    def _reach(self, state: SequenceState, slots: int) -> bool:
+        if (more := pages_for(slots) - state.pages) > 0:
             if not self._has_room(more):
                 return False
-            track.pages, self.held_pages = track.pages + more, self.held_pages + more
+            state.pages, self.held_pages = state.pages + more, self.held_pages + more
         return True
 
-    def open(self, sequence: int, epoch: int, limit_slots: int, keys: Sequence[bytes]) -> Track:
+    def open(self, sequence: int, epoch: int, limit_slots: int, keys: Sequence[bytes]) -> SequenceState:
         handle, held = self.layers.open(limit_slots, keys[: limit_slots // PAGE_SLOTS])
-        track = self.tracks[sequence] = Track(handle, limit_slots, epoch, held, held, fence_epoch=epoch)
-        track.pages, self.held_pages = held // PAGE_SLOTS, self.held_pages + held // PAGE_SLOTS
-        return track
+        state = self.sequences[sequence] = SequenceState(
+            handle, limit_slots, epoch, held, held, fence_epoch=epoch
+        )
+        state.pages, self.held_pages = held // PAGE_SLOTS, self.held_pages + held // PAGE_SLOTS
+        return state
 
-    def admit(self, window: Window, gaps: list[Gap]) -> Track | None:
+    def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         """Make the window its sequence's latest, rolling back if it says so. None if it must not be run."""
-        track = self.tracks.get(window.sequence)
-        if track is None:
+        state = self.sequences.get(window.sequence)
+        if state is None:
             return self._admit_first(window, gaps)
-        fit = track.fit(window)
-        if fit in (Fit.NEXT, Fit.ROLLBACK) and not self._reach(track, window.start + len(window.tokens)):
+        fit = state.fit(window)
+        if fit in (Fit.NEXT, Fit.ROLLBACK) and not self._reach(state, window.start + len(window.tokens)):
             fit = Fit.GAP
         match fit:
             case Fit.STALE:
                 self._count_fenced(window)
                 return None
             case Fit.GAP:
-                gaps.append(Gap(window.sequence, window.epoch, track.held))
+                gaps.append(Gap(window.sequence, window.epoch, state.held))
                 return None
             case Fit.ROLLBACK:
-                self.layers.rewind(track.handle, max(window.start, track.sealed_slots), window.rollback or ())
+                self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
             case Fit.NEXT:
                 pass
-        track.append(window)
-        return track
+        state.append(window)
+        return state
 
-    def _admit_first(self, window: Window, gaps: list[Gap]) -> Track | None:
+    def _admit_first(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if not window.opening or len(self.tracks) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
+        if not window.opening or len(self.sequences) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts an epoch behind, so that the opening window is a rollback like any other.
@@ -141,22 +143,22 @@ class Cache:
 
     def run(self, rows: StepRows, inputs: Floats) -> Ran:
         ran = rows.run(self.layers, self.soundness, inputs)
-        self._spoil(rows.tracks.values(), inputs, ran)
-        for track in rows.tracks.values():
-            first, stop = track.sealed_slots // PAGE_SLOTS, track.sealable_pages
+        self._spoil(rows.sequences.values(), inputs, ran)
+        for state in rows.sequences.values():
+            first, stop = state.sealed_slots // PAGE_SLOTS, state.sealable_pages
             if first < stop:
-                self.layers.seal(track.handle, first, track.keys[first:stop])
-                track.sealed_slots = stop * PAGE_SLOTS
-                self._sealed += track.keys[first:stop]
+                self.layers.seal(state.handle, first, state.keys[first:stop])
+                state.sealed_slots = stop * PAGE_SLOTS
+                self._sealed += state.keys[first:stop]
         return ran
 
-    def _spoil(self, tracks: Iterable[Track], inputs: Floats, ran: Ran) -> None:
+    def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: Ran) -> None:
         unsound = set(ran.rows.sequences[non_finite_rows(inputs) | non_finite_rows(ran.outputs)].tolist())
-        for track in tracks:
-            if track.is_spoiled or track.handle in unsound:
-                track.is_spoiled = True
-                self.layers.forget(track.keys)
-                ran.outputs[ran.rows.sequences == track.handle] = np.nan
+        for state in sequences:
+            if state.is_spoiled or state.handle in unsound:
+                state.is_spoiled = True
+                self.layers.forget(state.keys)
+                ran.outputs[ran.rows.sequences == state.handle] = np.nan
 
     def end(self, sequence: int) -> None:
         if not self._has_ended(sequence):
@@ -168,7 +170,7 @@ class Cache:
         if (roster.next_sequence, -len(roster.live)) > (self._roster.next_sequence, -len(self._roster.live)):
             self._roster = roster
             self._ended = {a for a in self._ended if a >= roster.next_sequence or a in roster.live}
-            for sequence in [sequence for sequence in self.tracks if self._has_ended(sequence)]:
+            for sequence in [sequence for sequence in self.sequences if self._has_ended(sequence)]:
                 self._free(sequence)
 
     def _has_ended(self, sequence: int) -> bool:
@@ -177,13 +179,13 @@ class Cache:
         )
 
     def _free(self, sequence: int) -> None:
-        if track := self.tracks.pop(sequence, None):
-            self.layers.close(track.handle)
-            self.held_pages -= track.pages
+        if state := self.sequences.pop(sequence, None):
+            self.layers.close(state.handle)
+            self.held_pages -= state.pages
 
     def close(self) -> None:
         """The generation is over. Committed pages stay in the prefix cache, for the next one."""
-        for sequence in list(self.tracks):
+        for sequence in list(self.sequences):
             self._free(sequence)
 
     def take_sealed(self) -> list[bytes]:

@@ -8,8 +8,8 @@ from relay.ring.cache import Cache
 from relay.ring.checks import check_batch
 from relay.ring.gauge import Gauge
 from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts, Window
+from relay.ring.sequence_state import SequenceState
 from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
-from relay.ring.track import Track
 
 MAX_QUEUED_BYTES = (
     256 * 2**20
@@ -23,7 +23,9 @@ class Taken:
 
     arrived_s: float
     batches: list[Batch] = field(default_factory=list)
-    admitted: list[tuple[Track, Window, int]] = field(default_factory=list)  # With its first row in `states`.
+    admitted: list[tuple[SequenceState, Window, int]] = field(
+        default_factory=list
+    )  # With its first row in `states`.
     gaps: list[Gap] = field(default_factory=list)
     rows: int = 0
     size: int = 0  # In bytes.
@@ -51,8 +53,8 @@ class Intake:
         rows = len(batch.states) // self._cache.layers.row_bytes
         self._gauge.link.observe(rows, batch.sent_s, now_s)
         for window in batch.windows:
-            if window.rollback is not None and (track := self._cache.tracks.get(window.sequence)):
-                track.raise_fence(window)
+            if window.rollback is not None and (state := self._cache.sequences.get(window.sequence)):
+                state.raise_fence(window)
         for sequence in batch.ended:
             self._cache.end(sequence)
         if batch.roster:
@@ -73,8 +75,8 @@ class Intake:
             taken.batches.append(batch)
             taken.gaps += batch.gaps
             for window in batch.windows:
-                if track := self._cache.admit(window, taken.gaps):
-                    taken.admitted.append((track, window, taken.rows))
+                if state := self._cache.admit(window, taken.gaps):
+                    taken.admitted.append((state, window, taken.rows))
                 taken.rows += len(window.tokens)
         return taken
 

@@ -19,14 +19,14 @@ class LastStage(LaterStage):
         if (taken := self._intake.take()) is None:
             return None
         if any(batch.roster for batch in taken.batches):
-            self._verifier.keep_only(self._cache.tracks)
+            self._verifier.keep_only(self._cache.sequences)
         layers, rows = self._cache.layers, StepRows()
         sources: list[int] = []
-        for track, window, first in taken.admitted:
+        for state, window, first in taken.admitted:
             offsets = self._verifier.select(window)
             self._gauge.skipped_rows += len(window.tokens) - len(offsets)
             if self._verifier.knows(window.sequence):  # With no row to run, it may still bring keys to seal.
-                rows.add(track, window, offsets)
+                rows.add(state, window, offsets)
                 sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, taken.states(layers)[sources])
         verification = self._verifier.verify(ran.outputs)

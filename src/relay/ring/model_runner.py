@@ -29,9 +29,9 @@ class ModelRunner:
         """Run the layers."""
         rows = StepRows()
         for window in plan.windows:
-            track = self._cache.admit(window, gaps=[])
-            assert track, window
-            rows.add(track, window)
+            state = self._cache.admit(window, gaps=[])
+            assert state, window
+            rows.add(state, window)
         tokens = np.array([token for window in plan.windows for token in window.tokens], np.int32)
         ran = self._cache.run(rows, self._cache.layers.embed(tokens))
         if not self._drafter:
@@ -59,11 +59,11 @@ class ModelRunner:
         Feedback names slots, which mean nothing once their epoch is over. Pages that were found in the
         prefix cache got their feedback from the sequence that wrote them.
         """
-        tracks, kept = self._cache.tracks, []
+        sequences, kept = self._cache.sequences, []
         for index, verified in enumerate(verdicts.verified):
-            track = tracks.get(verified.sequence)
-            if track and track.epoch == verified.epoch and track.found_slots <= verified.slot < track.length:
-                kept.append((index, track.handle, verified.slot))
+            state = sequences.get(verified.sequence)
+            if state and state.epoch == verified.epoch and state.found_slots <= verified.slot < state.length:
+                kept.append((index, state.handle, verified.slot))
         if not kept or not self._drafter:
             return
         indices, handles, slots = np.array(kept, np.int32).T

@@ -287,7 +287,7 @@ class Scheduler:
                 self._rebuild(sequence, len(sequence.text), now_s)
 
     def _rebuild(self, sequence: Sequence, held: int, now_s: float) -> None:
-        sequence.rebuild(min(held, self._cache.tracks[sequence.number].held))
+        sequence.rebuild(min(held, self._cache.sequences[sequence.number].held))
         self._forest.uproot(sequence.number)
         self.tally.rebuilds += 1
         self.queue.add(sequence, now_s)

@@ -43,7 +43,7 @@ class Solo:
 
     def _answer(self, batch: Batch) -> Verdicts:
         if batch.roster:
-            self._verifier.keep_only(self._cache.tracks)
+            self._verifier.keep_only(self._cache.sequences)
         sources, first = [], 0
         for window in batch.windows:
             sources += [first + offset for offset in self._verifier.select(window)]

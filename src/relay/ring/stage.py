@@ -17,8 +17,8 @@ class Stage(LaterStage):
             return None
         layers, rows = self._cache.layers, StepRows()
         sources: list[int] = []
-        for track, window, first in taken.admitted:
-            rows.add(track, window)
+        for state, window, first in taken.admitted:
+            rows.add(state, window)
             sources += range(first, first + len(window.tokens))
         ran = self._cache.run(rows, taken.states(layers)[sources])
         self._running = taken, ran, now_s

@@ -14,14 +14,14 @@ from relay.errors import UserError
 from relay.testbed import control
 from relay.testbed.control import Order, Reply
 from relay.testbed.etcd import Etcd
-from relay.testbed.keeper import Keeper
+from relay.testbed.service import Service
 
 SHUTDOWN_POLL_S = 0.05
 
 
 class Faults:
-    def __init__(self, keepers: Mapping[str, Keeper], etcd: Etcd, emulator_socket: Path) -> None:
-        self._keepers = keepers
+    def __init__(self, services: Mapping[str, Service], etcd: Etcd, emulator_socket: Path) -> None:
+        self._services = services
         self._members = {member.name: member for member in etcd.members}
         self._emulator_socket = emulator_socket
 
@@ -32,40 +32,40 @@ class Faults:
                 control.send(self._emulator_socket, order)
             else:
                 for name in order.names:
-                    self._act(order.action, self._keepers[name])
+                    self._act(order.action, self._services[name])
         except UserError as error:
             return Reply(error=str(error))
         except OSError:
             return Reply(error="the link emulator is not running yet; try again in a moment")
-        return Reply(nodes=tuple(keeper.state for keeper in self._keepers.values()))
+        return Reply(nodes=tuple(service.state for service in self._services.values()))
 
     def _check(self, order: Order) -> None:
         for name in order.names:
-            if name not in self._keepers:
-                raise UserError(f"there is no node {name!r}; the nodes are {', '.join(self._keepers)}")
+            if name not in self._services:
+                raise UserError(f"there is no node {name!r}; the nodes are {', '.join(self._services)}")
             if order.action == "wipe" and name not in self._members:
                 raise UserError(f"{name} has no disk to lose; only {', '.join(self._members)} do")
-        if order.action in ("cut", "heal", "reset") and "emulator" not in self._keepers:
+        if order.action in ("cut", "heal", "reset") and "emulator" not in self._services:
             raise UserError(f"with --wan the links are not emulated, so there are none to {order.action}")
         if order.action in ("cut", "heal") and len(order.names) > 2:
             raise UserError(f"{order.action} takes one node, or two")
 
-    def _act(self, action: control.Action, keeper: Keeper) -> None:
+    def _act(self, action: control.Action, service: Service) -> None:
         match action:
             case "kill":
-                keeper.kill()
+                service.kill()
             case "stop":
-                keeper.stop()
+                service.stop()
             case "drain":
-                keeper.signal(signal.SIGTERM)
+                service.signal(signal.SIGTERM)
             case "pause":
-                keeper.signal(signal.SIGSTOP)
+                service.signal(signal.SIGSTOP)
             case "resume":
-                keeper.resume()
+                service.resume()
             case "wipe":
-                keeper.stop()
-                self._members[keeper.node.name].wipe()
-                keeper.resume()
+                service.stop()
+                self._members[service.node.name].wipe()
+                service.resume()
 
 
 @contextmanager

@@ -23,10 +23,10 @@ from relay.testbed import control, faults, preflight, probes
 from relay.testbed.control import NodeState
 from relay.testbed.emulator.network import Host, Topology
 from relay.testbed.etcd import Etcd
-from relay.testbed.keeper import Keeper
 from relay.testbed.layout import Layout
 from relay.testbed.options import Options
 from relay.testbed.profile import load_profile
+from relay.testbed.service import Service
 from relay.transport.certificates import issue
 
 DEFAULT_PORT = 8000
@@ -45,9 +45,9 @@ class Supervisor:
         addresses = [places.address(site) for site in places.sites]
         self.etcd = Etcd(state_dir, issue(state_dir / "tls", "etcd", addresses), group, ports, places)
         self._group = group
-        emulators = [] if layout.options.wan else [self._emulator_keeper()]
-        keepers = [*self._node_keepers(), *self._etcd_keepers(), *emulators]
-        self.keepers = {keeper.node.name: keeper for keeper in keepers}
+        emulators = [] if layout.options.wan else [self._emulator_service()]
+        services = [*self._node_services(), *self._etcd_services(), *emulators]
+        self.services = {service.node.name: service for service in services}
 
     def start(self, terminal: Terminal) -> None:
         """Returns once the cluster is healthy. Until then, a process that ends is an error."""
@@ -63,13 +63,13 @@ class Supervisor:
         if not wait_until(partial(self._is_healthy, terminal), START_TIMEOUT_S):
             raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.state_dir / 'logs'}")
         terminal.wait(None)
-        for keeper in self.keepers.values():
-            keeper.keep(self._group, terminal.say)
+        for service in self.services.values():
+            service.keep(self._group, terminal.say)
 
     def _start(self, *kinds: control.Kind) -> None:
-        for keeper in self.keepers.values():
-            if keeper.node.kind in kinds:
-                keeper.start()
+        for service in self.services.values():
+            if service.node.kind in kinds:
+                service.start()
 
     def _warm(self) -> None:
         """In one process, or every worker would compile the same kernels at the same time."""
@@ -78,10 +78,10 @@ class Supervisor:
             raise UserError(f"the kernels do not compile: {last_line(log)} (see {log})")
 
     def _is_healthy(self, terminal: Terminal) -> bool:
-        for name, keeper in self.keepers.items():
-            if ending := keeper.ending:
-                reason = last_line(keeper.log).removeprefix("relay: ")
-                raise UserError(f"{name} {ending} as it started: {reason} (see {keeper.log})")
+        for name, service in self.services.items():
+            if ending := service.ending:
+                reason = last_line(service.log).removeprefix("relay: ")
+                raise UserError(f"{name} {ending} as it started: {reason} (see {service.log})")
         status = probes.status(self.url)
         if status is None or len(status.nodes) < len(self.layout.nodes):
             return bool(status and status.ready)
@@ -93,29 +93,29 @@ class Supervisor:
     def _log(self, name: str) -> Path:
         return self.state_dir / "logs" / f"{name}.log"
 
-    def _keeper(self, node: NodeState, command: list[str]) -> Keeper:
+    def _service(self, node: NodeState, command: list[str]) -> Service:
         log = self._log(node.name)
-        return Keeper(node, log, partial(self._group.spawn, command, log, NODE_ENVIRONMENT))
+        return Service(node, log, partial(self._group.spawn, command, log, NODE_ENVIRONMENT))
 
-    def _node_keepers(self) -> Iterator[Keeper]:
+    def _node_services(self) -> Iterator[Service]:
         for node in self.layout.nodes:
             tls_dir = issue(self.state_dir / "tls", node.name, role=node.kind).directory
             url = self.layout.url(node) if node.kind == "gateway" else None
             command = self.layout.command(node, self.etcd.endpoints, tls_dir)
-            yield self._keeper(NodeState(node.name, node.kind, node.site, url, None), command)
+            yield self._service(NodeState(node.name, node.kind, node.site, url, None), command)
 
-    def _etcd_keepers(self) -> Iterator[Keeper]:
+    def _etcd_services(self) -> Iterator[Service]:
         for member in self.etcd.members:
             node = NodeState(member.name, "etcd", member.site, member.endpoint, None)
-            yield Keeper(node, member.log, partial(self.etcd.revive, member))
+            yield Service(node, member.log, partial(self.etcd.revive, member))
 
-    def _emulator_keeper(self) -> Keeper:
+    def _emulator_service(self) -> Service:
         members = (Host(m.name, m.site, f"{LOOPBACK}:{m.client_port}", None) for m in self.etcd.members)
         topology = Topology(self.layout.profile, (*(node.host for node in self.layout.nodes), *members))
         path = self.state_dir / "topology.json"
         path.write_bytes(msgspec.json.format(msgspec.json.encode(topology)))
         command = [sys.executable, "-m", "relay.testbed.emulator", str(path), str(self.emulator_socket)]
-        return self._keeper(NodeState("emulator", "emulator", self.layout.sites[0], None, None), command)
+        return self._service(NodeState("emulator", "emulator", self.layout.sites[0], None, None), command)
 
 
 @contextmanager
@@ -136,7 +136,7 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
         )
         group = stack.enter_context(closing(ProcessGroup()))
         supervisor = Supervisor(layout, state_dir, group, ports)
-        obeying = faults.Faults(supervisor.keepers, supervisor.etcd, supervisor.emulator_socket)
+        obeying = faults.Faults(supervisor.services, supervisor.etcd, supervisor.emulator_socket)
         stack.enter_context(faults.serving(obeying, [gateway.port for gateway in layout.gateways]))
         stack.callback(supervisor.emulator_socket.unlink, missing_ok=True)
         supervisor.start(terminal)

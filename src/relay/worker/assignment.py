@@ -43,7 +43,7 @@ class Assignment(NamedTuple):
 class Assignments:
     def __init__(self, me: Peer, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
-        self.sentry = FailureDetector(suspect_after_s)
+        self.detector = FailureDetector(suspect_after_s)
         self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
         self._me = me
         self._plans: dict[int, Plan] = {}
@@ -57,7 +57,7 @@ class Assignments:
         if self.assignment == before:
             return False
         generation = self.assignment.plan.generation if self.assignment else 0
-        self.sentry.guard(generation, self._previous_stage, self.next_stage, now_s)
+        self.detector.guard(generation, self._previous_stage, self.next_stage, now_s)
         return True
 
     def shard_to_hold(self, held: Shard | None) -> Shard | None:

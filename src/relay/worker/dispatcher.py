@@ -1,4 +1,4 @@
-"""Where everything in a worker goes: plans to its post, messages to its engine, effects to its links.
+"""Where everything in a worker goes: plans to its assignments, messages to its engine, effects to its links.
 
 No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of which there are two:
 `relay.worker.process`, and the simulator's.
@@ -47,7 +47,7 @@ class Callers(Protocol):
 
 
 class Engine(Protocol):
-    """Passes these to the occupant, in order, between its steps."""
+    """Passes these to the runner, in order, between its steps."""
 
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None: ...
     def deliver(self, message: wire.ToStage, source: int) -> None: ...
@@ -71,11 +71,11 @@ class Shell(Protocol):
 
 class Dispatcher:
     def __init__(
-        self, shell: Shell, me: Member, config: Config, post: Assignments, occupant: StageRunner
+        self, shell: Shell, me: Member, config: Config, assignments: Assignments, runner: StageRunner
     ) -> None:
         self._shell, self._me, self._config = shell, me, config
-        self._post, self._occupant = post, occupant
-        self._watchdog = Watchdog(occupant.soundness)
+        self._assignments, self._runner = assignments, runner
+        self._watchdog = Watchdog(runner.soundness)
         self._shard: Shard | None = None
         self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
@@ -87,13 +87,13 @@ class Dispatcher:
         self._learn(plans, now_s)
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
-        self._post.workers = workers
+        self._assignments.workers = workers
         self._keep_links()
 
     def on_message(self, hello: wire.Hello, caller: int, message: wire.Message, now_s: float) -> None:
         """Raises ProtocolError. What its sender has no right to send is dropped: it may once have had one."""
         peer = hello.peer
-        self._post.sentry.hear_caller(peer, now_s)
+        self._assignments.detector.hear_caller(peer, now_s)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
                 if self._is_entitled(hello, message):
@@ -111,11 +111,11 @@ class Dispatcher:
     def _is_entitled(self, hello: wire.Hello, message: wire.ToStage | Plan) -> bool:
         match message:
             case Batch() | Verdicts():
-                return self._post.sends_windows(hello.peer)
+                return self._assignments.sends_windows(hello.peer)
             case Pages():
-                return hello.peer == self._post.twin
+                return hello.peer == self._assignments.twin
             case Plan():
-                return hello.role == "gateway" or self._post.is_in_ring(hello.peer, message.ring)
+                return hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring)
         return hello.role == "gateway"
 
     def _take_hearsay(self, plan: Plan, now_s: float) -> None:
@@ -133,21 +133,21 @@ class Dispatcher:
         return self._hearsay_version if doubtful else 0
 
     def on_callee_beat(self, peer: Peer, now_s: float) -> None:
-        self._post.sentry.hear(peer, now_s)
+        self._assignments.detector.hear(peer, now_s)
 
     def beat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
-        ours = self._post.assignment
+        ours = self._assignments.assignment
         self._watchdog.check(self._shell.engine.task, ours.seat.cost if ours else Cost(0, 0), now_s)
         self._shell.links.beat(now_s)
         self._shell.callers.beat(now_s)
         self._pace_mirror()
-        return self._post.sentry.tick(now_s)
+        return self._assignments.detector.tick(now_s)
 
     def can_leave(self, now_s: float) -> bool:
         """Call often, once draining. True when our seat has gone to another, or the ring has run dry."""
-        ours = self._post.assignment
-        if self._needed_s is None or (ours and not (ours.plan.draining and self._occupant.idle)):
+        ours = self._assignments.assignment
+        if self._needed_s is None or (ours and not (ours.plan.draining and self._runner.idle)):
             self._needed_s = now_s
         return ours is None or now_s - self._needed_s >= DRY_S
 
@@ -155,9 +155,9 @@ class Dispatcher:
         for effect in effects:
             match effect:
                 case Forward(message):
-                    self._shell.links.send(self._post.next_stage, self._with_link_report(message))
+                    self._shell.links.send(self._assignments.next_stage, self._with_link_report(message))
                 case ToTwin(pages):
-                    self._shell.links.send(self._post.twin, pages)
+                    self._shell.links.send(self._assignments.twin, pages)
                     self._pace_mirror()
                 case Reply(gateway, reply):
                     self._shell.callers.send(gateway, reply)
@@ -166,24 +166,26 @@ class Dispatcher:
 
     def _with_link_report(self, message: Batch | Verdicts) -> Batch | Verdicts:
         """The last load is this stage's own. It knows nothing of packets, so we fill those in."""
-        ours = replace(message.loads[-1], link=self._shell.links.report(self._post.next_stage))
+        ours = replace(message.loads[-1], link=self._shell.links.report(self._assignments.next_stage))
         return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
-        moves, held = [self._post.learn(plan, now_s) for plan in plans], self._shard
-        self._shard = self._post.shard_to_hold(held)
+        moves, held = [self._assignments.learn(plan, now_s) for plan in plans], self._shard
+        self._shard = self._assignments.shard_to_hold(held)
         if any(moves) or self._shard != held:
             self._keep_links()
-            self._shell.engine.assign(self._post.assignment, self._shard)
-            self._shell.on_assigned(self._post.assignment, self._shard)
+            self._shell.engine.assign(self._assignments.assignment, self._shard)
+            self._shell.on_assigned(self._assignments.assignment, self._shard)
 
     def _keep_links(self) -> None:
-        post, ours = self._post, self._post.assignment
-        self._shell.links.keep(dict.fromkeys(post.peers, ours.plan) if ours else {}, warm=post.downstream)
+        assignments, ours = self._assignments, self._assignments.assignment
+        self._shell.links.keep(
+            dict.fromkeys(assignments.peers, ours.plan) if ours else {}, warm=assignments.downstream
+        )
 
     def _pace_mirror(self) -> None:
-        unsent_bytes = self._shell.links.backlog_bytes(self._post.twin)
-        self._occupant.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
+        unsent_bytes = self._shell.links.backlog_bytes(self._assignments.twin)
+        self._runner.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
 
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:

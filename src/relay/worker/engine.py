@@ -29,11 +29,11 @@ class Engine:
 
     def __init__(
         self,
-        occupant: StageRunner,
+        runner: StageRunner,
         perform: Callable[[list[Effect]], None],
         reject: Callable[[GatewayId, str], None],
     ) -> None:
-        self._occupant, self._perform, self._reject = occupant, perform, reject
+        self._runner, self._perform, self._reject = runner, perform, reject
         self._loop = asyncio.get_running_loop()
         self._inbox: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._crashed: asyncio.Future[None] = self._loop.create_future()
@@ -49,21 +49,21 @@ class Engine:
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def take_seat() -> None:
             self.task = Task(next(self._numbers), is_loading=True)
-            self._occupant.prepare(shard)
-            self._occupant.assign(assignment, time.monotonic())
+            self._runner.prepare(shard)
+            self._runner.assign(assignment, time.monotonic())
 
         self._inbox.put(take_seat)
 
     async def change_drafter(self, file: DrafterFile) -> None:
         """The drafter is built in another thread, so that no step waits for it."""
         asked = Future[Loaded | None]()
-        self._inbox.put(lambda: asked.set_result(self._occupant.loaded))  # After any load that is under way.
+        self._inbox.put(lambda: asked.set_result(self._runner.loaded))  # After any load that is under way.
         loaded = await asyncio.shield(asyncio.wrap_future(asked))
         if loaded and (drafter := await asyncio.to_thread(drafter_for, loaded.layers, file)):
 
             def change() -> None:
                 drafter.forget()
-                self._occupant.change_drafter(Loaded(loaded.layers, drafter))
+                self._runner.change_drafter(Loaded(loaded.layers, drafter))
 
             self._inbox.put(change)
 
@@ -73,7 +73,7 @@ class Engine:
         def receive() -> None:
             self._taken_bytes += size
             try:
-                self._emit(self._occupant.receive(message, source, arrived_s))
+                self._emit(self._runner.receive(message, source, arrived_s))
             except ProtocolError as error:
                 self._loop.call_soon_threadsafe(self._reject, source, str(error))
 
@@ -87,23 +87,23 @@ class Engine:
             self._reject(source, "too many messages are waiting")  # Which cancels all that it had.
 
     def disconnect(self, source: GatewayId) -> None:
-        self._inbox.put(lambda: self._occupant.disconnect(source))
+        self._inbox.put(lambda: self._runner.disconnect(source))
 
     def _work(self) -> None:
         try:
             while True:
-                if not self._occupant.is_mid_step:
+                if not self._runner.is_mid_step:
                     self._read_inbox()
                 self.task = Task(next(self._numbers))
-                self._emit(self._occupant.advance(time.monotonic()))
+                self._emit(self._runner.advance(time.monotonic()))
         except Exception as error:
             if not self._loop.is_closed():
                 self._loop.call_soon_threadsafe(self._crashed.set_exception, error)
 
     def _read_inbox(self) -> None:
-        """Until it is empty and the occupant has something to do."""
+        """Until it is empty and the runner has something to do."""
         for _ in range(_MAX_BETWEEN_STEPS):
-            wait_s = min(max(self._occupant.wake_s - time.monotonic(), 0), _LONGEST_WAIT_S)
+            wait_s = min(max(self._runner.wake_s - time.monotonic(), 0), _LONGEST_WAIT_S)
             self.task = None
             try:
                 task = self._inbox.get(timeout=wait_s)

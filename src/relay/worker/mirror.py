@@ -82,20 +82,20 @@ class Mirror:
         return keys, contents
 
     def _next_chains(self, elapsed_s: float) -> tuple[KeyChain, ...]:
-        tracks, chains = self._cache.tracks, []
+        sequences, chains = self._cache.sequences, []
         if not self._turns:
-            self._rounds = {sequence: self._rounds.get(sequence, 0) for sequence in tracks}
-            self._turns.extend(tracks)
+            self._rounds = {sequence: self._rounds.get(sequence, 0) for sequence in sequences}
+            self._turns.extend(sequences)
         self._chains_due = min(
             self._chains_due + len(self._rounds) * elapsed_s / ROUND_S, MAX_CHAINS_A_MESSAGE
         )
         while self._turns and self._chains_due >= 1:
             self._chains_due -= 1
-            if track := tracks.get(sequence := self._turns.popleft()):
+            if state := sequences.get(sequence := self._turns.popleft()):
                 self._rounds[sequence] += 1
                 # Ever more seldom, or a twin with no room for them would be sent its pages for ever.
                 may_ask = self._rounds[sequence].bit_count() == 1
-                keys = track.keys[: track.sealed_slots // PAGE_SLOTS]
+                keys = state.keys[: state.sealed_slots // PAGE_SLOTS]
                 chains.append(KeyChain(tuple(takewhile(self._has_left, keys)), may_ask))
         return tuple(chains)
 

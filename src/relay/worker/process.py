@@ -1,4 +1,4 @@
-"""A worker's shell: sockets, etcd and the clock, around its switchboard and the engine of its stage."""
+"""A worker's shell: sockets, etcd and the clock, around its dispatcher and the engine of its stage."""
 
 import asyncio
 import gc
@@ -97,12 +97,12 @@ async def serve(settings: WorkerSettings) -> None:
             return load_with_draft_model(checkpoint, settings.draft_model, layers, capacity_pages)
         return load(checkpoint, watch.file, layers, capacity_pages, drafting=drafting)
 
-    occupant = StageRunner(load_layers, settings.speculation, least, constraints)
+    runner = StageRunner(load_layers, settings.speculation, least, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
     try:
-        await Worker(settings, credentials, member, occupant, checkpoint.config).run(watch)
+        await Worker(settings, credentials, member, runner, checkpoint.config).run(watch)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
@@ -116,16 +116,16 @@ class Worker:
         settings: WorkerSettings,
         credentials: Credentials,
         me: Member,
-        occupant: StageRunner,
+        runner: StageRunner,
         config: Config,
     ) -> None:
-        self._settings, self._credentials, self._soundness = settings, credentials, occupant.soundness
-        self._post = Assignments(me.peer, settings.suspect_after_s)
-        self._switchboard: Dispatcher = Dispatcher(self, me, config, self._post, occupant)
+        self._settings, self._credentials, self._soundness = settings, credentials, runner.soundness
+        self._assignments = Assignments(me.peer, settings.suspect_after_s)
+        self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
         self.callers = Callers(
             me.peer, me.fingerprint, self._on_message, self._on_caller_lost, credentials.removed
         )
-        self.engine = Engine(occupant, self._switchboard.perform, self.callers.reject)
+        self.engine = Engine(runner, self._dispatcher.perform, self.callers.reject)
         self.links = Links(
             me,
             credentials,
@@ -165,7 +165,7 @@ class Worker:
             self._membership,
             self._credentials,
             settings.proxy,
-            self._switchboard.on_workers,
+            self._dispatcher.on_workers,
             self._report_round_trips,
         )
         async with asyncio.TaskGroup() as group:
@@ -192,7 +192,7 @@ class Worker:
         self._publish(draining=True)
         deadline_s = time.monotonic() + DRAIN_LIMIT_S
         while (now_s := time.monotonic()) < deadline_s:
-            if self._switchboard.can_leave(now_s):
+            if self._dispatcher.can_leave(now_s):
                 return
             await asyncio.sleep(BEAT_S)
 
@@ -201,8 +201,8 @@ class Worker:
         while True:
             if non_finite_steps != (non_finite_steps := self._soundness.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
-            suspicions = self._switchboard.beat(time.monotonic())
-            if version := self._switchboard.unconfirmed_version(time.monotonic()):
+            suspicions = self._dispatcher.beat(time.monotonic())
+            if version := self._dispatcher.unconfirmed_version(time.monotonic()):
                 self._publish(version_seen=version)
             if suspicions != self._membership.member.suspicions:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
@@ -223,13 +223,13 @@ class Worker:
         self._membership.publish(replace(self._membership.member, **changes))
 
     def _on_view(self, view: View) -> None:
-        self._switchboard.on_view(view, time.monotonic())
+        self._dispatcher.on_view(view, time.monotonic())
 
     def _on_message(self, caller: Caller, message: wire.Message) -> None:
-        self._switchboard.on_message(caller.hello, caller.number, message, time.monotonic())
+        self._dispatcher.on_message(caller.hello, caller.number, message, time.monotonic())
 
     def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
-        self._switchboard.on_callee_beat(peer, time.monotonic())
+        self._dispatcher.on_callee_beat(peer, time.monotonic())
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)

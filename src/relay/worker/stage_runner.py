@@ -39,7 +39,7 @@ class StageRunner:
         self._shard: Shard | None = None
         self._cache: Cache | None = None
         self._machine: Machine | None = None
-        self._head: FirstStage | None = None
+        self._first_stage: FirstStage | None = None
         self._busy_until_s: float | None = None
         self._began_s: float | None = None  # Of a step whose follow-up is still due.
         self._free_s = -math.inf
@@ -74,13 +74,15 @@ class StageRunner:
         if self.loaded and self.loaded.layers is loaded.layers:
             self._follow_up()
             self.loaded = loaded
-            if self._head:
-                self._head.use_drafter(loaded.drafter)
+            if self._first_stage:
+                self._first_stage.use_drafter(loaded.drafter)
 
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._machine = self._head = self._mirror = self._busy_until_s = self._began_s = None
+        self._cache = self._machine = self._first_stage = self._mirror = self._busy_until_s = (
+            self._began_s
+        ) = None
 
     def _take_seat(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
@@ -89,7 +91,7 @@ class StageRunner:
         if assignment.stage == 0:
             costs = [seat.cost for seat in plan.seats]
             speculation, drafter = self._speculation, self.loaded.drafter
-            self._head = FirstStage(
+            self._first_stage = FirstStage(
                 plan.ring,
                 plan.generation,
                 cache,
@@ -100,7 +102,11 @@ class StageRunner:
                 self._constraints,
                 now_s,
             )
-            self._machine = self._head if len(plan.seats) > 1 else Solo(self._head, cache, self._constraints)
+            self._machine = (
+                self._first_stage
+                if len(plan.seats) > 1
+                else Solo(self._first_stage, cache, self._constraints)
+            )
         elif assignment.stage == len(plan.seats) - 1:
             self._machine = LastStage(plan.generation, cache, cost, self._constraints)
         else:
@@ -114,25 +120,29 @@ class StageRunner:
             case Batch() | Verdicts() if self._machine:
                 return self._machine.receive(message, now_s)
             case Submit():
-                if self._head and self._assignment and message.generation == self._assignment.plan.generation:
-                    return self._head.submit(source, message, now_s)
+                if (
+                    self._first_stage
+                    and self._assignment
+                    and message.generation == self._assignment.plan.generation
+                ):
+                    return self._first_stage.submit(source, message, now_s)
                 return [Reply(source, Admission(message.ticket, "stale"))]
-            case Cancel() if self._head:
-                self._head.cancel(source, message.ticket)
+            case Cancel() if self._first_stage:
+                self._first_stage.cancel(source, message.ticket)
             case Pages() if self._mirror:
                 return [ToTwin(pages) for pages in self._mirror.receive(message)]
         return []
 
     def disconnect(self, source: GatewayId) -> None:
         self._follow_up()
-        if self._head:
-            self._head.drop_gateway(source)
+        if self._first_stage:
+            self._first_stage.drop_gateway(source)
 
     @property
     def idle(self) -> bool:
         """It holds no sequence. Safe to read from another thread."""
         cache = self._cache
-        return cache is None or not cache.tracks
+        return cache is None or not cache.sequences
 
     @property
     def wake_s(self) -> float:
@@ -186,8 +196,8 @@ class StageRunner:
         sealed = self._cache.take_sealed()
         if not self._mirror:
             return []
-        if self._head:
-            self._mirror.on_sealed_first(sealed, *self._head.serials)
+        if self._first_stage:
+            self._mirror.on_sealed_first(sealed, *self._first_stage.serials)
         else:
             self._mirror.on_sealed(sealed)
         return [] if self.twin_is_behind else [ToTwin(pages) for pages in self._mirror.outgoing(now_s)]

@@ -71,7 +71,7 @@ def _wait_s(draft: Draft, chosen: Sequence[Member]) -> float:
 
 
 def _in_ring_order(draft: Draft, chosen: Sequence[Member]) -> list[Member]:
-    """The head goes where a gateway is, because every token passes from one to the other."""
+    """The first stage goes where a gateway is, because every token passes from one to the other."""
     sites = sorted({worker.peer.site for worker in chosen}, key=lambda site: _preference(draft, site))
     if set(sites) <= set(draft.settings.sites):  # The operator has fixed the order.
         return sorted(chosen, key=lambda worker: sites.index(worker.peer.site))

@@ -1,6 +1,6 @@
-"""Metrics of the rings, from what their heads report. Every gateway gives the same figures.
+"""Metrics of the rings, from what their first stages report. Every gateway gives the same figures.
 
-A head's totals start again with each generation. Those given here never fall.
+A first stage's totals start again with each generation. Those given here never fall.
 """
 
 import asyncio

@@ -14,7 +14,7 @@ from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
 
 
-def insight_router(cluster: Cluster, model: ServedModel, registry: CollectorRegistry) -> APIRouter:
+def monitoring_router(cluster: Cluster, model: ServedModel, registry: CollectorRegistry) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
     router = APIRouter()
 

@@ -34,7 +34,7 @@ class Ring(Struct, frozen=True):
     ring: int
     generation: int
     state: Literal["serving", "draining", "down"]
-    # Its head's `RingStatus` with every field named, once that head has spoken.
+    # Its first stage's `RingStatus` with every field named, once that stage has spoken.
     report: dict[str, Any] | None
     twin: int | None = None  # The ring that mirrors it.
 

@@ -36,7 +36,7 @@ class Run(Struct, frozen=True):
     figures: Figures
     usage: dict[str, Usage]
     load_average: float  # Of the whole machine, as the run ended.
-    rings: Any  # The heads' own counters, as the gateway last had them.
+    rings: Any  # The first stages' own counters, as the gateway last had them.
     speeds: list[float]
     first_token_waits_s: list[float]
 

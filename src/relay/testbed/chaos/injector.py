@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.testbed.chaos.casting import Cast
 from relay.testbed.chaos.script import Action, Part, Step
+from relay.testbed.chaos.targets import Targets
 from relay.testbed.local import LocalCluster
 
 LETHAL: tuple[Action, ...] = ("kill", "stop", "drain")
@@ -41,11 +41,11 @@ class _Standing(NamedTuple):
 
 
 class Injector:
-    def __init__(self, cluster: LocalCluster, cast: Cast, script: Iterable[Step], seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, targets: Targets, script: Iterable[Step], seed: int) -> None:
         self.faults: list[Fault] = []
         self.crashed: list[str] = []
         self._cluster = cluster
-        self._cast = cast
+        self._targets = targets
         self._steps = deque(script)
         self._chance = random.Random(seed)
         self._standing: list[_Standing] = []
@@ -85,7 +85,7 @@ class Injector:
     def _choose(self, step: Step) -> tuple[str, ...] | None:
         names: list[str] = []
         for part in step.parts:
-            free = sorted(set(self._cast.players(part)) - self._busy - set(names))
+            free = sorted(set(self._targets.players(part)) - self._busy - set(names))
             if not free:
                 return None
             names.append(self._chance.choice(free))
@@ -96,7 +96,7 @@ class Injector:
         return {name for standing in self._standing for name in standing.names}
 
     def _etcd_is_safe(self) -> bool:
-        return self._cast.etcd_is_whole() and self._busy.isdisjoint(self._cast.players(Part("etcd")))
+        return self._targets.etcd_is_whole() and self._busy.isdisjoint(self._targets.players(Part("etcd")))
 
     def _apply(self, action: Action, name: str, other: str | None = None) -> Undo | None:
         cluster = self._cluster

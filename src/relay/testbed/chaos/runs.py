@@ -9,12 +9,12 @@ from pathlib import Path
 
 import msgspec
 
-from relay.testbed.chaos.casting import Cast
 from relay.testbed.chaos.drills import Drill
 from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
 from relay.testbed.chaos.injector import Injector
 from relay.testbed.chaos.script import Step
 from relay.testbed.chaos.stalls import misses, stall_after
+from relay.testbed.chaos.targets import Targets
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -65,7 +65,7 @@ class Chaos:
         with local_cluster(options) as cluster:
             gateways = Gateways(tuple(cluster.gateway_urls))
             seated = _seated(cluster)
-            injector = Injector(cluster, Cast(cluster, gateways), script, self.load.seed)
+            injector = Injector(cluster, Targets(cluster, gateways), script, self.load.seed)
             with start_traffic(gateways, self.load) as traffic:
                 while traffic.running and traffic.started < after_started:
                     time.sleep(POLL_S)

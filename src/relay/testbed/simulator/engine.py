@@ -15,10 +15,10 @@ from relay.worker.watchdog import Task
 
 class Engine:
     def __init__(
-        self, process: Process, occupant: StageRunner, perform: Callable[[list[Effect]], None]
+        self, process: Process, runner: StageRunner, perform: Callable[[list[Effect]], None]
     ) -> None:
         self._process, self._clock = process, process.clock
-        self._occupant, self._perform = occupant, perform
+        self._runner, self._perform = runner, perform
         self._inbox: deque[Action] = deque()
         self._wake_s = math.inf
         self._stalls, self._stalled_until_s = 0, 0.0
@@ -34,17 +34,17 @@ class Engine:
 
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def take_seat() -> None:
-            self._occupant.prepare(shard)
-            self._occupant.assign(assignment, self._clock.now_s)
+            self._runner.prepare(shard)
+            self._runner.assign(assignment, self._clock.now_s)
 
         self._put(take_seat)
 
     def deliver(self, message: ToStage, source: int) -> None:
         arrived_s = self._clock.now_s
-        self._put(lambda: self._perform(self._occupant.receive(message, source, arrived_s)))
+        self._put(lambda: self._perform(self._runner.receive(message, source, arrived_s)))
 
     def disconnect(self, source: int) -> None:
-        self._put(partial(self._occupant.disconnect, source))
+        self._put(partial(self._runner.disconnect, source))
 
     def _put(self, task: Action) -> None:
         self._inbox.append(task)
@@ -64,5 +64,5 @@ class Engine:
             return self._wake_at(self._stalled_until_s)
         while self._inbox:
             self._inbox.popleft()()
-        self._perform(self._occupant.advance(self._clock.now_s))
-        self._wake_at(self._occupant.wake_s)
+        self._perform(self._runner.advance(self._clock.now_s))
+        self._wake_at(self._runner.wake_s)

@@ -109,7 +109,7 @@ def hang(sim: Simulation) -> str:
 
 def glitch(sim: Simulation) -> str:
     name, steps = sim.rng.choice(list(sim.workers)), sim.rng.choice([1, 2, 5])
-    if loaded := sim.workers[name].occupant.loaded:
+    if loaded := sim.workers[name].runner.loaded:
         plant_nans(loaded.layers, steps)
     return f"put a NaN in the next {steps} steps of {name}"
 

@@ -13,7 +13,7 @@ from random import Random
 from relay.control import wire
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from relay.testbed.simulator.mischief import Mischief
+from relay.testbed.simulator.message_faults import MessageFaults
 from relay.testbed.simulator.world import Clock, Process
 from relay.transport.frames import header
 
@@ -45,7 +45,7 @@ class End:
         frame, network = wire.encode(message), self._network
         header(frame)  # It raises if a real link would not take so long a frame.
         arrival_s = network.arrival_s(self.process, self.other.process, len(frame))
-        in_turn, strays, held_s = network.mischief.fate(self.process.name, message, frame)
+        in_turn, strays, held_s = network.message_faults.fate(self.process.name, message, frame)
         if in_turn:
             self.other._expect(frame, arrival_s + held_s)
         for stray, detour_s in strays:
@@ -94,7 +94,7 @@ class End:
 class Network:
     def __init__(self, clock: Clock, profile: Profile, rng: Random) -> None:
         self.clock, self.profile, self.rng = clock, profile, rng
-        self.mischief = Mischief(rng)
+        self.message_faults = MessageFaults(rng)
         self.ends: dict[int, End] = {}  # Those that are open.
         self.listeners: dict[str, tuple[Process, Callable[[End], None]]] = {}  # By address.
         self.impairments: dict[str, Impairment] = {}  # By name.
@@ -155,6 +155,6 @@ class Network:
             end.process.after(0, end.drain)
 
     def heal(self) -> None:
-        self.mischief.chance = 0
+        self.message_faults.chance = 0
         self.impairments.clear()
         self.mend(self._cuts)

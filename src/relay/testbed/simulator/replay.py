@@ -24,7 +24,7 @@ STATUS_WAIT_S = 0.5
 def replay(
     requests: Sequence[Request], profile: Profile, speculation: Speculation
 ) -> tuple[list[Record], RingStatus]:
-    """What the clients got, as a benchmark would record it, and the head's last word."""
+    """What the clients got, as a benchmark would record it, and the first stage's last word."""
     checkpoint = open_checkpoint()
     simulation = Simulation(
         spares=0,

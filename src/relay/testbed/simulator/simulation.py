@@ -175,9 +175,9 @@ class Simulation:
             self._member(name, site, "worker"), fingerprint="weights=other" if mismatched else FINGERPRINT
         )
         constraints = self.constraints(self) if self.constraints else timeless_constraints(self.checkpoint)
-        occupant = StageRunner(load_layers, self.speculation, me.layer_cost, constraints)
+        runner = StageRunner(load_layers, self.speculation, me.layer_cost, constraints)
         worker = self.workers[name] = Worker(
-            self.etcd, me, self.checkpoint.config, occupant, self.suspect_after_s
+            self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s
         )
         worker.on_unfit = partial(self._exit_and_return, name)
         delays_s = {other: self.network.delay_s(site, other) for other in self.profile.sites}

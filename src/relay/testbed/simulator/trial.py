@@ -16,8 +16,8 @@ from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.faults import FAULTS, heal
 from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
+from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
 from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.tips import TippedDrafter, Tips
 from relay.testbed.simulator.world import SimulationError
 from relay.worker.loading import Loaded
 
@@ -45,7 +45,9 @@ class Trial:
         self._on_toy = seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
         self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint()
         self._jobs = Jobs(self._rng, self._checkpoint)
-        self._tips = Tips(self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85]))
+        self._answers = Answers(
+            self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])
+        )
         self._expected: dict[Stream, list[int]] = {}
         self.sim = self._cluster(seed)
 
@@ -90,7 +92,7 @@ class Trial:
             profile=profile,
             speculation=Speculation.parse(speculation),
             checkpoint=self._checkpoint,
-            after_loading=self._tip_off
+            after_loading=self._with_oracle_drafter
             if rng.random() < 0.8 and not self._on_toy
             else lambda _layers, loaded: loaded,
             capacity_pages=rng.choice([32, 80, 1024]),
@@ -102,16 +104,16 @@ class Trial:
         )
         return sim
 
-    def _tip_off(self, layers: range, loaded: Loaded) -> Loaded:
+    def _with_oracle_drafter(self, layers: range, loaded: Loaded) -> Loaded:
         first, last = layers.start == 0, layers.stop == self._checkpoint.config.layers
-        return Loaded(loaded.layers, TippedDrafter(self._tips) if first and not last else None)
+        return Loaded(loaded.layers, OracleDrafter(self._answers) if first and not last else None)
 
     def _say(self, what: str) -> None:
         self._tell(f"{self.sim.clock.now_s:8.3f} s  {what}")
 
     def _submit(self, after_s: float = 0) -> Stream:
         job, output = self._jobs.draw()
-        self._tips.answers[job.sampling.seed] = (*job.prompt, *output)
+        self._answers.by_seed[job.sampling.seed] = (*job.prompt, *output)
         stream = self.sim.submit_job(job, after_s)
         self._expected[stream] = output
         return stream
@@ -136,12 +138,12 @@ class Trial:
 
     def _provoke_rejects(self) -> None:
         sim = self.sim
-        sim.network.mischief.chance = 0.1
+        sim.network.message_faults.chance = 0.1
         if sim.speculation.mode != "off":
             self._provoke("reject", lambda seen: seen.rejects, self._submit)
         if sim.stages > 1:  # In a ring of one, no window crosses a link.
             self._provoke("stale window", lambda seen: seen.fenced_windows, self._submit)
-        sim.network.mischief.chance = self._rng.choice([0, 0.01, 0.1])
+        sim.network.message_faults.chance = self._rng.choice([0, 0.01, 0.1])
 
     def _provoke_recovery(self) -> None:
         sim = self.sim

@@ -14,7 +14,7 @@ from relay.testbed.traffic.gateways import ANSWER_S, Gateways
 from relay.transport.tls import Credentials
 
 
-class Cast:
+class Targets:
     def __init__(self, cluster: LocalCluster, gateways: Gateways) -> None:
         self._gateways = gateways
         self._members = {node.name: node.url for node in cluster.nodes() if node.kind == "etcd"}

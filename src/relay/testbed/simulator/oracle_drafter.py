@@ -15,9 +15,9 @@ from relay.speculation.interface import CHOICES, Choices, Hints
 SHARE = 0.25  # Of a layer, for any of their work.
 
 
-class Tips:
+class Answers:
     def __init__(self, rng: Random, vocabulary: int, hit_rate: float) -> None:
-        self.answers: dict[int, Sequence[int]] = {}  # Prompt and output, by the sampling's seed.
+        self.by_seed: dict[int, Sequence[int]] = {}  # Prompt and output, by the sampling's seed.
         self._rng, self._vocabulary = rng, vocabulary
         self._chances = [hit_rate * (1 - hit_rate) ** rank for rank in range(CHOICES)]
 
@@ -26,7 +26,7 @@ class Tips:
         return Choices(tokens, np.tile(np.array(self._chances, np.float32), (len(draws), 1)))
 
     def _drafts(self, draw: Draw) -> list[int]:
-        answer = self.answers[draw.sampling.seed]
+        answer = self.by_seed[draw.sampling.seed]
         right = answer[min(draw.position, len(answer) - 1)]
         drafts = [
             (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CHOICES)
@@ -36,12 +36,12 @@ class Tips:
         return drafts[:CHOICES]
 
 
-class TippedDrafter:
+class OracleDrafter:
     description = "an oracle"
     note_share = draft_share = SHARE
 
-    def __init__(self, tips: Tips) -> None:
-        self._tips = tips
+    def __init__(self, answers: Answers) -> None:
+        self._answers = answers
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         """It needs no memory."""
@@ -53,4 +53,4 @@ class TippedDrafter:
         assert len(sequences) == len(slots)
 
     def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        return self._tips.choices(draws)
+        return self._answers.choices(draws)

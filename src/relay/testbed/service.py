@@ -18,7 +18,7 @@ MAX_BACKOFF_S = 8.0
 STEADY_AFTER_S = 10.0  # A process that lived this long was not failing to start.
 
 
-class Keeper:
+class Service:
     def __init__(self, node: NodeState, log: Path, start: Callable[[], Process]) -> None:
         self.node = node
         self.log = log

@@ -19,7 +19,7 @@ class Fit(Enum):
 
 
 @dataclass(slots=True, eq=False)
-class Track:
+class SequenceState:
     handle: int
     limit_slots: int
     epoch: int

@@ -19,10 +19,10 @@ class Stage:
         self.gaps: list[Gap] = []
 
     def runs(self, window: Window) -> bool:
-        if (track := self.cache.admit(window, self.gaps)) is None:
+        if (state := self.cache.admit(window, self.gaps)) is None:
             return False
         rows = StepRows()
-        rows.add(track, window)
+        rows.add(state, window)
         self.cache.run(rows, self.cache.layers.embed(list(window.tokens)))
         return True
 
@@ -51,7 +51,7 @@ def test_an_older_epoch_is_fenced_even_where_it_would_fit(stage):
 
 def test_a_rollback_fences_the_rows_queued_ahead_of_it(stage):
     rollback = Window(7, epoch=2, start=4, tokens=(9,), given=5, rollback=())
-    stage.cache.tracks[7].raise_fence(rollback)
+    stage.cache.sequences[7].raise_fence(rollback)
     assert not stage.runs(DRAFTS)
     assert stage.runs(rollback)
     assert stage.cache.fenced_rows == 3

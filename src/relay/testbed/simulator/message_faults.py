@@ -18,7 +18,7 @@ class Fate(NamedTuple):
     held_s: float = 0  # For so long it holds up those behind it, and they all arrive together.
 
 
-class Mischief:
+class MessageFaults:
     def __init__(self, rng: Random) -> None:
         self.chance = 0.0  # That a batch or its verdicts are tampered with.
         self._rng = rng
