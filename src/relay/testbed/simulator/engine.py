@@ -26,7 +26,7 @@ class Engine:
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
         self._stalls += 1
-        self._stalled_until_s = self._clock.now_s + duration_s
+        self._stalled_until_s = max(self._stalled_until_s, self._clock.now_s + duration_s)
 
     @property
     def task(self) -> Task | None:

@@ -67,10 +67,12 @@ class Trial:
         if any(gateway.dispatcher.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
         sim.run_until(lambda: sim.is_whole, "every ring to be whole", SETTLING_S)
-        sim.run_until(
-            lambda: not any(w.used_pages for w in sim.workers.values()), "every page to be free", FREEING_S
-        )
+        sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
         return self._sightings()
+
+    def _pages_are_free(self) -> bool:
+        """A hung worker frees its pages by exiting, which may be only now."""
+        return not any(worker.used_pages for worker in self.sim.workers.values() if worker.process.alive)
 
     def _cluster(self, seed: int) -> Simulation:
         rng = self._rng
