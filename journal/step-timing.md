@@ -70,3 +70,14 @@ drafts give way; discounts for depth, for lateness, and for unlikely choices; an
 put 0.01 of hit rate at 1.7%, from misses mended at random. A real drafter's losses fall on the streams that do not loop, and those set the median.
 
 **What would pass 3.** The old hit rate at the new cost; or half the streams on a ring, as with `--standby`. Both together come to about 3.9.
+
+## A floor that broke on a real model
+
+Undistilled Gemma 3 270M, with 8 streams on a busy machine, gave 1.34 times off, but its slowest stream only 0.91. The price had missed two things.
+
+- **A draft can cost the last stage far more than a prompt's row.** Each row that it samples at pays for an output matrix of 262,000 tokens: 1.1 ms, where the fit over
+  all rows said 0.12. The last stage now reports what a draft costs it, counting those that it skips.
+- **On a quiet ring a row still delays its own batch**, at every stage. The formula assumed that steps run back to back. That is so with a drafter, but
+  n-gram drafts all leave with their root. The price is now at least that delay's cost. It changes nothing for the toy, with one stream or 300.
+
+The next run gave 1.63, and 1.43 for the slowest stream. That is weak evidence: the machine was busier still, and in both runs the ring was once wrongly taken for a limping one and re-formed.
