@@ -5,7 +5,8 @@ The first stage was 97% busy and the others under two thirds, the draft tree gre
 
 **The conclusion.** Scheduling has about 2% left to give. We built five ideas for it, and none gained more than 3%, even with drafts that were too good to be true.
 The ring is bound by rows and by the drafter's hit rate: 0.01 of hit rate is worth 2.6%, and 0.1 of a layer of the drafter's cost 1.9%.
-We kept three small changes to the price, and compression for thin links. The figures with real processes are in [benchmarks](../docs/benchmarks.md).
+We kept three small changes to the price, and compression for thin links. **With real processes the aim was missed:** [2.73 times off, against 2.71 before](../docs/benchmarks.md).
+The cheaper drafter's 4% in virtual time did not show. In one traced run on an overloaded machine, a hop took about 2 ms longer in datagrams than on TCP, and the median was 4% lower.
 
 All figures here are the median over off, in virtual time (`python -m experiments.traced.sweep`), on workloads made for tuning. Each is one
 deterministic run, and differences under 0.02 are noise. Tables differ in their drafter, so compare within one.
