@@ -43,8 +43,11 @@ of a keyed hash of its public key. In return a machine can be removed while etcd
 We first let any gateway admit machines from its own copy, reasoning that merging loses nothing. The independent audit broke that:
 revoke a token on two gateways, switch one off, bring the other back on an old disk, and the token admits a machine for good. Nothing
 was lost, but it had not been *heard* yet. Now each admission first exchanges rosters, and goes ahead only on the word of all gateways,
-or of a majority that have each heard from all since they last started. A gateway on an old disk still takes the API keys that it had
-then, until it hears from one that knows better.
+or of a majority that have each heard from all since they last started. API keys had the same hole, so a gateway's process now
+starts only after one exchange of rosters. We wait for one gateway and not for all, or one dead machine would keep every restarted API
+closed. The price is that two old disks can still agree on a deleted key, until either hears from a third. Our first test
+showed nothing on the old code: a gateway does not listen until it reaches etcd, which hid most of the hole. With an operator's own etcd
+nothing hides it, so the test uses that.
 
 ## Under faults
 

@@ -8,7 +8,9 @@ from typing import Any
 import httpx
 import psutil
 
+from relay.testbed.etcd import running_etcd
 from relay.testbed.machines import Machine, Machines
+from relay.transport.tls import Credentials
 from tests.gateway.readings import Reading, connect, reference
 
 
@@ -92,3 +94,48 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         with connect(third.url) as http:
             assert Reading(http, max_tokens=40).until().tokens == reference(40)
         assert lost in third.folder.roster.removed
+
+
+def status_for(machine: Machine, key: str) -> int | None:
+    """None while nothing listens."""
+    try:
+        return httpx.get(f"{machine.url}/v1/models", headers={"x-api-key": key}, trust_env=False).status_code
+    except httpx.TransportError:
+        return None
+
+
+def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
+    tmp_path: Path, credentials: Credentials
+) -> None:
+    """With an operator's own etcd, since then a gateway can serve while every other is down."""
+    with running_etcd(tmp_path, credentials) as etcd, closing(Machines(tmp_path)) as machines:
+        outside = [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
+        first = machines.serve("toy", "--stages=1", "--rings=1", "--site=a", "--host=0.0.0.0", *outside)
+        token = first.token("--gateway")
+        first.folder.api_keys.write_text("deleted alice\n")
+        machines.wait_until(lambda: first.folder.roster.api_keys.text == "deleted alice\n")
+        second = machines.join("b", token, "--gateway", "--site=b", "--host=0.0.0.0")
+        machines.wait_until(lambda: second.is_serving() and status_for(second, "deleted") == 200)
+        shutil.copytree(second.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
+        first.folder.api_keys.write_text("kept bob\n")
+        machines.wait_until(lambda: status_for(second, "deleted") == 401)
+
+        # Both lose power, and the second is back first, with nobody to tell it that its disk is old.
+        power_off(machines, first)
+        power_off(machines, second)
+        shutil.rmtree(second.folder.path)
+        (tmp_path / "old").rename(second.folder.path)
+        shutil.rmtree(second.folder.logs)
+        second.folder.logs.mkdir()
+        machines.reboot(second)
+        machines.wait_until(lambda: second.has_said("API stays closed") or status_for(second, "deleted"))
+        assert status_for(second, "deleted") is None
+        machines.wait_until((second.folder.logs / "worker.log").exists)
+        assert not (second.folder.logs / "gateway.log").exists()
+
+        def is_back() -> bool:
+            assert status_for(second, "deleted") in (None, 401)
+            return first.is_serving() and second.is_serving() and status_for(second, "kept") == 200
+
+        machines.reboot(first)
+        machines.wait_until(is_back)

@@ -62,14 +62,17 @@ class Agent:
             self._holdings.changed.clear()
             replica = self._holdings.replica
             kept = [self._worker.keep(machine.worker_command(replica), narrator.on_worker_event)]
-            if machine.api:
-                command = machine.gateway_command(replica, machine.api)
-                kept.append(self._gateway.keep(command, narrator.on_gateway_event))
+            if machine.api and self._duties:
+                kept.append(self._keep_gateway(self._duties, machine.gateway_command(replica, machine.api)))
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in kept]
                 await self._holdings.changed.wait()
                 for task in tasks:
                     task.cancel()
+
+    async def _keep_gateway(self, duties: GatewayDuties, command: list[str]) -> None:
+        await duties.catch_up_on_keys()
+        await self._gateway.keep(command, self._narrator.on_gateway_event)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()

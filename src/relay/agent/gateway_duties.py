@@ -26,6 +26,10 @@ from relay.terminal import Terminal
 from relay.transport.tcp import split_address
 
 TWO_GATEWAYS = "With two gateways, mending a ring needs both. With a third, any one may be lost."
+KEYS_MAY_BE_OLD = (
+    "The API stays closed until another gateway answers, since the keys on this disk may be old. "
+    "Start one; or, if all are gone for good, run `relay remove NODE` here for each."
+)
 
 Chore = Coroutine[None, None, None]
 
@@ -84,6 +88,14 @@ class GatewayDuties:
             folder.registrar.keep_fresh(),
             *([member.run(is_new=is_new)] if member else []),
         ]
+
+    async def catch_up_on_keys(self) -> None:
+        """An old disk may hold a key that has since been deleted. Returns once a peer's edits are on ours."""
+        takes_shared_keys = self._api.options.api_keys == self._folder.api_keys
+        if takes_shared_keys and self.gossiper.others and not self.gossiper.has_compared.is_set():
+            self._terminal.say(KEYS_MAY_BE_OLD)
+            await self.gossiper.has_compared.wait()
+            self._terminal.say("Opening the API")
 
     def _announce(self) -> int:
         """Returns the registrar's port: last time's if it is free, since tokens and machines know it."""

@@ -37,6 +37,7 @@ class Gossiper:
         self.has_quorum = False
         # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
         self._is_caught_up = name not in self.roster.gateways
+        self.has_compared = asyncio.Event()  # With one other gateway since we started, or there is none.
         self._holdings = holdings
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
@@ -91,6 +92,8 @@ class Gossiper:
         async with asyncio.TaskGroup() as group:
             while True:
                 self._is_caught_up |= self._heard.keys() >= set(self.others)
+                if not self.others:
+                    self.has_compared.set()
                 for address in self.others:
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))
@@ -101,3 +104,4 @@ class Gossiper:
             theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, self.gossip)
             self.merge(theirs.roster)
             self._heard[address] = Heard(theirs, time.monotonic())
+            self.has_compared.set()
