@@ -32,7 +32,7 @@ saved outputs let each stage evict on its own (see [the prefix cache](prefix-cac
 
 **What each costs when nothing fails.** Replay: 512 bytes a row, which is half as much again as the toy's
 two layers of keys and values, and no modelled time. A standby: a second machine for each stage, and 100 to 140
-Mbit/s inside the city. Its effect on speed is in [benchmarks](../docs/benchmarks.md), and real processes' gaps in [promises](../docs/promises.md).
+Mbit/s inside the city. Its effect on speed is in [benchmarks](../docs/benchmarks.md), and real processes' gaps in `docs/promises.md` at `9fe4d89`.
 
 **What went wrong on the way.**
 - After a failover every stage sent its whole cache to its standby at once. The link overflowed, was dropped,

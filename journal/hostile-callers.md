@@ -59,46 +59,44 @@ been garbage that only a full collection freed, reply and all. With the cycles b
 
 ## Results
 
-`relay attack --seconds 10 --parallel 2`, on four cities. **These are from one run on a busy machine** (32 cores, at a load of
-45 to 100), so the times guide and no more. The first four columns are the bystander's: its exact requests, its median
-speed, and its worst gap and first token. Lag is the gateway's event loop's. The attacker's statuses are counted; a
-blank means that its requests were still running.
+`relay attack --seconds 10 --parallel 2`, on four cities, at `76b8b3c`: one run, on 32 cores at a load of about 10, nearly all its own.
+The first four columns are the bystander's: its exact requests, its median speed, and its worst gap and first token. Lag is the
+gateway's event loop's. The attacker's statuses are counted; a blank means that its requests were still running.
 
 ```
 attack                exact  tokens/s  gap s  first s  gateway MB  p99 lag ms  the attacker got
-none                  20/20      19.8   0.30     0.41         337          50
-stop-strings          20/20       6.6   0.51     0.67         336         100  200:1
-whole-logprobs        20/20       6.2   1.19     1.23         346         200    FAILED
-unread-logprobs       20/20       6.0   0.69     1.55         371         200  200:4
-endless-headers       20/20      19.8   0.37     0.54         336          50  431:2143
-half-headers          20/20      17.8   0.40     0.74         358         100  closed:32951
-tiny-chunks           20/20      17.9   0.37     0.83         337         200  413:889
-cache-hog             20/20      16.1   0.33     0.42         337          20
-many-streams          20/20       6.8   0.45     0.99         337         100  429:16
-pipelined-hang-ups    20/20      13.7   0.39     0.52         337          50
-unfinished-uploads    20/20      19.8   0.32     0.50         438         100  429:12862
-long-prompts          20/20      21.5   0.28     0.38         384          20  400:157 429:2
-unread-tokens         20/20      21.8   0.28     0.43         342          20  200:80
-submit-flood          20/20       7.7   0.68     0.74         337          20  200:8 429:401
-fresh-prompts         20/20       5.6   0.57     0.71         362          20  200:21 429:388
-long-resumes          20/20      19.4   0.29     0.41         337          10
-many-messages         20/20      21.6   0.30     0.40         364          20  400:16
-template-kwargs       20/20      20.6   0.28     0.39         404          10  200:5
-costly-schemas        20/20      12.8   0.35     0.48         337          10  200:39 400:235
-costly-grammars       20/20      17.8   0.39     0.49         337          10
-many-tools            20/20       6.6   0.65     0.82         338          20  200:13 400:51
-tiny-requests         20/20      18.1   0.35     0.49         337         100  200:3367
-metrics-flood         20/20      21.8   0.27     0.40         337          20  200:2285
+none                  20/20      22.4   0.26     0.34         338           2
+stop-strings          20/20       7.2   0.31     0.41         338          10  200:1
+whole-logprobs        20/20       7.8   0.35     0.42         358          20  413:2
+unread-logprobs       20/20      14.7   0.31     0.40         372          20  200:4
+endless-headers       20/20      23.6   0.25     0.34         338           2  431:3035
+half-headers          20/20      23.3   0.30     0.41         359          50  closed:80561
+tiny-chunks           20/20      21.3   0.29     0.48         338         100  413:1593
+cache-hog             20/20      19.4   0.26     0.41         338           5
+many-streams          20/20       9.0   0.45     0.48         338          20  429:16
+pipelined-hang-ups    20/20      15.9   0.27     0.34         338          10
+unfinished-uploads    20/20      22.1   0.26     0.42         434          50  429:21177
+long-prompts          20/20      22.9   0.26     0.34         376           5  400:224 429:4
+unread-tokens         20/20      23.2   0.26     0.34         340           5  200:106
+submit-flood          20/20       6.0   0.44     0.50         338          10  200:2 429:755
+fresh-prompts         20/20       5.4   0.64     0.76         363          10  200:25 429:1958
+long-resumes          20/20      22.9   0.26     0.35         338           5
+many-messages         20/20      21.7   0.26     0.34         364           5  400:24
+template-kwargs       20/20      22.3   0.26     0.34         406           5  200:6
+costly-schemas        20/20      16.2   0.27     0.37         338           2  200:46 400:257
+costly-grammars       20/20      19.2   0.40     0.46         338           5
+many-tools            20/20       6.6   0.54     0.63         338           2  200:18 400:57
+tiny-requests         20/20      16.9   0.53     0.55         338         100  200:7576
+metrics-flood         20/20      23.2   0.26     0.35         338          10  200:3694
 ```
 
-The bystander was exact and never refused in every run since preemption arrived. `whole-logprobs` broke the limit of 1 s at a load of 100; it
-had a gap of 0.53 s in the run before. `fresh-prompts` and `costly-grammars` have also broken it on the busy machine, at up to
-1.75 s and 1.18 s. The first of those is not the gateway's doing: under a backlog of prompts the ring takes large steps, and a trip
-grows from 0.2 s to 0.7.
+The bystander was exact and never refused, here and in every run since preemption arrived. On an overloaded machine (a load of 45 to 100)
+three attacks have broken the limit of 1 s: `whole-logprobs` with a gap of 1.19 s, `costly-grammars` with 1.18 and `fresh-prompts` with 1.75.
+The last is not the gateway's doing: under a backlog of prompts the ring takes large steps, and a trip grows from 0.2 s to 0.7.
 
 **The bystander is protected from stalls, but it is slowed.** Beside an attack that keeps the ring busy it falls to
-about the speed of speculation off. Drafts go to whichever streams are likeliest to gain, with no share for each
-tenant, and output that is forced to be all a's always wins.
+about the speed of speculation off. The draft budget favours slow streams, but has no share for each
+tenant, and output that is forced to be all a's still wins.
 
 ## What is left
 

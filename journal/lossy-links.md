@@ -16,18 +16,24 @@ before the last two changes to congestion control. The plot's TCP lines are earl
 | 0.1% | 13.40 / 5.00 | 10.34 / 4.86 | 2,440 / 1,110 | 0.63 / 0.56 | 4% | 1 |
 | 1% | 13.89 / 5.03 | 10.65 / 4.91 | 2,532 / 1,114 | 0.59 / 0.56 | 8% | 0 |
 
-**The full table on a quiet machine is still owed.** It is `relay bench --packets --repeats 3`, with a `--profile` such as
-`harbourline,loss_percent=1,loss_burst=4` for each row. We ran nine clusters side by side on 32 cores to save time. The load passed 150, probably from the
-kernels' spinning threads, and every arm fell to between a third and two thirds of its speed. Run two at a time. What those runs do show is that
-no loss, 0.1%, 1%, 1% in fours, 5% and 10 ms of jitter were all exact, with no stage replaced, in two runs each with speculation and one without.
-Rows that ran at the same moment were within 7% of each other.
+On one machine of 32 cores at `76b8b3c`, with real packets between network namespaces: `relay bench --packets --threads 3 --parallel 2`, and a `--profile` such as
+`harbourline,loss_percent=1,loss_burst=4` for each row. **One run each**, all exact, and no stage replaced. The runs with speculation had the machine to
+themselves (a load of 6); those without ran three at a time beside two other clusters (about 20).
 
-The other rows, on one **busy** machine (load 40 to 55 on 32 cores), by `relay bench --packets --threads 3 --parallel 2`. One run each, all exact:
+| loss | median, on / off | slowest 1% | total | first token p99, s | parity |
+|---|---|---|---|---|---|
+| none | 14.34 / 5.10 | 10.90 / 4.97 | 2,572 / 1,126 | 0.59 / 0.56 | 1% |
+| 0.1% | 14.32 / 5.10 | 11.00 / 4.97 | 2,567 / 1,125 | 0.58 / 0.58 | 4% |
+| 1% | 14.50 / 5.09 | 11.09 / 4.96 | 2,598 / 1,123 | 0.60 / 0.55 | 9% |
+| 1%, in fours | 14.47 / 5.10 | 11.05 / 4.96 | 2,584 / 1,125 | 0.59 / 0.57 | 21% |
+| 5% | 14.38 / 5.11 | 10.96 / 4.96 | 2,564 / 1,126 | 0.59 / 0.57 | 21% |
+| none, with 10 ms of jitter | 13.13 / 4.42 | 10.22 / 4.33 | 2,387 / 994 | 0.60 / 0.58 | 1% |
 
-| | no loss | 1%, in fours | 5% | 10 ms of jitter |
-|---|---|---|---|---|
-| median, tokens a second | 12.71 | 12.65 | 12.95 | 11.88 |
-| first token p99, s | 0.73 | 0.82 | 0.59 | 0.65 |
+On `thin` (`--profile thin --repeats 5 --parallel 5 --threads 2`, at a load of 22 to 33), the first token's p99 was 11.0, 10.0, 11.9, 10.5 and 12.4 s with
+speculation, and 15.3, 13.7, 13.0, 10.4 and 13.7 s without: at worst 1.01 times. Both are long, because the prompts alone overfill that link. The median
+was 9.2 to 9.7 tokens a second against 4.2 to 4.4. No stage was replaced, but in seven of the ten runs the gateway took the full link for a limping ring for a while.
+
+Our first try at this table ran nine clusters side by side to save time. The load passed 150, from the kernels' spinning threads, and the figures meant nothing.
 
 The same datagrams with no parity (`experiments/transports/no_parity/`) lost too. On a full ring on a badly overloaded machine they gave 6.4 and 5.2 tokens a
 second at 0.1% and 1%, and `--tcp-only` 7.6 and 4.3. Those say little, as the load differed between them; the one-hop figures below are the better evidence.

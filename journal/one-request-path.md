@@ -56,13 +56,13 @@ rule now has no negation. Its price is that a value has no `<` within its `minLe
 
 An agent sends its whole history again each turn, so the prefix cache decides how it feels. `python -m experiments.next_turn`
 adds 212 tokens to a conversation of 7,800, on the toy and four cities. These are medians of five conversations, with the
-worst in brackets, in one run **on a busy machine**. A trip took 0.21 s, and the target is two trips plus the new tokens' cost.
+worst in brackets, in one run at `76b8b3c`, beside other clusters (a load of about 25 on 32 cores). A trip took 0.20 s, and the target is two trips plus the new tokens' cost.
 
 | first token, s | next turn | target | the same prompt, uncached |
 |---|---|---|---|
-| chat | 0.32 (0.40) | 0.46 | 0.96 |
-| Responses | 0.28 (0.31) | 0.46 | 0.85 |
-| Messages | 0.29 (0.36) | 0.46 | 0.89 |
+| chat | 0.25 (0.26) | 0.43 | 0.75 |
+| Responses | 0.25 (0.25) | 0.43 | 0.75 |
+| Messages | 0.25 (0.25) | 0.42 | 0.74 |
 
 The first turn was a chat each time, so this also shows that the dialects share a cache.
 

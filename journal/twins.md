@@ -62,7 +62,10 @@ Its random runs now include stutters, delay, loss, flapping links and cut-off ci
 
 `python -m experiments.twins DRILL --threads 1`, with `steady` held at 300 streams, one run of each. Faults of cities and of all links were on real packets. The machine had 32
 cores and nothing else to do, but **ran three such clusters at once**, at a load of 22 to 27. They were short of processor: 8 to 10 tokens a second, against 14 in virtual time.
-All 7,978 requests were complete and exact. These runs came before the last row of the table above, and were not repeated after it.
+All 7,978 requests were complete and exact. These runs came before the last row of the table above.
+
+Six were repeated after it, at `76b8b3c` (`--threads 2`, one cluster, beside lighter work that took the load to 33). **All were under a second:** killed (0, 2) 0.83 and 0.70 s;
+paused (1, 3) 0.77 and 0.86; cut off (0, 2) 0.87 and 0.85. All 1,700 requests were complete and exact. The rest were not repeated.
 
 | fault (stages) | longest gap, s | target | |
 |---|---|---|---|
