@@ -3,7 +3,8 @@
     python -m experiments.large_models.compare MODEL.gguf LLAMA_CPP/build/bin/llama-server
 
 Each run starts a fresh server. `--llama` may be repeated with other settings: each case is then judged
-against whichever was best at it. Relay's outputs are compared with the reference. See `speed` for the cases.
+against whichever was best at it. Relay's outputs are compared with the reference, or with `--record` are kept
+for `speed --check`. See `speed` for the cases.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from typing import NamedTuple
 import httpx
 import psutil
 
-from experiments.large_models.speed import CASES, Result, count_exact, measure
+from experiments.large_models.speed import CASES, Result, count_exact, measure, record
 from relay.processes import LOOPBACK, RELAY, Ports, ProcessGroup, last_line, wait_until
 
 START_TIMEOUT_S = 900
@@ -58,13 +59,12 @@ def run_server(command: list[str], cores: list[int], cases: list[str], log: Path
         return Run(start_s, resident_gb(server.pid), results)
 
 
-def report(runs: dict[str, list[Run]], cases: list[str]) -> None:
-    for name, each in runs.items():
-        print(name)
-        print("  start, s:", *(f"{run.start_s:.1f}" for run in each), end="; ")
-        print("resident, GB:", *(f"{run.resident_gb:.2f}" for run in each))
-        for case in cases:
-            print(f"  {case}:", *(f"{run.results[case].tokens_per_s:.1f}" for run in each))
+def describe(run: Run) -> str:
+    speeds = ", ".join(f"{case} {result.tokens_per_s:.1f}" for case, result in run.results.items())
+    return f"start {run.start_s:.1f} s, resident {run.resident_gb:.2f} GB; tokens/s: {speeds}"
+
+
+def print_ratios(runs: dict[str, list[Run]], cases: list[str]) -> None:
     for case in cases:
         ours, *theirs = (
             statistics.median(run.results[case].tokens_per_s for run in each) for each in runs.values()
@@ -78,10 +78,10 @@ def main() -> None:
     parser.add_argument("llama_server")
     parser.add_argument("--llama", action="append", help="As in --llama='--no-repack --flash-attn off'.")
     parser.add_argument("--cases", nargs="+", default=CASES)
-    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--cores", nargs="+", type=int, default=sorted(os.sched_getaffinity(0))[-8:])
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--record", type=Path, help="Append each of Relay's requests and its tokens.")
     chosen = parser.parse_args()
-    cores = sorted(os.sched_getaffinity(0))[-chosen.cores :]
     with tempfile.TemporaryDirectory() as folder:
         relay = [*RELAY, "serve", str(chosen.model), "--speculation", "off", "--state-dir", folder]
         llama = [chosen.llama_server, "--model", str(chosen.model), *shlex.split(LLAMA_SETTINGS)]
@@ -90,10 +90,14 @@ def main() -> None:
         runs: dict[str, list[Run]] = {name: [] for name in commands}
         for _ in range(chosen.repeats):
             for name, command in commands.items():
-                runs[name].append(run_server(command, cores, chosen.cases, Path(folder, "server.log")))
-    report(runs, chosen.cases)
+                runs[name].append(run_server(command, chosen.cores, chosen.cases, Path(folder, "server.log")))
+                print(f"{name}: {describe(runs[name][-1])}", flush=True)
+    print_ratios(runs, chosen.cases)
     answered = [each for run in runs["Relay"] for result in run.results.values() for each in result.answered]
-    print(f"{count_exact(chosen.model, answered)} of Relay's {len(answered)} outputs are exact")
+    if chosen.record:
+        record(chosen.record, answered)
+    else:
+        print(f"{count_exact(chosen.model, answered)} of Relay's {len(answered)} outputs are exact")
 
 
 if __name__ == "__main__":

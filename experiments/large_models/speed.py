@@ -72,6 +72,11 @@ def measure(url: str, cases: list[str], seed: int) -> dict[str, Result]:
     return {case: asyncio.run(run_case(url, case, seed)) for case in cases}
 
 
+def record(path: Path, answered: list[Request]) -> None:
+    with path.open("a") as file:
+        file.writelines(f"{json.dumps(request)}\n" for request in answered)
+
+
 def count_exact(model: Path, answered: list[Request]) -> int:
     """How many got the tokens of the unsplit reference. Equal requests are decoded once."""
     distinct = {request["seed"]: request for request in answered}
@@ -96,8 +101,7 @@ def main() -> None:
     for case, result in measure(chosen.url, chosen.cases, chosen.seed).items():
         print(f"{case}: {result.tokens_per_s:.1f} tokens/s")
         if chosen.record:
-            with chosen.record.open("a") as record:
-                record.writelines(f"{json.dumps(request)}\n" for request in result.answered)
+            record(chosen.record, result.answered)
 
 
 if __name__ == "__main__":
