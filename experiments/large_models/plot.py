@@ -13,9 +13,7 @@ from matplotlib.figure import Figure
 DOCS = Path(__file__).parents[2] / "docs"
 TABLE_HEADING = "| tokens a second |"
 CASES = ("1 stream", "8 streams", "32 streams", "prompt\nof 512", "prompt\nof 4,096")
-CAPTION = (
-    "Q4_K_M with random weights, eight cores, over HTTP, no speculation. Bars are medians; dots are runs."
-)
+CAPTION = "Random Q4_K_M weights, eight AVX2 cores, HTTP, no speculation. Bars are medians; dots are runs."
 BAR_WIDTH = 0.4
 
 Runs = list[list[float]]  # For each case, the tokens a second of each run.
@@ -44,23 +42,23 @@ def draw_model(axes: Axes, model: str, servers: dict[str, Runs]) -> None:
     settings = [runs for server, runs in servers.items() if server != "Relay"]
     theirs = [max(choices, key=median) for choices in zip(*settings, strict=True)]
     draw_bars(axes, ours, -BAR_WIDTH / 2, "Relay", "C0")
-    draw_bars(axes, theirs, BAR_WIDTH / 2, "llama.cpp, at its best setting for the case", "0.65")
+    draw_bars(axes, theirs, BAR_WIDTH / 2, "llama.cpp, at its better setting for the case", "0.65")
     for case, (our, their) in enumerate(zip(ours, theirs, strict=True)):
         ratio, top = f"{median(our) / median(their):.2f}\N{MULTIPLICATION SIGN}", (case, max(our + their))
         axes.annotate(ratio, top, (0, 5), textcoords="offset points", ha="center", fontweight="bold")
     axes.set_xticks(range(len(CASES)), CASES)
     axes.set(title=model, ylabel="tokens a second")
-    axes.margins(y=0.12)
+    axes.margins(y=0.25)
     axes.spines[["top", "right"]].set_visible(False)
 
 
 def main() -> None:
     table = read_table((DOCS / "models.md").read_text())
-    figure = Figure(figsize=(11, 7), layout="constrained")
+    figure = Figure(figsize=(11, 4.5), layout="constrained")
     figure.suptitle("Relay beside llama.cpp on one machine", fontweight="bold")
     figure.supxlabel(CAPTION, fontsize="small", color="0.35")
     for place, (model, servers) in enumerate(table.items(), 1):
-        draw_model(figure.add_subplot(2, 2, place), model, servers)
+        draw_model(figure.add_subplot(1, len(table), place), model, servers)
     figure.axes[0].legend(loc="upper left", frameon=False, fontsize="small")
     figure.savefig(DOCS / "plots" / "beside-llama-cpp.png", dpi=120)
 
