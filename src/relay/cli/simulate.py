@@ -15,6 +15,9 @@ def simulate(
         int | None, typer.Option(help="Replay one run of random faults, and tell its story.")
     ] = None,
     seeds: Annotated[str, typer.Option(help="Try every seed from A up to B.", metavar="A:B")] = "0:100",
+    digests: Annotated[
+        bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
+    ] = False,
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
@@ -29,14 +32,15 @@ def simulate(
     elif seed is not None:
         from relay.testbed.simulator.trial import Trial
 
-        typer.echo(Trial(seed, tell=typer.echo).run())
+        trial = Trial(seed, tell=typer.echo)
+        typer.echo(f"{trial.run()}, digest {trial.sim.clock.digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
-        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes)
+        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests)
     else:
         raise UserError(f"--seeds takes two numbers, such as 0:1000, not {seeds!r}")
 
 
-def _try_seeds(seeds: range, processes: int | None) -> None:
+def _try_seeds(seeds: range, processes: int | None, digests: bool) -> None:
     from collections import Counter
 
     from rich.console import Console
@@ -45,10 +49,15 @@ def _try_seeds(seeds: range, processes: int | None) -> None:
     from relay.testbed.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
-    for outcome in track(try_seeds(seeds, processes), "seeds", len(seeds), console=Console(stderr=True)):
+    outcomes = track(try_seeds(seeds, processes), "seeds", len(seeds), console=Console(stderr=True))
+    for seed, outcome in zip(seeds, outcomes, strict=True):
         if isinstance(outcome, str):
             typer.echo(outcome)
-        totals.update({"failed": 1} if isinstance(outcome, str) else {"clean": 1, **outcome._asdict()})
+            totals["failed"] += 1
+            continue
+        totals.update({"clean": 1, **outcome.sightings._asdict()})
+        if digests:
+            typer.echo(f"{seed} {outcome.digest:08x}")
     typer.echo(", ".join(f"{count:,} {name.replace('_', ' ')}" for name, count in totals.items()))
     if totals["failed"]:
         raise typer.Exit(1)

@@ -44,6 +44,7 @@ class Stream:
     def _read(self, record: Record | None) -> None:
         if record:
             fresh = record.tokens[len(self.tokens) :]
+            self._clock.record(f"{fresh} {record.failure}".encode())
             self.tokens += fresh
             self.arrivals_s += [self._clock.now_s] * len(fresh)
             if record.failure:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from relay.control.election import Holder
@@ -89,6 +90,7 @@ class Etcd:
     def _change(self, **changes: Any) -> None:
         revision, view, planner = self.state
         self.state = State(revision + 1, replace(view, **changes), planner)
+        self.process.clock.record(msgpack.encode(self.state))
         if planner and not self.holds(planner):
             self.state = self.state._replace(planner=None)
         for session in self.sessions.values():

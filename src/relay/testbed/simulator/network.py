@@ -88,6 +88,7 @@ class End:
             if frame is None:
                 self.abandon()
             elif self.is_open:
+                self._network.clock.record(self.process.name.encode() + frame)
                 self.on_message(wire.decode(frame))
 
 

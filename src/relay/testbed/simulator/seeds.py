@@ -4,21 +4,28 @@ import multiprocessing
 import traceback
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from typing import NamedTuple
 
 from relay.testbed.simulator.trial import Sightings, Trial
 from relay.worker.warm import warm
 
 
-def try_seed(seed: int) -> Sightings | str:
+class Clean(NamedTuple):
+    sightings: Sightings
+    digest: int  # Of every frame read, change in etcd and token streamed, with their times.
+
+
+def try_seed(seed: int) -> Clean | str:
     """What the run saw, or else why it failed."""
     try:
-        return Trial(seed).run()
+        trial = Trial(seed)
+        return Clean(trial.run(), trial.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
         return f"{type(error).__name__} in {where}: {error}\n  replay: relay simulate --seed {seed}"
 
 
-def try_seeds(seeds: range, processes: int | None) -> Iterator[Sightings | str]:
+def try_seeds(seeds: range, processes: int | None) -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         yield from pool.map(try_seed, seeds)

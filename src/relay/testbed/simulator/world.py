@@ -2,6 +2,8 @@
 
 import heapq
 import itertools
+import struct
+import zlib
 from collections.abc import Callable
 from functools import partial
 
@@ -17,8 +19,12 @@ class SimulationError(Exception):
 class Clock:
     def __init__(self) -> None:
         self.now_s = 0.0
+        self.digest = 0  # Of all that has been recorded, and when.
         self._events: list[tuple[float, int, Action]] = []
         self._order = itertools.count()
+
+    def record(self, event: bytes) -> None:
+        self.digest = zlib.crc32(struct.pack("<d", self.now_s) + event, self.digest)
 
     def at(self, when_s: float, action: Action) -> None:
         heapq.heappush(self._events, (max(when_s, self.now_s), next(self._order), action))
