@@ -13,12 +13,12 @@ drafter, *attempt* for a sequence and *cell* for a KV cache slot. Current result
 
 ## Speculative decoding
 
-- [One budget, and its price](budget.md). One budget for all requests: a draft is sent if its expected gain reaches a price set by the ring's load.
-- [Branching on second choices](branching.md). Draft a tree, not a chain. It was the largest single gain.
+- [One budget, and its price](draft-budget.md). One budget for all requests: a draft is sent if its expected gain reaches a price set by the ring's load.
+- [Branching on second choices](draft-trees.md). Draft a tree, not a chain. It was the largest single gain.
 - [A step in three parts, with one draft tree](one-step.md). A step is decided, run and recorded apart, with one draft tree.
 - [Where the last tenth could come from](step-timing.md). Scheduling has about 2% left to give. The ring is bound by rows and by the hit rate.
 - [An early correction from a middle stage](early-correction.md). A middle stage that corrects the first one early gains at most 2%, so it is not in.
-- [The head's own time](head-time.md). Draft trees live in arrays, and compiled code works on them.
+- [The head's own time](first-stage-cpu.md). Draft trees live in arrays, and compiled code works on them.
 
 ## Drafters
 
@@ -26,9 +26,9 @@ drafter, *attempt* for a sequence and *cell* for a KV cache slot. Current result
 - [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a client of a running cluster.
 - [A draft model that keeps no step with the ring](draft-model.md). A small sibling drafts from a cache of paths that it fills on demand, so it costs nothing while it does not pay.
 - [Drafts with no training: several followers, under the noise](followers.md). With no training, score every token that has followed this one, under the request's noise.
-- [Hindsight](hindsight.md). Correct each draft by the errors made in like places earlier in the request.
-- [The guess heads](guess-heads.md). The first pair of drafters, since replaced: read the first stage's output, and share the sampling noise.
-- [The early head's real time](guess-time.md). The first drafter's pass became a few compiled calls.
+- [Hindsight](residual-correction.md). Correct each draft by the errors made in like places earlier in the request.
+- [The guess heads](first-drafters.md). The first pair of drafters, since replaced: read the first stage's output, and share the sampling noise.
+- [The early head's real time](first-stage-cpu.md). The first drafter's pass became a few compiled calls.
 
 ## Arithmetic and models
 
@@ -47,9 +47,9 @@ drafter, *attempt* for a sequence and *cell* for a KV cache slot. Current result
 - [Twin rings](twins.md). The second machines form a ring that also serves, and a stalled stream races on both.
 - [Whom to blame, and when](blame.md). One rule for outages: the planner sees for itself, and blames nobody until the network has settled.
 - [Wrong tokens and endless stalls that two audits missed](safety.md). Each class of wrong token or endless stall has one guard, where all of its kind must pass.
-- [Getting streams back after a stage is lost](failover.md). Stages keep their rows' outputs, so that after a failover only the new stage recomputes.
+- [Getting streams back after a stage is lost](kv-recovery.md). Stages keep their rows' outputs, so that after a failover only the new stage recomputes.
 - [Noticing that a stage is gone](failure-detection.md). Heartbeats on the ring find a dead stage; leases are only the backstop.
-- [Where the first stream's three seconds go](failover-time.md). Open links before they are needed, since connecting took most of a failover's first seconds.
+- [Where the first stream's three seconds go](warm-links.md). Open links before they are needed, since connecting took most of a failover's first seconds.
 
 ## The cluster
 

@@ -16,10 +16,10 @@ The times are from one run of each on a busy machine. With the real model and dr
 ## What it is
 
 One block of attention, over a sliding window of 256 rows, and one MLP of 128 with a squared ReLU. Then the
-[residual correction](hindsight.md), whose keys now take no matrix. Each token has a code of 24 in a table, and the 464 most frequent have
+[residual correction](residual-correction.md), whose keys now take no matrix. Each token has a code of 24 in a table, and the 464 most frequent have
 a full row and a gate as well. The readout runs in eight bits, and works out the sampling noise only where a cheap bound says that it could matter.
 
-**The last stage's drafter is gone.** On a full ring it was already worth nothing ([budget](budget.md)), and it held a fifth of the weights.
+**The last stage's drafter is gone.** On a full ring it was already worth nothing ([budget](draft-budget.md)), and it held a fifth of the weights.
 So is the feedback that was added to the attention's memory. What feedback is left needs no weights and skips prompts, so only the first
 stage loads a drafter, which is what lets a running ring change it.
 

@@ -22,7 +22,7 @@ of a busy machine. They get the n-gram hint, but no feedback from the tail.
 | after layer 6 | 0.808 | 0.820 | 0.48 |
 
 That table is most of the answer. Even six layers in, a head mends no more misses than the early head's second
-choice does, and [that is already in flight](branching.md).
+choice does, and [that is already in flight](draft-trees.md).
 
 **Measured.** The production ring in virtual time, on a recorded `steady` with the shipped heads, at commit
 7713070; one run each. Median tokens a second:

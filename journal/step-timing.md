@@ -42,7 +42,7 @@ The code of the third, fourth and fifth is in commit `456f01e`.
 5 ms to spare in each step. With the old drafter they had, and we reckoned on 5%. With the cheap one they are 85% busy, and have 2 ms. The drafter cannot move to the second stage either: a
 level would then take 40 ms more. The last stage is still only half busy, and could put prompts after tokens; we reckon that at 1%.
 
-**Settings** are flat, as the [first sweep](budget.md) found. Each of these stayed within 2% of 3.14: the price times 0.7 or 1.4; steps half as long; prompts that wait 0.3 s before
+**Settings** are flat, as the [first sweep](draft-budget.md) found. Each of these stayed within 2% of 3.14: the price times 0.7 or 1.4; steps half as long; prompts that wait 0.3 s before
 drafts give way; discounts for depth, for lateness, and for unlikely choices; and no favour for slow streams.
 
 ## What we kept

@@ -49,7 +49,7 @@ From a worker's word in Brisbane, through the planner in Sydney, to that worker 
 | a follower paused | 0.09 and 0.19 s | 0.09 and 0.20 s |
 | the leader paused just before | 1.48 and 1.49 s | 0.08 and 0.09 s |
 
-That was with etcd's default election time, which we have since [halved](failover-time.md). Only clients' links were delayed. With members really in three cities, each of the two writes also waits for a
+That was with etcd's default election time, which we have since [halved](warm-links.md). Only clients' links were delayed. With members really in three cities, each of the two writes also waits for a
 quorum: 40 ms or more each on `harbourline`.
 
 ## Many nodes at once

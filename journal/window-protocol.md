@@ -16,7 +16,7 @@ window is lost, late or repeated.
 | **Cells: rows are numbered in the order sent, and each says how far back its parent is.** | Chosen. A chain is the case where every cell is its position. A gap is still `start != length`. |
 
 The rollback is an epoch's first window. It says how many cells to keep, and which accepted cells to move
-up into the last of them. We built this before we knew that [branching](branching.md) would pay, because the
+up into the last of them. We built this before we knew that [branching](draft-trees.md) would pay, because the
 early head needed a way to overrule an n-gram without a new epoch. Branching then turned out to be the
 largest single gain we have.
 

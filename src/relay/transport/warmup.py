@@ -2,7 +2,7 @@
 
 Slow start takes about five round trips to pass one batch of prompts. A replaced stage has two new
 links, and without padding the second would begin only when the first had finished.
-See journal/failover-time.md.
+See journal/warm-links.md.
 """
 
 FIRST_QUOTA_BYTES = 12 << 10  # Within TCP's first window.

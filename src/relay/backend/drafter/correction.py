@@ -3,7 +3,7 @@
 Each draft leaves its features, and a key folded from them, in its slot. When the row is verified, the
 feedback brings the model's true final state, and the features give way to their *error*. A later draft
 attends over those keys, and adds the errors that it finds to its own features. So the drafter adapts to each
-request as it goes, though no weight changes (journal/hindsight.md).
+request as it goes, though no weight changes (journal/residual-correction.md).
 
 A slot's *flag* says how far it has come. It starts at zero.
 """

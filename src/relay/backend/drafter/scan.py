@@ -1,8 +1,8 @@
 """The steps of attending over the drafter's memory: score, exponentiate, and mix.
 
 Their time goes on reading, so queries share each read in twos, and values of negligible weight are not read
-at all (journal/guess-time.md). Nothing here need be exact, so sums run in the order of the slots, not of the
-path. Slots count from the first of the pages that are scanned.
+at all (journal/first-stage-cpu.md). Nothing here need be exact, so sums run in the order of the slots, not
+of the path. Slots count from the first of the pages that are scanned.
 """
 
 from typing import NamedTuple

@@ -3,7 +3,7 @@
 The *root* is the row of the last committed token. A row's *survival* is the product of the chances from the
 root down to it. What must always hold: while the tree has a root, slots from `root` to `stop` are exactly
 the rows that the stages were sent, with the same tokens and parents. Chances may be wrong; that may not.
-All of this is compiled: see journal/head-time.md.
+All of this is compiled: see journal/first-stage-cpu.md.
 """
 
 import math

@@ -32,7 +32,7 @@ _row_weight = inline(row_weight)
 
 
 class Rules(NamedTuple):
-    """From the sweeps in journal/budget.md. Passed in, since a kernel fixes constants as it is compiled."""
+    """Tuned in journal/draft-budget.md. Passed in, since a kernel fixes constants as it is compiled."""
 
     max_depth: int = 192
     max_in_window: int = 48

@@ -59,5 +59,5 @@ standby has caught up falls back to replay. Draining a stage with no standby sta
 spare there, and later faults left gaps of 12 to 14 s. Any city's spare would let a healthy ring drift whenever its own was briefly away, and moving the stage back
 costs a failover; neither was built. It now takes one from a city that its ring does not visit, and the same faults gave 1.1 to 2.5 s.
 
-**Idle pages.** With [hindsight](hindsight.md), a head whose prefix cache is full holds 1.7 GB. Keeping 0.36 of the capacity idle rather than 0.45 would make that
+**Idle pages.** With [hindsight](residual-correction.md), a head whose prefix cache is full holds 1.7 GB. Keeping 0.36 of the capacity idle rather than 0.45 would make that
 about 1.4. But a standby holds live streams' pages as idle ones, and 300 streams need about 0.28. The 1.4 and the 0.28 are sums, not measurements; we kept the slack.

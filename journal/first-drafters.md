@@ -14,7 +14,7 @@ busiest stage. We reckoned that half a layer more must buy 0.03 of hit rate.
 - **The early head** is an MLP, gated attention and a wider MLP, read out through the model's own output
   matrix. It takes the n-gram hint as an input and as a learned boost. Its memory is one plane of the cache;
   half of each key comes from the row's *parent*, and the tail's final state is added on later (128 bytes a row).
-- **[Hindsight](hindsight.md)** corrects each guess by the errors of earlier ones in the same request (a second plane, and 128 bytes more).
+- **[Hindsight](residual-correction.md)** corrects each guess by the errors of earlier ones in the same request (a second plane, and 128 bytes more).
 - **The loss** is the chance of drawing the model's token under the same noise, with a little cross-entropy.
 - **The late head** is one MLP on the final state and the token drawn from it.
 - **Chances** come from a network of 3,000 weights, which sees the best six tokens under the request's noise
@@ -47,7 +47,7 @@ We have not run the present recipe from random weights for that long.
 
 ## What was tried
 
-These rounds chose the first pair. Later ones, with optimisers, losses and tables, are under [hindsight](hindsight.md).
+These rounds chose the first pair. Later ones, with optimisers, losses and tables, are under [hindsight](residual-correction.md).
 Each run had one core of a busy machine and steps of 2,048 tokens, and was scored on 51,200 held-out tokens at
 temperatures of 0.9 to 1. There is one seed each, so differences under about 0.003 mean nothing. *Share* is the
 part of one layer's weights that a guess runs. The runs used a draft of `experiments/guessers/variants.py`. That
@@ -131,5 +131,5 @@ the model on the text that it studied reached 0.79), and overconfident on HumanE
 
 ## What is left
 
-- A guess takes 33 us on one thread, half of it for the vocabulary: see [its real time](guess-time.md).
+- A guess takes 33 us on one thread, half of it for the vocabulary: see [its real time](first-stage-cpu.md).
 - The late head gets no hint, so it cannot copy. Taking it or the n-gram index, whichever is surer, gives 0.57.

@@ -10,7 +10,7 @@ fixed setting keeps the 0.95 floor on `lan` and `saturated`.
 
 Figures here are the median over speculation off, in virtual time (`experiments/traced`), on workloads made by
 `relay bench` from other code than the measured ones. Each is one deterministic run, and differences under 1% are noise.
-Most date from the first, quickly trained heads (hit rate 0.70), and those of "shipped heads" from before [hindsight](hindsight.md), so compare within a table.
+Most date from the first, quickly trained heads (hit rate 0.70), and those of "shipped heads" from before [hindsight](residual-correction.md), so compare within a table.
 
 ## What to send
 
@@ -99,6 +99,6 @@ We gave up 1 to 3% of the median for that slack.
 
 Stopping rows brought a bug that we found by reading: a stopped row stayed among those that guesses grow from, though its cell had gone to another.
 
-**The bound.** With [hindsight](hindsight.md) in the heads this reaches 2.79 in virtual time. Mending misses at random
+**The bound.** With [hindsight](residual-correction.md) in the heads this reaches 2.79 in virtual time. Mending misses at random
 (`experiments/traced/synthetic.py`) shows that 3.0 needs a hit rate of 0.82, against their 0.78 on the same text. An early head of half the cost and the same
-hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](head-time.md) reach 2.72.
+hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](first-stage-cpu.md) reach 2.72.

@@ -35,7 +35,7 @@ grow, both went. In virtual time the old and the new agree within 3% on eight ce
 | `steady`, median stream; 32 quiet cores, three runs each | tokens a second | the head's measured step, ms + µs a row |
 |---|---|---|
 | Python trees (`bf9a2dd`) | 11.9, 12.1, 12.3 | 6.0+78, 8.7+60, 6.3+78 |
-| with [a compiled early head](guess-time.md) (`eb33509`) | 12.3, 12.6, 12.7 | 6.4+61, 5.8+76, 6.6+64 |
+| with [a compiled early head](first-stage-cpu.md) (`eb33509`) | 12.3, 12.6, 12.7 | 6.4+61, 5.8+76, 6.6+64 |
 | the same, with eight threads for five | 12.1, 12.2, 12.9 | |
 | **with compiled trees too** (`a1b1a40`) | **13.5, 14.0, 14.0** | 7.8+46, 7.9+43, 4.3+58 |
 | the same, with eight threads | 13.8, 14.0, 14.1 | 5.0+64, 5.9+42, 5.9+40 |
@@ -51,7 +51,34 @@ it mistyped two assignment expressions. A kernel called with a new type would st
 With the head within 2 to 5% of virtual time, neither was built. And on a machine with other work the rewrite seemed to gain nothing (11.8 tokens a
 second at a load of 31), because the kernels' threads were starved. Only the quiet machine showed it.
 
-**Where it stands.** [Hindsight](hindsight.md) and looking at more rows then raised virtual time to 14.8, but the same quiet machine still gave 13.7 to 13.9
+**Where it stands.** [Hindsight](residual-correction.md) and looking at more rows then raised virtual time to 14.8, but the same quiet machine still gave 13.7 to 13.9
 (another gave 14.2 to 14.4). So the head has nothing to spare at 300 streams, and probably spends the better guesses' gain on making them. On a slower
-processor the meter sees it, the price rises and guesses thin out; nothing breaks. What is left of its time is mostly kernels, of which [the shortlist](guess-time.md) is the next to cut.
-The larger bound on `steady` is again [the hit rate](budget.md).
+processor the meter sees it, the price rises and guesses thin out; nothing breaks. What is left of its time is mostly kernels, of which [the shortlist](first-stage-cpu.md) is the next to cut.
+The larger bound on `steady` is again [the hit rate](draft-budget.md).
+# The early head's real time
+
+*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+
+**The problem.** The first stage's process is short of real time ([the head's own time](first-stage-cpu.md)). A pass of the early head
+was dozens of small NumPy calls under the interpreter's lock, and its attention read 512 bytes for every cell of the context.
+
+**What we did.**
+- A guess is now a handful of compiled calls that release the lock and share their work between threads.
+- The memory holds two bfloat16s in each float of its plane (`guess/plane.py`), so there is half as much to read. Training
+  rounds in the same places, and served chances are within 0.001 of trained ones on average.
+- Values whose weight is under 0.0001 of the largest are not read. They are listed first, so that the rest can be prefetched;
+  an earlier try without that gained nothing. A cut at 0.001 moved chances by about 0.002 more, and saved little.
+
+Microseconds a row, from `experiments/guessers/real_time.py`: 180 rows of 90 streams at a context of 1,500. Each is the median of three
+runs on a nearly quiet machine. *After* includes [hindsight](residual-correction.md), which *before* did not have.
+
+| | guess, 1 thread | guess, 5 threads | note | absorb | a call of one row, context 850 (one run) |
+|---|---|---|---|---|---|
+| before | 36.5 | 16.7 | 0.9 | 1.1 | 142 |
+| after | 33.4 | 11.1 | 0.7 | 1.2 | 123 |
+
+On a machine with more work than cores, all of these about double. That is where our earlier figure of 74 came from, and it had led
+us to expect more from halving the memory than a quiet machine shows.
+
+Of 32 µs on one thread, the MLPs and attention now take 12, hindsight 2, the output matrix 6, the shortlist 9 and the chances 0.5.
+So half of what is left goes by the vocabulary: it is spent on logits and noise for tokens that cannot win.
