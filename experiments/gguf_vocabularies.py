@@ -12,7 +12,7 @@ from pathlib import Path
 import gguf
 
 from relay.model.gguf_tokenizer import build_tokenizer
-from relay.model.spelling import spell_tokens
+from relay.model.token_bytes import token_bytes_of
 
 VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "gpt-2")
 SEPARATOR = "\n__ggml_vocab_test__\n"
@@ -24,7 +24,7 @@ def check(path: Path) -> bool:
         for name, field in gguf.GGUFReader(path).fields.items()
     }
     tokenizer = build_tokenizer(fields)
-    spellings = spell_tokens(tokenizer, len(fields["tokens"]))
+    token_bytes = token_bytes_of(tokenizer, len(fields["tokens"]))
     texts = Path(f"{path}.inp").read_bytes().decode().split(SEPARATOR)[:-1]
     expected = [list(map(int, line.split())) for line in Path(f"{path}.out").read_text().splitlines()]
     prefix = " " if fields["model"] == "llama" else ""  # SentencePiece puts a space before every text.
@@ -32,7 +32,7 @@ def check(path: Path) -> bool:
         text
         for text, tokens in zip(texts, expected, strict=True)
         if tokenizer.encode(text, add_special_tokens=False).ids != tokens
-        or b"".join(spellings[token] for token in tokens).decode() != (text and prefix + text)
+        or b"".join(token_bytes[token] for token in tokens).decode() != (text and prefix + text)
     ]
     print(f"{path.name}: {len(texts) - len(wrong)} of {len(texts)} texts agree", *map(repr, wrong), sep="\n")
     return not wrong

@@ -11,9 +11,9 @@ from pathlib import Path
 
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.speculation.history import History
-from relay.speculation.tree.guide import Guide
+from relay.speculation.tree.grammar_guide import GrammarGuide
 from relay.testbed.profile import load_profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.traffic.oracle import prepared_oracle
@@ -24,7 +24,7 @@ def leave_out(parts: list[str]) -> None:
     if "history" in parts:
         History.add = lambda *_: None
     if "guide" in parts:
-        Guide.plant = Guide.check_fresh = Guide.steer = lambda *_: None
+        GrammarGuide.plant = GrammarGuide.check_fresh = GrammarGuide.steer = lambda *_: None
 
 
 def main() -> None:
@@ -34,7 +34,7 @@ def main() -> None:
     parser.add_argument("--streams", type=int, default=8)
     parser.add_argument("--model", type=Path)
     parser.add_argument("--profile", default="harbourline")
-    parser.add_argument("--speculation", type=Speculation.parse, default="adaptive")
+    parser.add_argument("--speculation", type=SpeculationConfig.parse, default="adaptive")
     parser.add_argument("--without", nargs="*", choices=["guide", "history"], default=[])
     arguments = parser.parse_args()
     leave_out(arguments.without)

@@ -58,7 +58,7 @@ def lose_city(site: str, spares: int, standby: bool) -> None:
     rings = min(RINGS, survivors // sim.stages)
 
     def rings_elsewhere() -> int:
-        return sum(all(seat.worker.site != site for seat in plan.seats) for plan in sim.plans.values())
+        return sum(all(spec.worker.site != site for spec in plan.stages) for plan in sim.plans.values())
 
     sim.run_until(lambda: rings_elsewhere() >= rings)
     replanned_s = sim.clock.now_s - lost_s

@@ -5,7 +5,7 @@ The sibling needs a KV cache of its own, and that cache has to follow draft tree
 cache and failover. It may also cost half a stage, so it must be possible to leave it out of any step.
 
 **The choice.** The draft model is told nothing. When the draft budget asks what follows a row, it gets that row's
-path of tokens, and runs whatever part of the path it lacks (`speculation/path_cache.py`). Its state for a path
+path of tokens, and runs whatever part of the path it lacks (`speculation/draft_model_cache.py`). Its state for a path
 depends on the path alone, which one property test checks against a plain run.
 
 ## Where its KV cache lives

@@ -4,7 +4,7 @@
 longest earlier match. Its chance came from the match's length alone. With a few streams rows are cheap, and there was nothing
 to spend them on.
 
-**The choice.** Every token that has followed the path's last token is now a candidate (`speculation/tree/followers.py`). A softmax
+**The choice.** Every token that has followed the path's last token is now a candidate (`speculation/ngram_followers.py`). A softmax
 over eight numbers, and over "none of these", gives each its chance, and the best four go to the draft tree. One of the numbers
 is the token's Gumbel noise at the next position, which is known in advance. The ring's and the request's own record still
 correct the result, as they did before. A match of 16 tokens or more is simply followed.

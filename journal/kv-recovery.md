@@ -47,7 +47,7 @@ took 11.1 s. The clue was that a lost *head* always took 10 s. Holding a cluster
 | killing Perth, four cores of a busy machine, one run each | the head's cost of a row | its busy share at first | the last prompt leaves |
 |---|---|---|---|
 | before | 93 to 121 µs | 0.2 to 0.4 | 24 s |
-| with the cost capped by the time that rows lately took (`ring/gauge.py`) | 41 to 52 µs | 0.3 to 0.5 | 11.5 s |
+| with the cost capped by the time that rows lately took (`ring/load_meter.py`) | 41 to 52 µs | 0.3 to 0.5 | 11.5 s |
 
 Replay was to blame. While another stage is refilled the head only recalls prompt rows, so its meter saw nothing but streams' newest tokens,
 a window each, which on a slow processor cost three times a prompt row. It then paced the whole ring by that.

@@ -15,7 +15,7 @@ Grammars, preemption and a second kind of drafter were all about to be added to 
   its slots are numbered. `fixed:N` is another way to grow the same tree, and speculation off is the same scheduler with no trees.
 - **The drafter's work is a follow-up.** With a real model the batch leaves before the drafter runs; before, it waited. With a modelled
   cost the drafter's real work hides in the layers' modelled time, and is charged after it.
-- **A stage reports only counts of rows.** `worker/modelled_cost.py` alone turns them into time.
+- **A stage reports only counts of rows.** `testbed/modelled_cost.py` alone turns them into time.
 - **Rows are no longer taken back** after the drafter has doubted them. That needed windows that could shrink, and on `thin`, the one profile
   where it acted, the median went from 10.2 tokens a second to 10.1 without it.
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from relay.backend.drafter.feedback import encode_feedback
+from relay.backend.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint

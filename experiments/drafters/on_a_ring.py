@@ -17,7 +17,7 @@ from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.ring.messages import Batch, Job, Submit
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.synthetic import find_workload
 from relay.worker.loading import load
@@ -31,7 +31,7 @@ class RealRing(Ring):
     def __init__(self, traces: list[Trace], profile, drafter: Path | None) -> None:
         checkpoint = open_checkpoint()
         self._load = partial(load, checkpoint, read_drafter(checkpoint, drafter))
-        super().__init__(traces, profile, Speculation(), None)
+        super().__init__(traces, profile, SpeculationConfig(), None)
 
     def _loader(self, shares):
         return lambda layers, _: self._load(layers, CAPACITY_PAGES)

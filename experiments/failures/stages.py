@@ -3,22 +3,21 @@
 import numpy as np
 
 from relay.backend.interface import Rows
-from relay.ring.cache import Ran
-from relay.ring.last_stage import LastStage
-from relay.ring.machine import Step
-from relay.ring.stage import Stage
+from relay.ring.interface import Step
+from relay.ring.later_stages import LastStage, MiddleStage
+from relay.ring.stage_cache import StepOutput
 
 SLOWNESS = 3  # Times the cost of a row.
 PAUSE_ROWS, PAUSE_EVERY_S = 12_500, 3.0  # Half a second, at 40 us a row.
 
 
-class SlowStage(Stage):
+class SlowStage(MiddleStage):
     def step(self, now_s):
         step = super().step(now_s)
         return step and Step(SLOWNESS * step.rows)
 
 
-class PausingStage(Stage):
+class PausingStage(MiddleStage):
     _pause_s = PAUSE_EVERY_S
 
     def step(self, now_s):
@@ -33,14 +32,14 @@ class UnskippingLastStage(LastStage):
     """Pays for the rows that it knows to be wrong. Its `skipped_rows` are those that it could have spared."""
 
     def step(self, now_s):
-        before = self._gauge.skipped_rows
+        before = self._load_meter.skipped_rows
         if (step := super().step(now_s)) is None:
             return None
-        wrong = self._gauge.skipped_rows - before
+        wrong = self._load_meter.skipped_rows - before
         taken, verification, ran, began_s = self._running
         computed = len(ran.computed)
         column = np.zeros(len(ran.outputs) + wrong, np.int32)
-        paid = Ran(column, Rows(column, column, column), column[: computed + wrong])
+        paid = StepOutput(column, Rows(column, column, column), column[: computed + wrong])
         self._running = taken, verification, paid, began_s
         return Step(step.rows + wrong)
 

@@ -13,14 +13,13 @@ from experiments.failures.windows import OneSyntheticWindow, OneWindow, Repairin
 from experiments.traced.record import Trace, read
 from experiments.traced.ring import Ring, Shares
 from experiments.traced.synthetic import coin_flips
-from relay.ring.last_stage import LastStage
-from relay.ring.speculation import Speculation
-from relay.ring.stage import Stage
+from relay.ring.later_stages import LastStage, MiddleStage
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 
 LONE_REQUESTS = 20
 REPAIR_TRIPS = {"repair": 2, "window": 0}
-PERTH = {"well": Stage, "slow": SlowStage, "pausing": PausingStage}
+PERTH = {"well": MiddleStage, "slow": SlowStage, "pausing": PausingStage}
 
 Figures = dict[str, float]
 
@@ -52,7 +51,7 @@ def run_on(traces: list[Trace], shares: Shares, trial: Trial) -> Figures:
         speculation = SimpleNamespace(policy=lambda *_: policy, describe=lambda _: trial.arm)
         machines["FirstStage"] = partial(RepairingFirstStage, repairs)
     else:
-        speculation = Speculation.parse(trial.arm)
+        speculation = SpeculationConfig.parse(trial.arm)
     with patch.multiple("relay.worker.stage_runner", **machines):
         ring = Ring(traces, profile, speculation, shares)
     outcome = ring.run(1 if trial.lone else None)
@@ -79,6 +78,6 @@ def _traces(folder: Path, trial: Trial) -> list[Trace]:
 
 
 def _later_stages(trial: Trial) -> dict:
-    kinds = [Stage, PERTH[trial.perth], LastStage if trial.skipping else UnskippingLastStage]
+    kinds = [MiddleStage, PERTH[trial.perth], LastStage if trial.skipping else UnskippingLastStage]
     *middles, last = kinds if trial.fence else map(unfenced, kinds)
-    return {"Stage": lambda *arguments: middles.pop(0)(*arguments), "LastStage": last}
+    return {"MiddleStage": lambda *arguments: middles.pop(0)(*arguments), "LastStage": last}

@@ -35,7 +35,7 @@ class OneSyntheticWindow:
         for length in range(1, WINDOW + 1):
             queries = forest.queries(terms, row_cost=-1.0)
             if queries.draws:
-                forest.take_choices(queries, self._drafter.draft(queries.draws))
+                forest.take_candidates(queries, self._drafter.draft(queries.draws))
             forest.grow_chains(length, ANY_ROOM, conditions.now_s)
         return DraftPlan(forest.drafts())
 
@@ -56,7 +56,9 @@ class RepairingFirstStage(FirstStage):
         self._drafts: dict[int, int] = {}  # In each sequence's latest window.
 
     def _send(self, windows, *arguments):
-        self._drafts |= {each.sequence: each.start + len(each.tokens) - each.given for each in windows}
+        self._drafts |= {
+            each.sequence: each.start + len(each.tokens) - each.committed_slots for each in windows
+        }
         return super()._send(windows, *arguments)
 
     def receive(self, message, now_s):

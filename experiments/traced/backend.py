@@ -3,7 +3,7 @@
 import numpy as np
 
 from experiments.traced.record import Trace
-from relay.speculation.interface import Ahead, Choices
+from relay.speculation.interface import Ahead, Candidates
 
 LEVELS_AHEAD, SPOILED = 0, 0.0  # A sweep may set these.
 
@@ -64,7 +64,7 @@ class PlayedDrafter:
     def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]
         tokens, chances = (column.take(indices, axis=0, mode="clip") for column in self._choices)
-        return Choices(tokens, chances, self._ahead(np.array(indices)) if LEVELS_AHEAD else None)
+        return Candidates(tokens, chances, self._ahead(np.array(indices)) if LEVELS_AHEAD else None)
 
     def _ahead(self, indices) -> Ahead:
         """Synthetic: the drafter's own later choices, spoiled at random, more often where it is unsure."""

@@ -13,12 +13,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from relay.backend.drafter.feedback import encode_feedback
+from relay.backend.feedback import encode_feedback
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
-from relay.speculation.interface import Choices, Hints
+from relay.speculation.interface import Candidates, Hints
 from relay.speculation.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
@@ -33,7 +33,7 @@ class Trace(NamedTuple):
     request: Request
     prompt: list[int]
     output: list[int]
-    choices: Choices
+    choices: Candidates
 
 
 @functools.cache
@@ -95,7 +95,7 @@ def read(path: Path) -> list[Trace]:
     file, traces = np.load(path), []
     for number, request in enumerate(msgspec.json.decode(file["requests"].tobytes(), type=list[Request])):
         text, split = file[f"{number}.text"].tolist(), -request.max_tokens
-        choices = Choices(file[f"{number}.tokens"], file[f"{number}.chances"])
+        choices = Candidates(file[f"{number}.tokens"], file[f"{number}.chances"])
         traces.append(Trace(request, text[:split], text[split:], choices))
     return traces
 

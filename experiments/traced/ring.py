@@ -10,9 +10,10 @@ import numpy as np
 from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace
 from relay.backend.interface import Sampling
-from relay.control.plan import Peer, Plan, Seat
-from relay.ring.machine import Announce, Forward, Reply
+from relay.control.plan import Peer, Plan, StageSpec
+from relay.ring.interface import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
+from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.models import timeless_constraints, toy_checkpoint
 from relay.worker.assignment import Assignment
@@ -67,13 +68,14 @@ class Ring:
         self._left, self._next = len(traces), None
         layer = Cost(profile.layer_step_ms / 1e3, profile.layer_row_us / 1e6)
         cost = Cost(2 * layer.step_s, 2 * layer.row_s)
-        seats = tuple(Seat(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
+        specs = tuple(StageSpec(Peer(str(n), n, "", ""), 2 * n, 2 * n + 2, cost) for n in range(4))
         loader = self._loader(shares)
         self._stages = [
-            StageRunner(loader, speculation, layer, timeless_constraints(toy_checkpoint())) for _ in seats
+            StageRunner(loader, speculation, ModelledCost(layer), timeless_constraints(toy_checkpoint()))
+            for _ in specs
         ]
         for number, stage in enumerate(self._stages):
-            assignment = Assignment(Plan(0, 1, 1, seats, 10**6), number)
+            assignment = Assignment(Plan(0, 1, 1, specs, 10**6), number)
             stage.prepare(assignment.shard)
             stage.assign(assignment, 0)
 

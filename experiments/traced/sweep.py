@@ -18,7 +18,7 @@ from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 
@@ -55,7 +55,7 @@ def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:
         traces, concurrency = traces[:20], 1
     elif streams:
         traces = (traces * 2)[: int(streams)]
-    ring = Ring(traces, load_profile(profile or "harbourline"), Speculation.parse(mode), shares)
+    ring = Ring(traces, load_profile(profile or "harbourline"), SpeculationConfig.parse(mode), shares)
     return ring.run(concurrency).figures()
 
 

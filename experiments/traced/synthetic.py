@@ -4,7 +4,7 @@ import numpy as np
 
 from experiments.traced.backend import Played
 from experiments.traced.record import Trace
-from relay.speculation.interface import CHOICES, Choices
+from relay.speculation.interface import CANDIDATES, Candidates
 
 
 def hit_rate(traces: list[Trace]) -> float:
@@ -20,10 +20,10 @@ def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
     rng, made = np.random.default_rng(0), []
     for trace in traces:
         split = len(trace.prompt)
-        text = CHOICES + rng.permutation(Played.vocabulary - CHOICES)[: split + len(trace.output)]
-        tokens = np.tile(np.arange(CHOICES, dtype=np.int32), (len(trace.output), 1))
+        text = CANDIDATES + rng.permutation(Played.vocabulary - CANDIDATES)[: split + len(trace.output)]
+        tokens = np.tile(np.arange(CANDIDATES, dtype=np.int32), (len(trace.output), 1))
         tokens[:, 0] = text[split:] * (rng.random(len(tokens)) < rate)
-        choices = Choices(tokens, np.zeros(tokens.shape, np.float32))
+        choices = Candidates(tokens, np.zeros(tokens.shape, np.float32))
         choices.chances[:, 0] = rate
         made.append(Trace(trace.request, text[:split].tolist(), text[split:].tolist(), choices))
     return made
@@ -40,17 +40,17 @@ def shifted(traces: list[Trace], change: float) -> list[Trace]:
     return [trace._replace(choices=_spoil(trace, -change / rate, rng)) for trace in traces]
 
 
-def _mend(trace: Trace, share: float, rng: np.random.Generator) -> Choices:
+def _mend(trace: Trace, share: float, rng: np.random.Generator) -> Candidates:
     tokens, chances = trace.choices.tokens.copy(), trace.choices.chances * (1 - share)
     mended, truth = rng.random(len(tokens)) < share, np.array(trace.output)
     tokens[mended] = np.where(tokens == truth[:, None], tokens[:, :1], tokens)[mended]
     tokens[mended, 0] = truth[mended]
     chances[:, 0] += share
-    return Choices(tokens, chances)
+    return Candidates(tokens, chances)
 
 
-def _spoil(trace: Trace, share: float, rng: np.random.Generator) -> Choices:
+def _spoil(trace: Trace, share: float, rng: np.random.Generator) -> Candidates:
     tokens, chances = trace.choices.tokens.copy(), trace.choices.chances.copy()
     tokens[rng.random(len(tokens)) < share, 0] = 0  # End-of-text, which is hardly ever right.
     chances[:, 0] *= 1 - share
-    return Choices(tokens, chances)
+    return Candidates(tokens, chances)

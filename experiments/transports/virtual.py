@@ -14,9 +14,9 @@ from pathlib import Path
 from experiments.traced.record import read
 from experiments.traced.ring import WINDOW_BYTES, Ring
 from experiments.traced.sweep import shipped_shares
-from relay.ring.machine import Forward
+from relay.ring.interface import Forward
 from relay.ring.messages import Batch
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.profile import load_profile
 from relay.transport.datagrams.formats import Offer
@@ -100,7 +100,7 @@ class _Clock:
 
 
 def main(traces: str, profile: str, speculation: str = "adaptive") -> PacketRing:
-    arguments = load_profile(profile), Speculation.parse(speculation), shipped_shares()
+    arguments = load_profile(profile), SpeculationConfig.parse(speculation), shipped_shares()
     ring = PacketRing(read(Path(traces, "steady.npz")), *arguments)
     print(profile, speculation, *(f"{name} {value:.3g}" for name, value in ring.run().figures().items()))
     print("  resent blocks on each hop:", *(end.link.figures.resent_blocks for end in ring.senders))

@@ -96,12 +96,12 @@ def _outage(duration_s: float, rig: Rig) -> None:
 
 
 def _lose_city(city: str, rig: Rig) -> str:
-    homes = {seat: home for seat, (_, home, _) in rig.stages().items()}
+    homes = {spec: home for spec, (_, home, _) in rig.stages().items()}
     for percent in (100, 0):
         rig.set_loss(city, None, percent)
         rig.set_loss(None, city, percent)
         rig.wait(25 if percent else 0)
-    took_s = wait_until(rig, lambda: {seat: at for seat, (_, at, _) in rig.stages().items()} == homes)
+    took_s = wait_until(rig, lambda: {spec: at for spec, (_, at, _) in rig.stages().items()} == homes)
     return f"home {took_s:.0f} s after the city's return"
 
 

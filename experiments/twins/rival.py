@@ -9,7 +9,7 @@ It runs in the simulator only, on the production stages: `python -m experiments.
 
 from functools import partial
 
-from relay.ring.machine import Effect, Forward
+from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch, Verdicts
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.worker import Worker
@@ -22,13 +22,13 @@ class Duplicating(Simulation):
     def __post_init__(self) -> None:
         super().__post_init__()
         plan = self.plans[0]
-        seated = [self.workers[seat.worker.name] for seat in plan.seats]
-        self._pairs = [[worker] for worker in seated]
+        assigned = [self.workers[spec.worker.name] for spec in plan.stages]
+        self._pairs = [[worker] for worker in assigned]
         self._arrivals_s: dict[tuple[Worker, Worker], float] = {}
         self._serials: dict[Worker, int] = {}
-        for stage, seat in list(enumerate(plan.seats))[1:]:
-            twin = next(w for w in self.workers.values() if w.process.site == seat.home and w not in seated)
-            twin.engine.assign(Assignment(plan, stage), Shard(seat.layers, plan.capacity_pages))
+        for stage, spec in list(enumerate(plan.stages))[1:]:
+            twin = next(w for w in self.workers.values() if w.process.site == spec.home and w not in assigned)
+            twin.engine.assign(Assignment(plan, stage), Shard(spec.layers, plan.capacity_pages))
             self._pairs[stage].append(twin)
         for stage, pair in enumerate(self._pairs):
             for worker in pair:

@@ -15,7 +15,7 @@ from random import Random
 
 from relay.model.checkpoint import open_checkpoint
 from relay.model.random_model import write_random_checkpoint
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
 
@@ -46,7 +46,7 @@ def soak(sim: Simulation, minutes: int) -> None:
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as folder:
         model = open_checkpoint(write_random_checkpoint(Path(folder), layers=8, context=2048))
-        off = Speculation("off")
+        off = SpeculationConfig("off")
         cluster = Simulation(
             checkpoint=model, speculation=off, standby=True, capacity_pages=75_000, poison=False
         )

@@ -72,9 +72,9 @@ class VirtualRig:
 
     def stages(self) -> dict[tuple[int, int], tuple[str, str, int]]:
         return {
-            (ring, stage): (seat.worker.name, seat.worker.site, seat.worker.incarnation)
+            (ring, stage): (spec.worker.name, spec.worker.site, spec.worker.incarnation)
             for ring, plan in self.sim.plans.items()
-            for stage, seat in enumerate(plan.seats)
+            for stage, spec in enumerate(plan.stages)
         }
 
     def is_whole(self) -> bool:

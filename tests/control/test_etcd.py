@@ -101,8 +101,8 @@ async def nodes(etcd: Etcd, credentials: Credentials) -> AsyncIterator[Start]:
             await node.membership.etcd.close()
 
 
-def seated(view: View) -> list[str]:
-    return [seat.worker.name for plan in view.plans.values() for seat in plan.seats]
+def assigned(view: View) -> list[str]:
+    return [spec.worker.name for plan in view.plans.values() for spec in plan.stages]
 
 
 async def test_members_come_change_and_go(etcd, credentials):
@@ -186,22 +186,22 @@ async def test_a_repair_outlives_etcds_leader_and_the_planner(etcd, credentials,
     async with nodes(etcd, credentials) as start:
         first = await start("g1", plans=True)
         await start("a1")
-        tail = await start("b1")
-        plan = (await tail.sees(seated)).plans[0]
+        last_stage = await start("b1")
+        plan = (await last_stage.sees(assigned)).plans[0]
         await start("a2")
         await start("g2", plans=True)
 
         first.crash()
         (await asyncio.to_thread(etcd.leader)).process.send_signal(fault)
-        tail.say(suspicions=(Suspicion(plan.generation, plan.seats[0].worker),))
+        last_stage.say(suspicions=(Suspicion(plan.generation, plan.stages[0].worker),))
 
-        await tail.sees(lambda view: seated(view) == ["a2", "b1"])
+        await last_stage.sees(lambda view: assigned(view) == ["a2", "b1"])
 
 
 async def test_the_view_stays_without_a_quorum_and_moves_on_with_one(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         gateway, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
-        plans = (await worker.sees(seated)).plans
+        plans = (await worker.sees(assigned)).plans
 
         for member in etcd.members[:2]:
             member.kill()
@@ -218,7 +218,7 @@ async def test_the_view_stays_without_a_quorum_and_moves_on_with_one(etcd, crede
 async def test_versions_rise_even_after_etcd_has_lost_everything(etcd, credentials):
     async with nodes(etcd, credentials) as start:
         _, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
-        before = (await worker.sees(seated)).plans[0]
+        before = (await worker.sees(assigned)).plans[0]
 
         await asyncio.to_thread(etcd.bootstrap)
 

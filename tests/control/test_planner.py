@@ -47,9 +47,9 @@ class Cluster:
 
     def accuse(self, stage: int, ring: int = 0, by: str | None = None) -> None:
         plan = self.plans[ring]
-        accuser = by or plan.seats[(stage + 1) % len(plan.seats)].worker.name
+        accuser = by or plan.stages[(stage + 1) % len(plan.stages)].worker.name
         if accuser in self.members:
-            self.say(accuser, suspicions=(Suspicion(plan.generation, plan.seats[stage].worker),))
+            self.say(accuser, suspicions=(Suspicion(plan.generation, plan.stages[stage].worker),))
 
     def decide(self, after_s: float = 0.0) -> list[Plan]:
         self.now_s += after_s
@@ -58,10 +58,10 @@ class Cluster:
         return changes
 
     def workers(self, ring: int = 0) -> list[str]:
-        return [seat.worker.name for seat in self.plans[ring].seats]
+        return [spec.worker.name for spec in self.plans[ring].stages]
 
     def twins(self, ring: int = 0) -> list[str | None]:
-        return [seat.twin and seat.twin.name for seat in self.plans[ring].seats]
+        return [spec.twin and spec.twin.name for spec in self.plans[ring].stages]
 
     def see(self, *, answering=(), idle=(), unheard=(), limping=()) -> None:
         """What the planner's gateway observes, of rings by number and of workers by name."""
@@ -85,11 +85,11 @@ class Cluster:
             self.accuse(2, ring, by=self.workers(ring)[1])
 
     def layers(self) -> list[int]:
-        return [len(seat.layers) for seat in self.plans[0].seats]
+        return [len(spec.layers) for spec in self.plans[0].stages]
 
     @property
     def rings(self) -> int:
-        return sum(bool(plan.seats) for plan in self.plans.values())
+        return sum(bool(plan.stages) for plan in self.plans.values())
 
 
 def test_a_ring_forms_the_moment_each_city_has_a_worker():
@@ -154,7 +154,7 @@ def test_capacity_leaves_room_for_the_early_heads_memory():
     assert cluster.plans[0].capacity_pages == 1000
 
 
-def test_other_weights_are_never_seated():
+def test_a_worker_with_other_weights_is_never_assigned():
     cluster = Cluster(1)
     cluster.join("mel1", fingerprint="theirs")
     cluster.accuse(1)
@@ -242,11 +242,11 @@ def test_with_nobody_else_left_an_earlier_suspect_is_tried_again():
         assert cluster.workers()[1] == replacement
 
 
-def test_a_restarted_worker_takes_its_own_seat_in_a_new_generation():
+def test_a_restarted_worker_takes_its_own_stage_in_a_new_generation():
     cluster = Cluster(1)
     cluster.join("per0")
     (plan,) = cluster.decide()
-    assert (plan.seats[2].worker, plan.generation) == (cluster.members["per0"].peer, plan.version)
+    assert (plan.stages[2].worker, plan.generation) == (cluster.members["per0"].peer, plan.version)
 
 
 def test_leases_that_lapse_and_return_change_nothing():
@@ -298,7 +298,7 @@ def test_a_ring_with_a_twin_is_repaired_only_if_the_suspicion_stands():
     assert cluster.plans[1].generation == twins_generation
 
 
-def test_twins_take_turns_to_drain_and_are_reseated_only_once_their_streams_have_left():
+def test_twins_take_turns_to_drain_and_are_reassigned_only_once_their_streams_have_left():
     cluster = Cluster(3, standby=True)
     cluster.see(answering=[0, 1])
     cluster.say("mel0", draining=True)
@@ -358,7 +358,7 @@ def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     cluster = Cluster(7, rings=6)
     cluster.lose_perth()
     mended = cluster.decide() + cluster.decide(after_s=1)
-    assert sorted(plan.seats[2].worker.name for plan in mended) == ["bri6", "mel6", "syd6"]
+    assert sorted(plan.stages[2].worker.name for plan in mended) == ["bri6", "mel6", "syd6"]
     assert cluster.decide(after_s=1) == []
 
 
@@ -367,8 +367,13 @@ def test_nor_are_the_stages_of_a_city_that_only_the_gateway_can_hear():
     for ring in range(6):
         cluster.accuse(2, ring)
     mended = cluster.decide() + cluster.decide(after_s=1)
-    seated = [plan.seats[2].worker.name for plan in mended]
-    assert sorted(seated) == ["bri6", "mel6", "per6", "syd6"]  # The spares, of which one is yet to be tried.
+    assigned = [plan.stages[2].worker.name for plan in mended]
+    assert sorted(assigned) == [
+        "bri6",
+        "mel6",
+        "per6",
+        "syd6",
+    ]  # The spares, of which one is yet to be tried.
     assert cluster.decide(after_s=1) == []
 
 
@@ -388,10 +393,10 @@ def test_broken_rings_are_merged_into_fewer_whole_ones(lose):
     lose(cluster)
     assert cluster.decide() == []
     cluster.decide(after_s=3)
-    seated = [name for ring in range(4) for name in cluster.workers(ring)]
+    assigned = [name for ring in range(4) for name in cluster.workers(ring)]
     assert cluster.rings == 3
-    assert len(set(seated)) == 12
-    assert not any(name.startswith("per") for name in seated)
+    assert len(set(assigned)) == 12
+    assert not any(name.startswith("per") for name in assigned)
 
 
 def test_versions_rise_above_any_that_a_member_has_seen():
@@ -421,9 +426,9 @@ def test_whatever_happens_a_worker_is_in_one_place_and_decisions_settle(events, 
             cluster.accuse(number % stages, ring)
         cluster.decide(after_s=number if event == "wait" else 0)
 
-        seats = [seat for plan in cluster.plans.values() for seat in plan.seats]
-        places = Counter(seat.worker for seat in seats)
+        specs = [spec for plan in cluster.plans.values() for spec in plan.stages]
+        places = Counter(spec.worker for spec in specs)
         assert set(places.values()) <= {1}
-        assert {(s.worker, s.twin) for s in seats if s.twin} == {(s.twin, s.worker) for s in seats if s.twin}
+        assert {(s.worker, s.twin) for s in specs if s.twin} == {(s.twin, s.worker) for s in specs if s.twin}
         assert len({plan.version for plan in cluster.plans.values()}) == len(cluster.plans)
     assert not all(cluster.decide() for _ in range(3))

@@ -50,7 +50,7 @@ def test_a_document_names_only_what_exists(document):
 
 
 def test_stale_names_are_noticed():
-    text = "[Gone](gone.md), `ring/stage.py`, `ring/gone.py`, `relay leave` and `relay up --port 1 --gone`."
+    text = "[Gone](gone.md), `ring/checks.py`, `ring/gone.py`, `relay leave` and `relay up --port 1 --gone`."
 
     assert missing_files(text, ROOT) == ["gone.md", "ring/gone.py"]
     assert unknown_options(text) == ["leave", "--gone"]

@@ -248,7 +248,7 @@ def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
 
 def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
     model, chance = ServedModel(CHECKPOINT), random.Random(0)
-    words = [token for token, spelling in enumerate(model.spellings) if spelling.isalpha()]
+    words = [token for token, spelling in enumerate(model.token_bytes) if spelling.isalpha()]
     grammar = order(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
 
     for _ in range(3):  # Each visits more of the lexer's states than its limit, with the masks on the way.

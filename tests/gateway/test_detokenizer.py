@@ -9,20 +9,20 @@ from tokenizers import Tokenizer, decoders, models
 from relay.gateway.api.detokenizer import Detokenizer, Ending
 from relay.gateway.api.served import ServedModel
 from relay.model.checkpoint import open_checkpoint
-from relay.model.spelling import spell_tokens
+from relay.model.token_bytes import token_bytes_of
 
 TOY = ServedModel(open_checkpoint())
 # Stop strings overlap themselves and each other, and tokens split characters, in so small an alphabet.
-SPELLINGS = [b"a", b"b", b"ab", b"aab", b"\xc3", b"\xa9", b"\xa9a", b"\xe2\x82", b"\xac", b""]
+TOKEN_BYTES = [b"a", b"b", b"ab", b"aab", b"\xc3", b"\xa9", b"\xa9a", b"\xe2\x82", b"\xac", b""]
 
-outputs = st.lists(st.integers(0, len(SPELLINGS) - 1), min_size=1, max_size=30)
+outputs = st.lists(st.integers(0, len(TOKEN_BYTES) - 1), min_size=1, max_size=30)
 stop_strings = st.lists(st.text("abé€", min_size=1, max_size=4), max_size=3).map(tuple)
 
 
 def plainly(tokens: list[int], stops: tuple[str, ...]) -> tuple[list[int], str, str]:
     """The oracle: decode ever more tokens from scratch, and read the text a character at a time."""
     for count in range(1, len(tokens) + 1):
-        text = b"".join(SPELLINGS[token] for token in tokens[:count]).decode(errors="replace")
+        text = b"".join(TOKEN_BYTES[token] for token in tokens[:count]).decode(errors="replace")
         for end in range(len(text) + 1):
             if found := [stop for stop in stops if text[:end].endswith(stop)]:
                 return tokens[:count], text[: end - max(map(len, found))], "stop"
@@ -31,39 +31,39 @@ def plainly(tokens: list[int], stops: tuple[str, ...]) -> tuple[list[int], str, 
 
 @given(outputs, stop_strings, st.lists(st.integers(0, 30)))
 def test_output_does_not_depend_on_how_tokens_are_grouped(tokens, stops, cuts):
-    transcript = Detokenizer(SPELLINGS, Ending(len(tokens), stops=stops))
+    detokenizer = Detokenizer(TOKEN_BYTES, Ending(len(tokens), stops=stops))
     edges = [0, *sorted(cuts), len(tokens) + 30]
 
-    pieces = [transcript.take(tokens[start:stop]) for start, stop in pairwise(edges)]
+    pieces = [detokenizer.take(tokens[start:stop]) for start, stop in pairwise(edges)]
 
     streamed = [token for taken, _ in pieces for token in taken], "".join(text for _, text in pieces)
-    assert (*streamed, transcript.finish_reason) == plainly(tokens, stops)
-    assert (transcript.tokens, transcript.text) == streamed
+    assert (*streamed, detokenizer.finish_reason) == plainly(tokens, stops)
+    assert (detokenizer.tokens, detokenizer.text) == streamed
 
 
 def test_only_a_possible_stop_string_is_held_back():
-    transcript = Detokenizer(SPELLINGS, Ending(10, stops=("aba",)))
+    detokenizer = Detokenizer(TOKEN_BYTES, Ending(10, stops=("aba",)))
 
-    assert [transcript.take([token])[1] for token in (1, 0, 1, 1, 3, 0)] == ["b", "", "", "abb", "a", ""]
-    assert transcript.finish_reason == "stop"
+    assert [detokenizer.take([token])[1] for token in (1, 0, 1, 1, 3, 0)] == ["b", "", "", "abb", "a", ""]
+    assert detokenizer.finish_reason == "stop"
 
 
 def test_a_stop_token_ends_the_output_and_releases_what_was_held():
-    transcript = Detokenizer(SPELLINGS, Ending(10, stop_tokens=frozenset({3}), stops=("ab",)))
+    detokenizer = Detokenizer(TOKEN_BYTES, Ending(10, stop_tokens=frozenset({3}), stops=("ab",)))
 
-    assert transcript.take([1, 0, 3, 1]) == ([1, 0, 3], "ba")
-    assert transcript.finish_reason == "stop"
+    assert detokenizer.take([1, 0, 3, 1]) == ([1, 0, 3], "ba")
+    assert detokenizer.finish_reason == "stop"
 
 
 def test_the_stop_string_can_be_kept():
-    transcript = Detokenizer(SPELLINGS, Ending(10, stops=("ba",), keep_stop=True))
+    detokenizer = Detokenizer(TOKEN_BYTES, Ending(10, stops=("ba",), keep_stop=True))
 
-    assert transcript.take([1, 3]) == ([1, 3], "ba")
+    assert detokenizer.take([1, 3]) == ([1, 3], "ba")
 
 
-@given(st.lists(st.integers(0, 300) | st.integers(0, len(TOY.spellings) - 1), min_size=1))
+@given(st.lists(st.integers(0, 300) | st.integers(0, len(TOY.token_bytes) - 1), min_size=1))
 def test_text_equals_the_tokenizers_decoding(tokens):
-    _, text = Detokenizer(TOY.spellings, Ending(len(tokens))).take(tokens)
+    _, text = Detokenizer(TOY.token_bytes, Ending(len(tokens))).take(tokens)
 
     assert text == TOY.decode(tokens)
 
@@ -72,4 +72,4 @@ def test_sentence_piece_tokens_keep_their_spaces_and_fallback_bytes():
     tokenizer = Tokenizer(models.BPE({"▁caf": 0, "<0xC3>": 1, "<0xA9>": 2, "é": 3}, [], byte_fallback=True))
     tokenizer.decoder = decoders.Sequence([decoders.Replace("▁", " "), decoders.ByteFallback()])
 
-    assert spell_tokens(tokenizer, 5) == [b" caf", b"\xc3", b"\xa9", "é".encode(), b""]
+    assert token_bytes_of(tokenizer, 5) == [b" caf", b"\xc3", b"\xa9", "é".encode(), b""]

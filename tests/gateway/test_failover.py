@@ -73,11 +73,11 @@ def test_every_option_is_exact_across_a_stage_kill(guarded, http):
         {"max_tokens": TOKENS, "speculation": mode, **each} for mode in ("on", "off") for each in requests
     ]
     unbroken = [reading.until() for reading in start_together(http, requests)]
-    tail, recoveries = guarded.stage(3), metric(http, "relay:recoveries_total")
+    last_stage, recoveries = guarded.stage(3), metric(http, "relay:recoveries_total")
     drafts = metric(http, "vllm:spec_decode_num_draft_tokens_total")
 
     readings = start_together(http, requests)
-    guarded.kill(tail)
+    guarded.kill(last_stage)
 
     assert [reading.until().outcome for reading in readings] == [reading.outcome for reading in unbroken]
     assert [reading.tokens for reading in readings[: len(options)]] == [

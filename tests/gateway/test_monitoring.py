@@ -2,17 +2,17 @@
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Peer, Plan, Seat, Suspicion, View
+from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.gateway.monitoring.ring_metrics import RingTotals
 from relay.gateway.monitoring.status import list_nodes
 from relay.ring.messages import Cost, RingStatus, Tally
 
-HEAD, TAIL, TWIN, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
-PLAN = Plan(0, 7, 7, (Seat(HEAD, 0, 4, Cost(0, 0)), Seat(TAIL, 4, 8, Cost(0, 0))), 100)
-OTHER = Plan(1, 8, 8, (Seat(TWIN, 0, 8, Cost(0, 0)),), 100)
+FIRST, LAST, TWIN, SPARE, GATEWAY = (Peer(name, 1, "perth", "10.0.0.1:80") for name in "htbsg")
+PLAN = Plan(0, 7, 7, (StageSpec(FIRST, 0, 4, Cost(0, 0)), StageSpec(LAST, 4, 8, Cost(0, 0))), 100)
+OTHER = Plan(1, 8, 8, (StageSpec(TWIN, 0, 8, Cost(0, 0)),), 100)
 MEMBERS = {
     peer.name: Member(peer, "gateway" if peer is GATEWAY else "worker", pid, "print")
-    for pid, peer in enumerate((HEAD, TAIL, TWIN, SPARE, GATEWAY))
+    for pid, peer in enumerate((FIRST, LAST, TWIN, SPARE, GATEWAY))
 }
 
 
@@ -31,8 +31,8 @@ def test_roles_follow_the_plans():
     ]
 
 
-def test_a_restarted_worker_is_a_spare_and_its_seat_is_lost():
-    reborn = replace(MEMBERS["t"], peer=replace(TAIL, incarnation=2))
+def test_a_restarted_worker_is_a_spare_and_its_stage_is_lost():
+    reborn = replace(MEMBERS["t"], peer=replace(LAST, incarnation=2))
 
     assert [role for role in roles(MEMBERS | {"t": reborn}) if role[0] == "t"] == [
         ("t", "lost", 0, 1, "lost"),
@@ -41,7 +41,7 @@ def test_a_restarted_worker_is_a_spare_and_its_seat_is_lost():
 
 
 def test_only_a_suspicion_of_this_generation_counts():
-    watcher = replace(MEMBERS["g"], suspicions=(Suspicion(7, HEAD), Suspicion(6, TAIL)))
+    watcher = replace(MEMBERS["g"], suspicions=(Suspicion(7, FIRST), Suspicion(6, LAST)))
 
     assert [name for name, *_, health in roles(MEMBERS | {"g": watcher}) if health == "suspected"] == ["h"]
 

@@ -35,12 +35,12 @@ def cuts(stop):
 def trees(draw):
     """Each slot's back: a straight trunk, then branches."""
     trunk = draw(st.integers(1, 50))
-    backs = draw(st.lists(st.one_of(st.integers(1, 3), st.integers(1, 40)), min_size=1, max_size=40))
-    return [1] * trunk + [min(back, trunk + index) for index, back in enumerate(backs)]
+    parent_offsets = draw(st.lists(st.one_of(st.integers(1, 3), st.integers(1, 40)), min_size=1, max_size=40))
+    return [1] * trunk + [min(back, trunk + index) for index, back in enumerate(parent_offsets)]
 
 
-def path_to(backs, slot):
-    return [] if slot < 0 else [*path_to(backs, slot - backs[slot]), slot]
+def path_to(parent_offsets, slot):
+    return [] if slot < 0 else [*path_to(parent_offsets, slot - parent_offsets[slot]), slot]
 
 
 @examples
@@ -63,7 +63,7 @@ def test_bits_do_not_change_with_the_batch_or_the_tree(tiny, forest, seed, step_
     model = LayerRange(tiny, range(4), 1024, poison=True)
     tokens, sequences = some_tokens(100, seed), [model.open(100, [])[0] for _ in forest]
     turns = np.random.default_rng(seed).permutation(
-        [tree for tree, backs in enumerate(forest) for _ in backs]
+        [tree for tree, parent_offsets in enumerate(forest) for _ in parent_offsets]
     )
     counters = [itertools.count() for _ in forest]
     order = [(tree, next(counters[tree])) for tree in turns]
@@ -83,12 +83,12 @@ def test_bits_do_not_change_with_the_batch_or_the_tree(tiny, forest, seed, step_
 
 @examples
 @given(trees(), seeds, st.data())
-def test_a_branch_that_is_kept_continues_as_if_it_had_been_straight(tiny, backs, seed, data):
+def test_a_branch_that_is_kept_continues_as_if_it_had_been_straight(tiny, parent_offsets, seed, data):
     model = LayerRange(tiny, range(4), 512, poison=True)
-    tokens, (sequence, _) = some_tokens(len(backs), seed), model.open(128, [])
-    rows = rows_of(*((sequence, slot, back) for slot, back in enumerate(backs)))
+    tokens, (sequence, _) = some_tokens(len(parent_offsets), seed), model.open(128, [])
+    rows = rows_of(*((sequence, slot, back) for slot, back in enumerate(parent_offsets)))
     model.run(rows, model.embed(np.array(tokens, np.int32)))
-    path = path_to(backs, len(backs) - data.draw(st.integers(1, len(backs))))
+    path = path_to(parent_offsets, len(parent_offsets) - data.draw(st.integers(1, len(parent_offsets))))
 
     model.rewind(sequence, len(path), [slot for position, slot in enumerate(path) if slot != position])
     feed(model, sequence, len(path), [1, 2, 3])
@@ -104,10 +104,10 @@ def test_quantized_bits_do_not_change_with_the_batch_tree_split_or_threads(
     name, trunk, branches, seed, step_rows, threads
 ):
     """The trunks put the branches across the edges of attention's segments."""
-    checkpoint, backs = mixed(CONFIGS[name]), [1] * trunk + branches
-    whole, tokens = whole_model(checkpoint), some_tokens(len(backs) + 1, seed)
+    checkpoint, parent_offsets = mixed(CONFIGS[name]), [1] * trunk + branches
+    whole, tokens = whole_model(checkpoint), some_tokens(len(parent_offsets) + 1, seed)
     stages = [LayerRange(checkpoint, range(layer, layer + 1), 2400, poison=True) for layer in range(2)]
-    path = path_to(backs, len(backs) - 1)
+    path = path_to(parent_offsets, len(parent_offsets) - 1)
     set_threads(1)
     expected = alone(whole, [tokens[slot] for slot in path] + tokens[-1:])
     set_threads(threads)
@@ -116,7 +116,9 @@ def test_quantized_bits_do_not_change_with_the_batch_tree_split_or_threads(
     for stage in stages:
         sequence, neighbour = (stage.open(len(tokens), [])[0] for _ in range(2))
         rows = [
-            row for slot, back in enumerate(backs) for row in ((sequence, slot, back), (neighbour, slot, 1))
+            row
+            for slot, back in enumerate(parent_offsets)
+            for row in ((sequence, slot, back), (neighbour, slot, 1))
         ]
         order = sorted(range(len(rows)), key=lambda row: (row // (2 * step_rows), row % 2))
         for start in range(0, len(rows), 2 * step_rows):

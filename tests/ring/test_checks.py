@@ -4,7 +4,8 @@ import pytest
 
 from relay.backend.interface import Logprobs
 from relay.ring.checks import check_commits, check_verdicts
-from relay.ring.messages import Commit, Commits, ProtocolError, Verdict, Verdicts
+from relay.ring.messages import Commit, Commits, ProtocolError, Verdicts
+from relay.speculation.windows import Verdict
 
 VOCABULARY = 10
 

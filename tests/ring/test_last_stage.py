@@ -5,9 +5,10 @@ import pytest
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
-from relay.ring.cache import Cache
-from relay.ring.last_stage import LastStage
-from relay.ring.messages import Batch, Cost, Opening, Window
+from relay.ring.later_stages import LastStage
+from relay.ring.messages import Batch, Cost
+from relay.ring.stage_cache import StageCache
+from relay.speculation.windows import SequenceHeader, Window
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 
 PROMPT = (5, 6, 7)
@@ -32,14 +33,22 @@ def test_penalties_stay_exact_when_a_late_verdict_puts_the_first_stage_ahead_of_
     text = (*PROMPT, *decode(layers, PROMPT, sampling, 30))
     first, second = len(PROMPT) + drafted, len(PROMPT) + 6
     rebuilt = Window(
-        0, 1, 0, text[:first], len(PROMPT), rollback=(), opening=Opening(64, sampling, len(PROMPT), PROMPT)
+        0,
+        1,
+        0,
+        text[:first],
+        len(PROMPT),
+        rollback=(),
+        header=SequenceHeader(64, sampling, len(PROMPT), PROMPT),
     )
-    caught_up = Window(0, 1, first, text[first:second], given=second)
-    last = LastStage(1, Cache(layers), Cost(0, 0), timeless_constraints(tiny_checkpoint()))
+    caught_up = Window(0, 1, first, text[first:second], committed_slots=second)
+    last = LastStage(1, StageCache(layers), Cost(0, 0), timeless_constraints(tiny_checkpoint()))
 
     tokens = answers(last, layers.embed, [rebuilt, caught_up])
     for slot in range(second, len(text) - 1):
-        tokens |= answers(last, layers.embed, [Window(0, 1, slot, text[slot : slot + 1], given=slot + 1)])
+        tokens |= answers(
+            last, layers.embed, [Window(0, 1, slot, text[slot : slot + 1], committed_slots=slot + 1)]
+        )
 
     assert tokens == {position: text[position] for position in tokens}
     assert len(text) - 1 in tokens

@@ -10,7 +10,7 @@ import pytest
 
 from relay.backend.interface import Sampling
 from relay.control import wire
-from relay.ring.machine import Effect, GatewayId
+from relay.ring.interface import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
 from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.simulator import Simulation

@@ -3,10 +3,11 @@
 from functools import partial
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.control.plan import Peer, Plan, Seat
-from relay.ring.machine import ToTwin
+from relay.control.plan import Peer, Plan, StageSpec
+from relay.ring.interface import ToTwin
 from relay.ring.messages import Cost, Job, Submit
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import load
@@ -20,8 +21,8 @@ JOB = Job("tenant", (1,) * PROMPT_PAGES * PAGE_SLOTS, 400, Sampling(seed=1))
 
 def start_generation(runner: StageRunner, generation: int, now_s: float) -> StageRunner:
     worker, twin = (Peer(name, 1, "perth", name) for name in ("worker", "twin"))
-    seat = Seat(worker, 0, tiny_checkpoint().config.layers, COST, twin)
-    assignment = Assignment(Plan(0, generation, generation, (seat,), 64), 0)
+    spec = StageSpec(worker, 0, tiny_checkpoint().config.layers, COST, twin)
+    assignment = Assignment(Plan(0, generation, generation, (spec,), 64), 0)
     runner.prepare(assignment.shard)
     runner.assign(assignment, now_s)
     return runner
@@ -29,7 +30,9 @@ def start_generation(runner: StageRunner, generation: int, now_s: float) -> Stag
 
 def idle() -> StageRunner:
     model = tiny_checkpoint()
-    runner = StageRunner(partial(load, model, None), Speculation("off"), COST, timeless_constraints(model))
+    runner = StageRunner(
+        partial(load, model, None), SpeculationConfig("off"), ModelledCost(COST), timeless_constraints(model)
+    )
     return start_generation(runner, 1, now_s=0)
 
 

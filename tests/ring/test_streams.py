@@ -6,7 +6,7 @@ import pytest
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation
 
 COOL = Sampling(seed=3, temperature=0)
@@ -25,7 +25,7 @@ def finish_exactly(sim: Simulation) -> None:
 @pytest.mark.parametrize("stages", [1, 2, 3, 4])
 @pytest.mark.parametrize("speculation", ["off", "fixed:6", "adaptive"])
 def test_any_split_under_any_speculation_writes_the_unsplit_models_tokens(stages, speculation):
-    sim = Simulation(stages=stages, speculation=Speculation.parse(speculation))
+    sim = Simulation(stages=stages, speculation=SpeculationConfig.parse(speculation))
     sim.submit_job(Job("a", prompt(1, 300), 60, COOL))
     sim.submit_job(Job("a", prompt(2, 1), 1, Sampling(seed=4)))
     sim.submit_job(Job("b", prompt(3, 32), 60, Sampling(seed=5, temperature=0.3, repetition_penalty=1.2)))
@@ -33,7 +33,7 @@ def test_any_split_under_any_speculation_writes_the_unsplit_models_tokens(stages
 
 
 def test_stale_repeated_and_delayed_windows_change_no_token():
-    sim = Simulation(seed=2, speculation=Speculation.parse("fixed:6"))
+    sim = Simulation(seed=2, speculation=SpeculationConfig.parse("fixed:6"))
     sim.network.message_faults.chance = 0.1
     for seed in range(8):
         sim.submit_job(Job("a", prompt(seed, 40), 80, Sampling(seed, temperature=0.2)))

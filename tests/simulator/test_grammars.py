@@ -13,7 +13,7 @@ from relay.backend.grammar import GrammarError, choice_grammar, grammars_of, jso
 from relay.backend.interface import Sampling
 from relay.gateway.interface import Reason
 from relay.ring.messages import Job
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint, unsplit
 from relay.testbed.traffic.schemas import draw_schema
@@ -47,7 +47,7 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(first):
     expected = [unsplit(TOY, job) for job in jobs]
 
     for mode in ("adaptive", "off"):
-        sim = Simulation(checkpoint=TOY, speculation=Speculation.parse(mode), poison=False)
+        sim = Simulation(checkpoint=TOY, speculation=SpeculationConfig.parse(mode), poison=False)
         assert outputs(sim, jobs) == expected
 
     finished = [

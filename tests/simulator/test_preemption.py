@@ -8,7 +8,7 @@ from relay.backend.grammar import regex_grammar
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.gateway.interface import Reason
 from relay.ring.messages import Job
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation
 
 
@@ -34,7 +34,9 @@ def test_asking_for_many_tokens_reserves_none_of_them():
 @pytest.mark.parametrize("stages", [1, 4])
 @pytest.mark.parametrize("speculation", ["off", "adaptive"])
 def test_streams_that_outgrow_the_cache_together_all_finish_exactly(speculation, stages):
-    sim = Simulation(stages=stages, speculation=Speculation.parse(speculation), capacity_pages=48, stall_s=3)
+    sim = Simulation(
+        stages=stages, speculation=SpeculationConfig.parse(speculation), capacity_pages=48, stall_s=3
+    )
     settings = [{"temperature": 0}, {"repetition_penalty": 1.3}, {"grammar": regex_grammar("([a-h]+and)+")}]
     for seed in range(6):
         sim.submit_job(job("ab"[seed % 2], seed, 8, max_tokens=300, **settings[seed % 3]))

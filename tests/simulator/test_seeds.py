@@ -17,14 +17,14 @@ SEEDS, SEEDS_A_TEST = 200, 10
 # The file, the text that is right, and what to put in its place.
 PLANTED_BUGS = {
     "no epoch fence": ("ring/sequence_state.py", "window.epoch < self.epoch or (", "False and ("),
-    "no generation fence": ("ring/intake.py", "if batch.generation != self._generation:", "if False:"),
+    "no generation fence": ("ring/batch_queue.py", "if batch.generation != self._generation:", "if False:"),
     "no generation fence on verdicts": (
         "ring/first_stage.py",
         "if message.generation != self._generation:",
         "if False:",
     ),
     "rollback off by one": (
-        "ring/cache.py",
+        "ring/stage_cache.py",
         "max(window.start, state.sealed_slots)",
         "max(window.start - 1, state.sealed_slots)",
     ),
@@ -34,7 +34,7 @@ PLANTED_BUGS = {
         "slice(len(self.tokens) - commit.offset,",
         "slice(0 if len(self.placements) > 1 else len(self.tokens) - commit.offset,",
     ),
-    "a dropped ending": ("ring/cache.py", "            self._roster = roster\n", ""),
+    "a dropped ending": ("ring/stage_cache.py", "            self._live_sequences = live_sequences\n", ""),
 }
 
 FIRST_FAILURE = f"""

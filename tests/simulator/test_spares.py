@@ -28,8 +28,8 @@ def test_a_smaller_kv_cache_makes_no_stage_load_again():
     runner, plan = runners(sim)[sim.stage(1)], sim.plans[0]
     before = runner.loaded
 
-    runner.prepare(Shard(plan.seats[1].layers, plan.capacity_pages - 1))
+    runner.prepare(Shard(plan.stages[1].layers, plan.capacity_pages - 1))
     assert runner.loaded is before
 
-    runner.prepare(Shard(plan.seats[1].layers, plan.capacity_pages + 1))
+    runner.prepare(Shard(plan.stages[1].layers, plan.capacity_pages + 1))
     assert runner.loaded is not before

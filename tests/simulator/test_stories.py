@@ -310,13 +310,13 @@ def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
     sim.run_until(lambda: all(stream.tokens for stream in streams))
     gateway = sim.gateways["gateway-0"].dispatcher
     fuller = max(gateway.health.rings.values(), key=lambda ring: len(ring.placements))  # 15 MB at least.
-    seat, to_resume = fuller.plan.seats[1], len(fuller.placements)
-    stage = sim.workers[seat.worker.name]
-    assert MAX_UNSENT_MIRROR_BYTES < stage.links.backlog_bytes(seat.twin) < 2 * MAX_UNSENT_MIRROR_BYTES
+    spec, to_resume = fuller.plan.stages[1], len(fuller.placements)
+    stage = sim.workers[spec.worker.name]
+    assert MAX_UNSENT_MIRROR_BYTES < stage.links.unsent_bytes(spec.twin) < 2 * MAX_UNSENT_MIRROR_BYTES
 
     sim.network.heal()
     sim.run_for(1)
-    sim.crash(seat.worker.name)
+    sim.crash(spec.worker.name)
     sim.finish()
     assert gateway.recoveries == to_resume
     assert sum(status.tally.cached_rows for status in sim.statuses) >= to_resume * 2496  # Whole pages.
@@ -327,9 +327,9 @@ def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
 def test_a_plan_that_no_planner_would_make_is_refused(flaw):
     sim = Simulation()
     plan = replace(sim.plans[0], version=1000)
-    changes = {"seats": plan.seats[:-1]} if flaw == "a missing stage" else {"capacity_pages": 2**30}
+    changes = {"stages": plan.stages[:-1]} if flaw == "a missing stage" else {"capacity_pages": 2**30}
 
-    sim.workers[sim.stage(0)].links.send(plan.seats[1].worker, replace(plan, **changes))
+    sim.workers[sim.stage(0)].links.send(plan.stages[1].worker, replace(plan, **changes))
 
     with pytest.raises(ProtocolError, match="the plan's"):
         sim.run_for(1)

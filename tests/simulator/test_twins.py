@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.gateway.dispatch import Dispatcher
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
 from relay.testbed.simulator import Simulation
@@ -18,7 +18,7 @@ TRIP_S = 0.2
 
 def busy_twins(streams: int = 8, max_tokens: int = 60, **settings) -> Simulation:
     """With speculation off, so that a stream gets a token a trip, and lasts."""
-    sim = Simulation(standby=True, speculation=Speculation("off"), **settings)
+    sim = Simulation(standby=True, speculation=SpeculationConfig("off"), **settings)
     sim.run_for(6)
     for first in range(streams):
         sim.submit([first, *range(1, 40)], max_tokens)
@@ -40,7 +40,7 @@ def generations(sim: Simulation) -> list[int]:
 
 
 def cities(sim: Simulation) -> list[tuple[str, ...]]:
-    return [tuple(seat.worker.site for seat in plan.seats) for plan in sim.plans.values()]
+    return [tuple(spec.worker.site for spec in plan.stages) for plan in sim.plans.values()]
 
 
 def hang(sim: Simulation, name: str) -> None:
@@ -107,7 +107,7 @@ def test_a_flood_of_prompts_starts_no_race():
 @pytest.mark.parametrize("standby", [False, True])
 def test_honest_steps_of_many_seconds_are_neither_an_outage_nor_a_reason_to_race(standby):
     slow = replace(load_profile(DEFAULT_PROFILE), layer_step_ms=1000, layer_row_us=100_000)
-    sim = Simulation(standby=standby, profile=slow, speculation=Speculation("off"))
+    sim = Simulation(standby=standby, profile=slow, speculation=SpeculationConfig("off"))
     before = generations(sim)
     sim.submit(range(1, 20), max_tokens=20)
     sim.run_for(20)
@@ -137,8 +137,8 @@ def delay(sim: Simulation, name: str) -> None:
 @pytest.mark.parametrize("stage", range(4))
 def test_a_limping_stage_loses_its_streams_and_then_its_place(stage, limp):
     sim = busy_twins(max_tokens=80)
-    others = {seat.worker for plan in sim.plans.values() for seat in plan.seats} - {
-        sim.plans[0].seats[stage].worker
+    others = {spec.worker for plan in sim.plans.values() for spec in plan.stages} - {
+        sim.plans[0].stages[stage].worker
     }
     limp(sim, name := sim.stage(stage))
 
@@ -147,11 +147,11 @@ def test_a_limping_stage_loses_its_streams_and_then_its_place(stage, limp):
     sim.run_until(lambda: sim.stage(stage) != name, limit_s=10)
 
     assert_unnoticed(sim, longest_gap_s=1.2)
-    assert others < {seat.worker for plan in sim.plans.values() for seat in plan.seats}
+    assert others < {spec.worker for plan in sim.plans.values() for spec in plan.stages}
 
 
 def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
-    sim = Simulation(speculation=Speculation("off"))
+    sim = Simulation(speculation=SpeculationConfig("off"))
     sim.submit(range(1, 40), max_tokens=60)
     sim.run_for(3)
     delay(sim, name := sim.stage(2))
@@ -161,7 +161,7 @@ def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
 
 @pytest.mark.parametrize(("stage", "is_replaced"), [(1, True), (3, False)])
 def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings_in_time(stage, is_replaced):
-    sim = Simulation(speculation=Speculation("off"))
+    sim = Simulation(speculation=SpeculationConfig("off"))
     for first in range(8):
         sim.submit([first, *range(1, 40)], max_tokens=130)
     sim.run_for(16)
@@ -175,7 +175,7 @@ def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings
 
 @pytest.mark.parametrize("standby", [False, True])
 def test_a_whole_city_that_is_slow_costs_no_stage_its_place(standby):
-    sim = Simulation(standby=standby, speculation=Speculation("off"))
+    sim = Simulation(standby=standby, speculation=SpeculationConfig("off"))
     sim.submit(range(1, 40), max_tokens=50)
     sim.run_for(3)
     before = generations(sim)
@@ -188,7 +188,7 @@ def test_a_whole_city_that_is_slow_costs_no_stage_its_place(standby):
 @pytest.mark.parametrize("spares", [0, 1])
 def test_restarting_every_worker_in_turn_costs_a_stream_little_more_than_a_trip(spares):
     sim = busy_twins(streams=6, max_tokens=440, spares=spares)
-    for name in [seat.worker.name for plan in sim.plans.values() for seat in plan.seats]:
+    for name in [spec.worker.name for plan in sim.plans.values() for spec in plan.stages]:
         sim.drain(name)
         sim.run_until(lambda name=name: not sim.workers[name].process.alive)
         sim.restart(name)

@@ -35,10 +35,10 @@ def layers_of(sim: Simulation, stage: int):
 
 
 def spare_calling(sim: Simulation, stage: int, ring: int = 0):
-    """A function that sends that stage a message, from a worker with no seat."""
-    seated = [seat.worker.name for plan in sim.plans.values() for seat in plan.seats]
-    spare = next(worker for name, worker in sim.workers.items() if name not in seated)
-    victim = sim.plans[ring].seats[stage].worker
+    """A function that sends that stage a message, from a worker with no stage."""
+    assigned = [spec.worker.name for plan in sim.plans.values() for spec in plan.stages]
+    spare = next(worker for name, worker in sim.workers.items() if name not in assigned)
+    victim = sim.plans[ring].stages[stage].worker
     spare.links.keep({victim: None})
     return lambda message: (spare.links.send(victim, message), sim.run_for(1))
 
@@ -61,11 +61,11 @@ def test_a_page_planted_by_a_spare_changes_no_token():
     sim.run_for(1)
     _, contents = layers_of(sim, 1).export_pages(keys_of(other)[:1])
     assert contents
-    seat = sim.plans[0].seats[1]
+    spec = sim.plans[0].stages[1]
 
     for ring in sim.plans:
         spare_calling(sim, 1, ring)(
-            Pages(seat.first_layer, seat.stop_layer, tuple(keys_of(JOB)[:1]), contents)
+            Pages(spec.first_layer, spec.stop_layer, tuple(keys_of(JOB)[:1]), contents)
         )
 
     serve_exactly(sim)
@@ -88,7 +88,7 @@ def test_a_plan_with_a_forged_version_does_not_break_the_next_failover(sender, l
     if sender == "a spare":
         spare_calling(sim, 1)(forged)
     else:
-        sim.workers[sim.stage(0)].links.send(forged.seats[1].worker, forged)
+        sim.workers[sim.stage(0)].links.send(forged.stages[1].worker, forged)
     sim.run_for(2)
     sim.crash(sim.stage(3))
     sim.run_until(lambda: sim.plans[0].generation > forged.generation)
@@ -100,9 +100,11 @@ def test_a_bad_plan_in_etcd_crashes_nobody_and_is_written_over(flaw):
     sim = Simulation()
     good = sim.plans[0]
     changes = {
-        "layers": {"seats": tuple(replace(seat, first_layer=90, stop_layer=99) for seat in good.seats)},
+        "layers": {"stages": tuple(replace(spec, first_layer=90, stop_layer=99) for spec in good.stages)},
         "version": {"version": 2**63 - 1},
-        "a worker twice": {"seats": tuple(replace(seat, worker=good.seats[0].worker) for seat in good.seats)},
+        "a worker twice": {
+            "stages": tuple(replace(spec, worker=good.stages[0].worker) for spec in good.stages)
+        },
         "no cache": {"capacity_pages": 0},
     }[flaw]
     bad = replace(replace(good, version=good.version + 1, generation=good.version + 1), **changes)

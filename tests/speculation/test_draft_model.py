@@ -14,8 +14,8 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_
 from relay.model.draft_model import open_draft_model
 from relay.ring.messages import Job
 from relay.speculation.draft_model import DraftModel, HintBoost
+from relay.speculation.draft_model_cache import CATCH_UP_ROWS, PathCache
 from relay.speculation.interface import Hints, Path
-from relay.speculation.path_cache import CATCH_UP_ROWS, PathCache
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import load_with_draft_model

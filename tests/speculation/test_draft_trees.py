@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relay.backend.interface import Sampling
-from relay.speculation.interface import Ahead, Choices
+from relay.speculation.interface import Ahead, Candidates
 from relay.speculation.ngram import hints_along
 from relay.speculation.tree.forest import Drafts, Forest, Outcome
 from relay.speculation.tree.nodes import Stream
@@ -43,7 +43,7 @@ def advise(forest: Forest, *rows: dict[int, float], ahead: Ahead | None = None) 
     tokens, chances = np.array([list(row) for row in rows]), np.array([list(row.values()) for row in rows])
     queries = forest.queries(TERMS, row_cost=-1.0)
     assert len(queries.records) == len(rows)
-    forest.take_choices(queries, Choices(tokens, chances, ahead))
+    forest.take_candidates(queries, Candidates(tokens, chances, ahead))
 
 
 def grown(forest: Forest, sequence: int = 0, **terms) -> Drafts:
@@ -59,12 +59,14 @@ def next_step(forest: Forest) -> Drafts:
 def test_a_close_call_sends_both_choices_and_a_long_shot_stays():
     forest = planted(stream((1, 2, 3)))
     advise(forest, {4: 0.5, 5: 0.4, 6: 0.02})
-    assert next_step(forest) == Drafts(start=3, position=3, tokens=[4, 5], backs=[1, 2])
+    assert next_step(forest) == Drafts(start=3, position=3, tokens=[4, 5], parent_offsets=[1, 2])
 
 
 def test_a_token_that_a_drafter_names_twice_is_sent_once():
     forest = planted(stream((1, 2, 3)))
-    forest.take_choices(forest.queries(TERMS, -1.0), Choices(np.array([[4, 4]]), np.array([[0.4, 0.4]])))
+    forest.take_candidates(
+        forest.queries(TERMS, -1.0), Candidates(np.array([[4, 4]]), np.array([[0.4, 0.4]]))
+    )
     assert next_step(forest).tokens == [4]
 
 
@@ -113,8 +115,8 @@ def test_a_slow_stream_gets_drafts_that_fast_ones_have_made_dear():
 
 def test_each_token_that_has_followed_a_match_is_a_candidate():
     forest = planted(stream((7, 8, 1, 2, 9, 7, 8, 1, 3, 9, 7, 8, 1)))
-    _, _, tokens, backs = grown(forest)
-    after_the_root = {token for row, token in enumerate(tokens) if backs[row] == row + 1}
+    _, _, tokens, parent_offsets = grown(forest)
+    after_the_root = {token for row, token in enumerate(tokens) if parent_offsets[row] == row + 1}
     assert after_the_root == {2, 3}
 
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import torch
 
-from relay.backend.drafter.feedback import decode_feedback, encode_feedback
+from relay.backend.feedback import decode_feedback, encode_feedback
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
@@ -22,7 +22,7 @@ from relay.speculation.distill.lessons import plain_lesson
 from relay.speculation.distill.network import Network, log_odds, normed
 from relay.speculation.distill.samples import ROWS, Sample, States
 from relay.speculation.distilled import DistilledDrafter
-from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Hints
 from relay.speculation.ngram import hints_along
 
 TOY = open_checkpoint()
@@ -67,7 +67,7 @@ class Bench:
     def draws(self, positions: Ints) -> list[Draw]:
         return [Draw(self.sampling, int(position) + 1) for position in positions]
 
-    def draft(self, positions: Ints, rows: Rows | None = None) -> Choices:
+    def draft(self, positions: Ints, rows: Rows | None = None) -> Candidates:
         hints = Hints(*(part[positions] for part in self.hints))
         rows = rows or self.rows(positions)
         return self.drafter.draft(
@@ -100,7 +100,7 @@ def encode(text: str) -> list[int]:
 
 
 @torch.no_grad()
-def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Choices]:
+def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Candidates]:
     """The states that the twin in PyTorch expects, and its choices."""
     file, model, states = bench.file, bench.layers.checkpoint, States.of(bench.states)
     lesson = plain_lesson(Sample(bench.tokens, states, states, 1), torch.arange(ROWS) % run)._replace(
@@ -112,12 +112,12 @@ def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Choices
     network = Network(
         model.config, file.label.shape, file.tokens, weights, torch.tensor(output_matrix(model))
     )
-    expected, tokens, evidence = Examiner(model, network, file.tokens).shortlist(
+    expected, tokens, evidence = Examiner(model, network, file.tokens).top_k(
         lesson, bench.draws(bench.all[-ROWS:])
     )
     odds = log_odds(weights, torch.tensor(expected), torch.tensor(evidence))
-    chances, places = odds.softmax(1)[:, :-1].topk(CHOICES)
-    return expected, Choices(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
+    chances, places = odds.softmax(1)[:, :-1].topk(CANDIDATES)
+    return expected, Candidates(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
 
 
 def assert_served_as_trained(bench: Bench, agreement: float = 0.99, chance_error: float = 0.001) -> None:
@@ -172,7 +172,9 @@ def test_a_draft_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
     bench.layers.rewind(bench.sequence, 100, [])
 
     bench.note(bench.rows(bench.all[100:102]), bench.tokens[:2])
-    branch = bench.rows(np.array([102, 120, 121], np.int32))._replace(backs=np.array([3, 18, 1], np.int32))
+    branch = bench.rows(np.array([102, 120, 121], np.int32))._replace(
+        parent_offsets=np.array([3, 18, 1], np.int32)
+    )
     bench.note(branch, bench.tokens[path])
 
     branched = bench.draft(path, branch)
@@ -199,7 +201,7 @@ def test_a_drafter_learns_from_its_own_errors(bench: Bench) -> None:
     bench.absorb(bench.all[:300])
     naive = bench.draft(bench.all[300:-1])
 
-    def chance_given_to_the_truth(choices: Choices) -> float:
+    def chance_given_to_the_truth(choices: Candidates) -> float:
         return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
 
     assert chance_given_to_the_truth(wiser) > chance_given_to_the_truth(naive)
@@ -229,7 +231,7 @@ def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
 def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, least_hit_rate: float) -> None:
     chances, right = [], []
     for bench in (Bench(encode(prompt), sampling) for prompt in PROMPTS):
-        choices = Choices(*bench.in_runs(4, bench.draft))
+        choices = Candidates(*bench.in_runs(4, bench.draft))
         chances.append(choices.chances[:-1])
         right.append(choices.tokens[:-1] == bench.tokens[1 - ROWS :, None])
     chances, right = np.concatenate(chances), np.concatenate(right)

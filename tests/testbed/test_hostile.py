@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from relay.control import keys, wire
 from relay.control.etcd import Etcd
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, Plan, Seat, View
+from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
 from relay.options import flags
 from relay.processes import RELAY
@@ -109,16 +109,17 @@ def forge_plan(forger: Forger, real: Plan) -> Plan:
     forged: Plan = forger.forge(Plan)
     if forger.chance.random() < 0.5:
         return forged
-    seats = [
-        replace(forger.forge(Seat), first_layer=s.first_layer, stop_layer=s.stop_layer) for s in real.seats
+    specs = [
+        replace(forger.forge(StageSpec), first_layer=s.first_layer, stop_layer=s.stop_layer)
+        for s in real.stages
     ]
-    return replace(forged, seats=tuple(seats))
+    return replace(forged, stages=tuple(specs))
 
 
 async def attack_workers(cluster: LocalCluster) -> None:
     view, row_bytes = await read_view(cluster), 4 * open_checkpoint().config.width
     (plan,) = view.plans.values()
-    victims = [view.members[seat.worker.name] for seat in plan.seats]
+    victims = [view.members[spec.worker.name] for spec in plan.stages]
     forger = Forger(SEED, {"generation": [plan.generation], "worker": [v.peer for v in victims]})
 
     async def lie_as_everyone(victim: Member, lies: list[bytes]) -> None:
@@ -145,7 +146,7 @@ def test_fuzzed_frames_crash_no_worker(tmp_path: Path) -> None:
         assert pids(cluster, "worker") == before
 
 
-class FalseHead:
+class FalseFirstStage:
     """Takes the only worker's place, admits every request, and then says anything."""
 
     def __init__(self) -> None:
@@ -176,18 +177,18 @@ class FalseHead:
 async def attack_gateway(cluster: LocalCluster) -> None:
     real = (await read_view(cluster)).members[cluster.stage(0)]
     cluster.stop(real.peer.name)
-    head, credentials = FalseHead(), stolen(cluster, real.peer.name)
+    first_stage, credentials = FalseFirstStage(), stolen(cluster, real.peer.name)
     host, _, port = real.peer.address.rpartition(":")
     impostor = replace(real, peer=replace(real.peer, incarnation=1))
     membership = Membership(
         endpoints(cluster), credentials.client_context(), None, impostor, lambda _: None, watch_members=False
     )
-    server = await listen(host, int(port), credentials, head.on_frame, lambda _: None)
+    server = await listen(host, int(port), credentials, first_stage.on_frame, lambda _: None)
     await membership.join()
     renewing = asyncio.create_task(membership.run())
     async with asyncio.timeout(WAIT_TIMEOUT_S), httpx.AsyncClient(base_url=cluster.url, timeout=None) as http:
         for _ in range(BURSTS):
-            await head.lie()
+            await first_stage.lie()
             for route in ("/status", "/metrics"):
                 (await http.get(route)).raise_for_status()
     renewing.cancel()

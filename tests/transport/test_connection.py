@@ -11,9 +11,9 @@ import pytest
 
 from relay.transport.certificates import issue
 from relay.transport.connection import (
-    MAX_BACKLOG_BYTES,
     MAX_FRAME_BYTES,
     MAX_QUEUED_FRAMES,
+    MAX_UNSENT_BYTES,
     Connection,
     Dialer,
     listen,
@@ -128,9 +128,9 @@ async def test_a_peer_that_does_not_read_is_dropped(server: Inbox, credentials: 
         writer.write(KNOCK)
         await server.take(1)
         frame = bytes(1 << 20)
-        for _ in range(2 * MAX_BACKLOG_BYTES // len(frame)):
+        for _ in range(2 * MAX_UNSENT_BYTES // len(frame)):
             server.connections[0].send(frame)
-            assert server.connections[0].backlog_bytes < MAX_BACKLOG_BYTES + len(frame)
+            assert server.connections[0].unsent_bytes < MAX_UNSENT_BYTES + len(frame)
         assert await server.take(1) == ["closed"]
 
 

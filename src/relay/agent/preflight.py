@@ -11,7 +11,7 @@ from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkp
 from relay.model.draft_model import open_draft_model
 from relay.model.drafter import read_drafter
 from relay.options import ApiOptions, ServingOptions
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.terminal import Terminal
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
@@ -37,7 +37,7 @@ def check_serving(
     if not 1 <= stages <= layers:
         raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
     try:
-        speculation = Speculation.parse(serving.speculation)
+        speculation = SpeculationConfig.parse(serving.speculation)
     except ValueError as error:
         raise UserError(str(error)) from None
     for option in (field.name for field in fields(ServingOptions)):

@@ -16,7 +16,7 @@ import numpy as np
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper, regex_to_lark
 
 from relay.model.checkpoint import Checkpoint
-from relay.model.spelling import spell_tokens
+from relay.model.token_bytes import token_bytes_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
 MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. A stage does the same work between steps.
@@ -198,7 +198,7 @@ class _Spelled:
         self._tokenizer.encode_special_tokens = True  # As plain text.
         added = self._tokenizer.get_added_tokens_decoder()
         ends = checkpoint.config.end_of_text
-        self.tokens = spell_tokens(self._tokenizer, checkpoint.config.vocabulary)
+        self.tokens = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
         special = {*ends, *(token for token, entry in added.items() if entry.special)}
         self.special_token_ids = sorted(token for token in special if token < len(self.tokens))
         self.eos_token_id = ends[0]

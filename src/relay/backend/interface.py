@@ -62,7 +62,7 @@ class Logprobs(Struct, frozen=True, array_like=True):
 
     drawn: float
     likeliest: tuple[tuple[int, float], ...]
-    state: bytes = b""  # That the token was drawn from, as in `relay.backend.drafter.feedback`.
+    state: bytes = b""  # That the token was drawn from, as in `relay.backend.feedback`.
 
 
 class Draw(NamedTuple):
@@ -80,7 +80,7 @@ class Rows(NamedTuple):
 
     sequences: Ints
     slots: Ints
-    backs: Ints  # A row's parent is in slot `slot - back`. In a plain run every back is 1.
+    parent_offsets: Ints  # A row's parent is in slot `slot - back`. In a plain run every back is 1.
 
 
 class Layers(Protocol):

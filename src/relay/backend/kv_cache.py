@@ -49,7 +49,7 @@ class PagedCache:
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
             drafter_values=reserve((pages, PAGE_SLOTS, value_words), np.float32),
             lags=reserve((pages, PAGE_SLOTS), np.int32),
-            backs=reserve((pages, PAGE_SLOTS), np.int32),
+            parent_offsets=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
         )
         self.furthest_slot = 0  # No sequence has ever held one beyond it.

@@ -107,7 +107,7 @@ class LayerRange:
             table.reach(self.cache.furthest_slot)
         for start in range(0, len(outputs), MAX_ROWS_AT_ONCE):
             some = slice(start, start + MAX_ROWS_AT_ONCE)
-            part = Rows(rows.sequences[some], rows.slots[some], rows.backs[some])
+            part = Rows(rows.sequences[some], rows.slots[some], rows.parent_offsets[some])
             forward(self.weights, self.cache.slots, part, outputs[some], threads())
         return outputs
 

@@ -69,9 +69,9 @@ def _probe(config: Config, kinds: list[str]) -> str:
     turns, count = itertools.cycle(kinds), config.context
     model = LayerRange(RandomCheckpoint(config, lambda _: next(turns)), range(2), capacity_slots=2 * count)
     sequence, _ = model.open(count, [])
-    slots, backs = np.arange(count, dtype=np.int32), np.ones(count, np.int32)
-    backs[-1] = 2
-    rows = Rows(np.full(count, sequence, np.int32), slots, backs)
+    slots, parent_offsets = np.arange(count, dtype=np.int32), np.ones(count, np.int32)
+    parent_offsets[-1] = 2
+    rows = Rows(np.full(count, sequence, np.int32), slots, parent_offsets)
     states = model.run(rows, model.embed(slots % config.vocabulary))[-ROWS:]
     model.rewind(sequence, count - 1, [count - 1])
     draws = [Draw(SAMPLING, position) for position in range(ROWS)]

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from relay.backend.drafter.feedback import encode_feedback
+from relay.backend.feedback import encode_feedback
 from relay.backend.formats import PANEL
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel

@@ -64,14 +64,14 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool) -> None:
 
 
 def _replay_workload(workload: Path, streams: int | None, profile: str, speculation: str) -> None:
-    from relay.ring.speculation import Speculation
+    from relay.speculation.config import SpeculationConfig
     from relay.testbed.bench.figures import figures
     from relay.testbed.profile import load_profile
     from relay.testbed.simulator.replay import replay
     from relay.testbed.traffic.workload import read_workload, resized
 
     try:
-        mode, requests = Speculation.parse(speculation), read_workload(workload)
+        mode, requests = SpeculationConfig.parse(speculation), read_workload(workload)
     except ValueError as error:
         raise UserError(str(error)) from None
     records, status = replay(resized(requests, streams or len(requests)), load_profile(profile), mode)

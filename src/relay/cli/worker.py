@@ -31,13 +31,14 @@ def worker(
     from relay import logs
     from relay.backend.cores import cores
     from relay.ring.messages import Cost
-    from relay.ring.speculation import Speculation
+    from relay.speculation.config import SpeculationConfig
+    from relay.testbed.modelled_cost import ModelledCost
     from relay.worker.process import WorkerSettings, serve
 
     logs.configure(name)
     host, port = _check_addresses(listen, advertise)
     try:
-        mode = Speculation.parse(serving.speculation)
+        mode = SpeculationConfig.parse(serving.speculation)
     except ValueError as error:
         raise UserError(str(error)) from None
     settings = WorkerSettings(
@@ -55,7 +56,7 @@ def worker(
         drafter=serving.drafter,
         draft_model=serving.draft_model,
         speculation=mode,
-        layer_cost=Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6),
+        floor=ModelledCost(Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6)),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
         suspect_after_s=serving.suspect_after_s,
         memory_bytes=int(

@@ -47,9 +47,9 @@ class Candidacy:
         return plans if holder == "nobody" or overdue else None
 
     def _is_repair_overdue(self, view: View, plans: Sequence[Plan], now_s: float) -> bool:
-        changes = ((view.plans.get(plan.ring), plan) for plan in plans if plan.seats)
+        changes = ((view.plans.get(plan.ring), plan) for plan in plans if plan.stages)
         due = [
-            old.generation for old, new in changes if old and old.seats and old.generation < new.generation
+            old.generation for old, new in changes if old and old.stages and old.generation < new.generation
         ]
         self._unrepaired.observe(due, now_s)
         return bool(self._unrepaired.past(DEPOSE_AFTER_S))
@@ -87,5 +87,5 @@ async def commit(membership: Membership, seen: Snapshot, plans: Sequence[Plan]) 
         writes.append(put(keys.PLANNER, membership.member.peer.name.encode(), membership.lease))
     await membership.etcd.transact(conditions, writes, keys.PLANNER, urgent=True)
     for plan in plans:
-        workers = [seat.worker.name for seat in plan.seats]
+        workers = [spec.worker.name for spec in plan.stages]
         log.info("plan proposed", ring=plan.ring, version=plan.version, workers=workers)

@@ -1,6 +1,6 @@
 """What nodes must agree on before they work together, as named parts, so that a refusal can say what differs.
 
-A fingerprint reads `protocol=2 weights=9f.. arithmetic=41.. tokenizer=0c..`. Drafters are left out on
+A fingerprint reads `protocol=3 weights=9f.. arithmetic=41.. tokenizer=0c..`. Drafters are left out on
 purpose: they decide no token, so nodes with different ones may serve together.
 """
 
@@ -12,7 +12,7 @@ import msgspec
 
 from relay.model.checkpoint import Checkpoint
 
-PROTOCOL_VERSION = 2  # Raise it when a message, or what one means, changes.
+PROTOCOL_VERSION = 3  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 1  # Raise it when the same request would become another job: other tokens or settings.
 
 _GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it has no say in these.

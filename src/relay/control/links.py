@@ -12,8 +12,8 @@ from typing import NamedTuple
 import structlog
 
 from relay.control import wire
+from relay.control.heartbeat import DEAD_LINK_S, HeartbeatTimer
 from relay.control.plan import Member, Peer, Plan
-from relay.control.silence import DEAD_LINK_S, Silence
 from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
 from relay.transport.connection import Connection, Dialer, Priority
 from relay.transport.tls import Credentials
@@ -33,7 +33,7 @@ def _priority(message: wire.Message) -> Priority:
 
 class _Open(NamedTuple):
     connection: Connection
-    silence: Silence
+    timer: HeartbeatTimer
     warm_up: WarmUp | None
 
     def pad(self) -> None:
@@ -79,8 +79,8 @@ class Links:
         if peer and (dialer := self._dialers.get(peer)):
             dialer.send(wire.encode(message), _priority(message))
 
-    def backlog_bytes(self, peer: Peer | None) -> int:
-        return self._dialers[peer].backlog_bytes if peer and peer in self._dialers else 0
+    def unsent_bytes(self, peer: Peer | None) -> int:
+        return self._dialers[peer].unsent_bytes if peer and peer in self._dialers else 0
 
     def report(self, peer: Peer | None) -> LinkReport | None:
         figures = self._dialers[peer].figures if peer and peer in self._dialers else None
@@ -88,7 +88,7 @@ class Links:
 
     def beat(self, now_s: float) -> None:
         for peer, link in self._open.items():
-            if link.silence.tick(now_s) > DEAD_LINK_S or peer.name in self._credentials.removed():
+            if link.timer.tick(now_s) > DEAD_LINK_S or peer.name in self._credentials.removed():
                 link.connection.abort()
             else:
                 link.connection.send(BEAT, Priority.URGENT)
@@ -111,7 +111,7 @@ class Links:
         if peer.name in self._credentials.removed():
             return connection.abort()
         is_cold = peer in self._warm and connection.figures is None  # Datagrams start with a wide window.
-        link = _Open(connection, Silence(time.monotonic()), WarmUp() if is_cold else None)
+        link = _Open(connection, HeartbeatTimer(time.monotonic()), WarmUp() if is_cold else None)
         self._open[peer] = link
         hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)
         connection.send(wire.encode(hello), Priority.URGENT)
@@ -120,7 +120,7 @@ class Links:
         link.pad()
 
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
-        self._open[peer].silence.hear(time.monotonic())
+        self._open[peer].timer.hear(time.monotonic())
         try:
             message = wire.decode(frame)
             if isinstance(message, wire.Ping):

@@ -1,6 +1,6 @@
 """A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
 
-etcd hears from a node only to renew its lease, when its record changes, and once when it is seated in
+etcd hears from a node only to renew its lease, when its record changes, and once when it is assigned in
 a new generation. While etcd is down the last view stays, and nothing here raises.
 """
 
@@ -134,7 +134,7 @@ class Membership:
     def _show(self, snapshot: Snapshot) -> None:
         self.snapshot, self.view = snapshot, keys.view_of(snapshot)
         if self.view.generation_of(self.member.peer) > self._version_seen:
-            self._unwritten.set()  # Tells the planner that whom it seated is alive.
+            self._unwritten.set()  # Tells the planner that whom it assigned is alive.
         self._version_seen = max(self._version_seen, self.view.latest_version)
         self.changed.set()
         self._on_view(self.view)

@@ -8,7 +8,8 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from relay.ring.messages import Cost, Count, Id
+from relay.fields import Count, Id
+from relay.ring.messages import Cost
 
 MAX_VERSION = 2**53  # No cluster gets there honestly.
 _MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.
@@ -47,7 +48,7 @@ class Member(Struct, frozen=True):
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
 
 
-class Seat(Struct, frozen=True):
+class StageSpec(Struct, frozen=True):
     """One stage of a ring."""
 
     worker: Peer
@@ -63,19 +64,19 @@ class Seat(Struct, frozen=True):
 
 
 class Plan(Struct, frozen=True, tag=True):
-    """One ring. With no seats, it has been dissolved."""
+    """One ring. With no stages, it has been dissolved."""
 
     ring: Count
     version: Id  # Unique across all rings.
     generation: Id  # The version at which its workers or their layers last changed.
-    seats: tuple[Seat, ...]
+    stages: tuple[StageSpec, ...]
     capacity_pages: Count  # Of every stage's cache.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
 
     @property
     def twin(self) -> int | None:
         """The ring that holds copies of this one's pages."""
-        return twin_of(self.ring) if self.seats and self.seats[0].twin else None
+        return twin_of(self.ring) if self.stages and self.stages[0].twin else None
 
 
 def twin_of(ring: int) -> int:
@@ -98,6 +99,8 @@ class View(Struct, frozen=True):
         return max([written, *(version for version in seen if version <= written + _MAX_FORGOTTEN_VERSIONS)])
 
     def generation_of(self, worker: Peer) -> int:
-        """The generation in which `worker` is seated, or 0."""
-        seated = (plan for plan in self.plans.values() if any(seat.worker == worker for seat in plan.seats))
-        return max((plan.generation for plan in seated), default=0)
+        """The generation in which `worker` has a stage, or 0."""
+        assigned = (
+            plan for plan in self.plans.values() if any(spec.worker == worker for spec in plan.stages)
+        )
+        return max((plan.generation for plan in assigned), default=0)

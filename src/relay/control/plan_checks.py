@@ -9,15 +9,15 @@ def flaw(plan: Plan, layers: int | None = None) -> str | None:
     """What is wrong with the plan, if anything. `layers` is the model's count, where it is known."""
     if not plan.generation <= plan.version <= MAX_VERSION:
         return "the plan's version is out of range"
-    if not plan.seats:
+    if not plan.stages:
         return None
-    edges = [0, *(seat.stop_layer for seat in plan.seats)]
-    tiled = all(edge == s.first_layer < s.stop_layer for edge, s in zip(edges, plan.seats, strict=False))
+    edges = [0, *(spec.stop_layer for spec in plan.stages)]
+    tiled = all(edge == s.first_layer < s.stop_layer for edge, s in zip(edges, plan.stages, strict=False))
     if not tiled or layers not in (None, edges[-1]):
-        return "the plan's seats are not this model's layers"
-    peers = [peer for seat in plan.seats for peer in (seat.worker, seat.twin) if peer]
+        return "the plan's stages are not this model's layers"
+    peers = [peer for spec in plan.stages for peer in (spec.worker, spec.twin) if peer]
     if len(set(peers)) < len(peers):
-        return "the plan's seats share a worker"
+        return "the plan's stages share a worker"
     return None if plan.capacity_pages else "the plan's KV cache is empty"
 
 
@@ -34,9 +34,9 @@ class PlanAudit:
         placed: set[object] = set()
         flawed = {}
         for ring, plan in sorted(view.plans.items()):
-            workers = {seat.worker for seat in plan.seats}
+            workers = {spec.worker for spec in plan.stages}
             if flaw(plan, self._layers) or workers & placed:
-                flawed[ring] = Plan(ring, latest, latest, seats=(), capacity_pages=0)
+                flawed[ring] = Plan(ring, latest, latest, stages=(), capacity_pages=0)
             else:
                 placed |= workers
         return replace(view, plans=view.plans | flawed) if flawed else view

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from relay.control.packing import pack, unpack
 from relay.control.plan import Peer, Plan
+from relay.fields import Seconds
 from relay.ring.messages import (
     Admission,
     Batch,
@@ -17,7 +18,6 @@ from relay.ring.messages import (
     ProtocolError,
     Queued,
     RingStatus,
-    Seconds,
     Submit,
     Verdicts,
 )

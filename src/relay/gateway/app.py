@@ -49,7 +49,7 @@ def build_app(
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
     app.include_router(Api(model, intake, cluster, RequestMetrics(registry, model.name)).router())
-    app.include_router(monitoring_router(cluster, model, registry))
+    app.include_router(monitoring_router(cluster, model.name, model.fingerprint, registry))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.

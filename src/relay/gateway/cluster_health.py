@@ -3,9 +3,9 @@
 from statistics import median
 
 from relay.control import wire
+from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Peer, Plan, Suspicion, View
 from relay.control.planner import Observation
-from relay.control.silence import BEAT_S
 from relay.gateway.reachability import Reachability
 from relay.gateway.ring_health import RingHealth
 
@@ -27,7 +27,7 @@ class ClusterHealth:
         """Whom to keep a link to, with the plan to tell it."""
         plans = sorted((ring.plan for ring in self.rings.values()), key=lambda plan: plan.version)
         workers: dict[Peer, Plan | None] = dict.fromkeys(self.reachability.workers)
-        return workers | {plan.seats[0].worker: plan for plan in plans}
+        return workers | {plan.stages[0].worker: plan for plan in plans}
 
     @property
     def suspicions(self) -> tuple[Suspicion, ...]:
@@ -45,13 +45,13 @@ class ClusterHealth:
     def watch(self, view: View, now_s: float) -> None:
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
         workers = [member.peer for member in view.members.values() if member.role == "worker"]
-        self.reachability.watch([*workers, *(seat.worker for plan in plans for seat in plan.seats)], now_s)
+        self.reachability.watch([*workers, *(spec.worker for plan in plans for spec in plan.stages)], now_s)
 
     def begin_generation(self, plan: Plan, now_s: float) -> None:
         before = self.rings.pop(plan.ring, None)
-        if plan.seats:
-            silence = self.reachability.silence(plan.seats[0].worker)
-            self.rings[plan.ring] = RingHealth(plan, before, silence, self._suspect_after_s, now_s)
+        if plan.stages:
+            timer = self.reachability.timer(plan.stages[0].worker)
+            self.rings[plan.ring] = RingHealth(plan, before, timer, self._suspect_after_s, now_s)
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
         self._by_first_stage = {ring.first_stage: ring for ring in by_age}
 
@@ -102,23 +102,23 @@ class ClusterHealth:
             ring.limping.judge(timings, lags_twin, self._last_is_late(ring), elapsed_s, now_s)
 
     def _last_is_late(self, ring: RingHealth) -> bool:
-        *others, last = (self.reachability.lateness_s(seat.worker) for seat in ring.plan.seats)
+        *others, last = (self.reachability.lateness_s(spec.worker) for spec in ring.plan.stages)
         return last > 2 * median(others or [0]) + STILL_LATE_S
 
     def _lags_twin(self, ring: RingHealth, now_s: float) -> bool:
         """Pings catch a stage that keeps pausing, which batches may fall into step with."""
         lateness_s = self.reachability.lateness_s
-        for stage, seat in enumerate(ring.plan.seats):
+        for stage, spec in enumerate(ring.plan.stages):
             # A stage that was found slow has lost its streams, so only pings can show that it still is.
             margin_s = STILL_LATE_S if stage == ring.limping.slow_stage else LIMPING_LATE_S
-            twin = seat.twin if seat.twin and seat.twin.site == seat.worker.site else None
-            if twin and lateness_s(seat.worker) > 2 * lateness_s(twin) + margin_s:
+            twin = spec.twin if spec.twin and spec.twin.site == spec.worker.site else None
+            if twin and lateness_s(spec.worker) > 2 * lateness_s(twin) + margin_s:
                 return True
         return ring.is_stalled(now_s)
 
     def _culprit(self, ring: RingHealth) -> Peer | None:
         """The stage that computes slowly, or else the one that alone is late to answer our pings."""
-        workers = [seat.worker for seat in ring.plan.seats]
+        workers = [spec.worker for spec in ring.plan.stages]
         if ring.limping.slow_stage is not None:
             # Its timings stopped when another stage fell silent, and that one will want the spare.
             slow = workers[ring.limping.slow_stage]

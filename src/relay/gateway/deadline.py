@@ -6,7 +6,7 @@ stage's queue is not counted, but that excuse has to be renewed, which a stage d
 
 import math
 
-from relay.control.silence import Silence
+from relay.control.heartbeat import HeartbeatTimer
 
 ADMISSION_LIMIT_S = 10.0
 _PATIENCES = 3  # A ring whose honest steps take many seconds gets this many of its slowest trips...
@@ -16,7 +16,7 @@ _MIN_EXCUSE_S = 2.0
 
 class Deadline:
     def __init__(self, now_s: float) -> None:
-        self._stalled = Silence(now_s)
+        self._stalled = HeartbeatTimer(now_s)
         self._excused_until_s = -math.inf
 
     def on_token(self, now_s: float) -> None:

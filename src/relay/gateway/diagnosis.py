@@ -22,7 +22,7 @@ def diagnose(view: View, settings: Settings) -> Problem:
     """For a gateway that has no working ring."""
     everyone = [member for _, member in sorted(view.members.items()) if member.role == "worker"]
     workers = [each for each in everyone if each.fingerprint == settings.fingerprint and not each.draining]
-    plans = [plan for _, plan in sorted(view.plans.items()) if plan.seats]
+    plans = [plan for _, plan in sorted(view.plans.items()) if plan.stages]
     if len(workers) < settings.stages:
         return _too_few(everyone, workers, settings)
     if plans:
@@ -58,20 +58,22 @@ def _missing_sites(workers: Sequence[Member], settings: Settings) -> str:
 
 def _ring_is_down(plan: Plan, view: View) -> Problem:
     alive = {member.peer for member in view.members.values()}
-    if lost := [seat.worker.name for seat in plan.seats if seat.worker not in alive]:
+    if lost := [spec.worker.name for spec in plan.stages if spec.worker not in alive]:
         advice = "if no spare takes over, add one that has the memory for those layers"
         return Problem(f"a stage is lost; {advice}", f"ring {plan.ring} has lost {', '.join(lost)}; {advice}")
-    silences = [
+    timers = [
         f"{_where(member)} does not hear {each.suspect.name} ({each.suspect.address})"
         for member in view.members.values()
         for each in member.suspicions
         if each.generation == plan.generation
     ]
-    if silences:
+    if timers:
         advice = "check that every machine is up, and that its port is open to the others for TCP and UDP"
-        return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(silences)}; {advice}")
-    seated = {seat.worker for seat in plan.seats}
-    if loading := [each.peer.name for each in view.members.values() if each.peer in seated and each.loading]:
+        return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(timers)}; {advice}")
+    assigned = {spec.worker for spec in plan.stages}
+    if loading := [
+        each.peer.name for each in view.members.values() if each.peer in assigned and each.loading
+    ]:
         what = "fetching and loading their layers"
         return Problem(f"stages are {what}", f"stages are {what}: {', '.join(loading)}")
     return Problem("a ring is starting")

@@ -14,9 +14,9 @@ from relay.control.plan_checks import flaw
 from relay.control.router import Router
 from relay.gateway.cluster_health import ClusterHealth
 from relay.gateway.deadline import ADMISSION_LIMIT_S, Deadline
+from relay.gateway.hedging import hedges_from, moves
 from relay.gateway.interface import Reason
 from relay.gateway.placements import Effect, Placements, Send, Wake
-from relay.gateway.racing import moves, races_from
 from relay.gateway.record import Placement, Purpose, Record
 from relay.gateway.ring_health import RingHealth
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, Queued, RingStatus
@@ -71,7 +71,7 @@ class Dispatcher:
             return []
         self._versions[plan.ring] = plan.version
         before = self._rings.get(plan.ring)
-        if before and plan.seats and before.plan.generation == plan.generation:
+        if before and plan.stages and before.plan.generation == plan.generation:
             before.plan = plan
             return []
         effects = self.placements.withdraw_from(before) if before else []
@@ -96,7 +96,7 @@ class Dispatcher:
             return []
         answered_s = ring.answered_s
         effects = self._take(ring, message, now_s)
-        return effects + self._race_on(ring, now_s) if ring.answered_s > answered_s else effects
+        return effects + self._hedge_on(ring, now_s) if ring.answered_s > answered_s else effects
 
     def _take(self, ring: RingHealth, message: wire.ToGateway, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
@@ -117,10 +117,10 @@ class Dispatcher:
                 effects = self._place_waiting(now_s)
         return effects
 
-    def _race_on(self, ring: RingHealth, now_s: float) -> list[Effect]:
+    def _hedge_on(self, ring: RingHealth, now_s: float) -> list[Effect]:
         """It has just answered, so it may take the streams that its twin has let stall."""
         twin = self.health.twin_of(ring)
-        stalled = list(races_from(twin, now_s)) if twin else []
+        stalled = list(hedges_from(twin, now_s)) if twin else []
         return [e for record in stalled for e in self.placements.place(record, ring, "recover", now_s)]
 
     def _on_admission(self, placement: Placement, admission: Admission, now_s: float) -> list[Effect]:

@@ -20,7 +20,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from relay.disk import Watched, state_home, write_whole
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
-from relay.gateway.monitoring.page import live_page
+from relay.gateway.live_page import live_page
 from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback, is_own
 

@@ -59,7 +59,7 @@ class Limping:
 
     def on_status(self, status: RingStatus, plan: Plan) -> None:
         """Call when it tells of a new batch."""
-        if len(status.loads) != len(plan.seats):
+        if len(status.loads) != len(plan.stages):
             return
         latest = _timings(status, plan)
         self._statuses += 1
@@ -108,7 +108,7 @@ class Limping:
 
 
 def _timings(status: RingStatus, plan: Plan) -> Timings:
-    pairs = zip(status.loads, plan.seats, strict=True)
-    costs_s = ((load.cost.of(TYPICAL_STEP_ROWS), seat.cost.of(TYPICAL_STEP_ROWS)) for load, seat in pairs)
+    pairs = zip(status.loads, plan.stages, strict=True)
+    costs_s = ((load.cost.of(TYPICAL_STEP_ROWS), spec.cost.of(TYPICAL_STEP_ROWS)) for load, spec in pairs)
     stages = (max(cost_s / expected_s, 1) if expected_s else 1 for cost_s, expected_s in costs_s)
     return Timings(max(status.latest_trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))

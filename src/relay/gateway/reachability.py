@@ -3,8 +3,8 @@
 import math
 from collections.abc import Iterable
 
+from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
 from relay.control.plan import Peer
-from relay.control.silence import FIRST_CONTACT_S, Silence
 
 PING_EVERY_S = 0.23  # Out of step with anything that happens once a second.
 PING_LOST_S = 2.0
@@ -13,7 +13,7 @@ _BLEND = 0.2
 
 class _Contact:
     def __init__(self, now_s: float) -> None:
-        self.silence = Silence(now_s, FIRST_CONTACT_S)
+        self.timer = HeartbeatTimer(now_s, FIRST_CONTACT_S)
         self.pinged_s = -math.inf
         self.awaits_echo = False
         self.round_trip_s = 0.0
@@ -31,11 +31,11 @@ class Reachability:
 
     @property
     def unheard_s(self) -> dict[Peer, float]:
-        silences = ((peer, contact.silence.seconds) for peer, contact in self._contacts.items())
-        return {peer: seconds for peer, seconds in silences if seconds >= self._unheard_after_s}
+        timers = ((peer, contact.timer.seconds) for peer, contact in self._contacts.items())
+        return {peer: seconds for peer, seconds in timers if seconds >= self._unheard_after_s}
 
-    def silence(self, worker: Peer) -> Silence:
-        return self._contacts[worker].silence
+    def timer(self, worker: Peer) -> HeartbeatTimer:
+        return self._contacts[worker].timer
 
     def lateness_s(self, worker: Peer) -> float:
         """How much longer its echoes have lately taken than the quickest from its city."""
@@ -47,7 +47,7 @@ class Reachability:
 
     def hear(self, worker: Peer, now_s: float) -> None:
         if contact := self._contacts.get(worker):
-            contact.silence.hear(now_s)
+            contact.timer.hear(now_s)
 
     def on_echo(self, worker: Peer, sent_s: float, now_s: float) -> None:
         if (contact := self._contacts.get(worker)) and sent_s == contact.pinged_s:
@@ -57,7 +57,7 @@ class Reachability:
 
     def tick(self, now_s: float) -> None:
         for contact in self._contacts.values():
-            contact.silence.tick(now_s)
+            contact.timer.tick(now_s)
 
     def should_ping(self, worker: Peer, now_s: float) -> bool:
         """If so, the caller does."""

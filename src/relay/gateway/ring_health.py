@@ -4,9 +4,9 @@ import math
 
 from msgspec.structs import replace
 
+from relay.control.heartbeat import HeartbeatTimer
 from relay.control.plan import Plan
 from relay.control.router import Candidate
-from relay.control.silence import Silence
 from relay.gateway.limping import Limping
 from relay.gateway.record import Placement
 from relay.ring.messages import Admission, Load, RingStatus
@@ -23,10 +23,15 @@ WARM_AFTER_S = 6.0  # By then its twin has sent a new ring the pages of some hun
 
 class RingHealth:
     def __init__(
-        self, plan: Plan, before: "RingHealth | None", silence: Silence, suspect_after_s: float, now_s: float
+        self,
+        plan: Plan,
+        before: "RingHealth | None",
+        timer: HeartbeatTimer,
+        suspect_after_s: float,
+        now_s: float,
     ) -> None:
-        """`silence` is the first stage's, and is kept up by the caller."""
-        self.plan, self.first_stage = plan, plan.seats[0].worker
+        """`timer` is the first stage's, and is kept up by the caller."""
+        self.plan, self.first_stage = plan, plan.stages[0].worker
         self.status: RingStatus | None = None
         self.placements: dict[int, Placement] = {}  # By ticket.
         self.limping = Limping()
@@ -36,19 +41,19 @@ class RingHealth:
         self.stalled_s = -math.inf  # When it was last stalled.
         self.stopped_s = -math.inf  # When it was last quiet for so long that stages suspect each other.
         self._closed_s = math.inf  # When its first batch came back.
-        self._silence, self._suspect_after_s = silence, suspect_after_s
-        self._status_age = Silence(now_s)
-        self._down = Silence(now_s, FORMING_S)
+        self._timer, self._suspect_after_s = timer, suspect_after_s
+        self._status_age = HeartbeatTimer(now_s)
+        self._down = HeartbeatTimer(now_s, FORMING_S)
         self._unanswered: dict[int, int] = {}  # Rows, by ticket.
         self._unreported: list[int] = []  # Rows of each request admitted since the last status.
 
     @property
     def route(self) -> list[str]:
-        return [seat.worker.site for seat in self.plan.seats]
+        return [spec.worker.site for spec in self.plan.stages]
 
     @property
     def silent(self) -> bool:
-        return self._silence.seconds >= self._suspect_after_s
+        return self._timer.seconds >= self._suspect_after_s
 
     @property
     def working(self) -> bool:
@@ -80,16 +85,16 @@ class RingHealth:
         return max(self._steps_s + (self.status.trip_s if self.status else 0), MIN_PATIENCE_S)
 
     @property
-    def race_after_s(self) -> float:
+    def hedge_after_s(self) -> float:
         """A little less: long steps at every stage are rare, and if they are short a false alarm is cheap."""
         return self.patience_s - min(self._steps_s / 2, MAX_HASTE_S)
 
     @property
     def _steps_s(self) -> float:
-        return len(self.plan.seats) * self.status.longest_step_s if self.status else 0
+        return len(self.plan.stages) * self.status.longest_step_s if self.status else 0
 
     @property
-    def backlog_s(self) -> float:
+    def waiting_s(self) -> float:
         """The work that was waiting at its first stage when that last spoke."""
         status = self.status
         return (
@@ -166,7 +171,7 @@ class RingHealth:
 
 
 def _idle_status(plan: Plan) -> RingStatus:
-    loads = tuple(Load(seat.cost) for seat in plan.seats)
+    loads = tuple(Load(spec.cost) for spec in plan.stages)
     return RingStatus(
         plan.ring, plan.generation, closed=False, capacity_pages=plan.capacity_pages, loads=loads
     )
@@ -174,7 +179,7 @@ def _idle_status(plan: Plan) -> RingStatus:
 
 def _inherits_pages(plan: Plan, before: Plan) -> bool:
     """Whether every stage holds what the last generation committed: it was there, or was the twin."""
-    return len(plan.seats) == len(before.seats) and all(
-        seat.layers == old.layers and seat.worker in (old.worker, old.twin)
-        for seat, old in zip(plan.seats, before.seats, strict=True)
+    return len(plan.stages) == len(before.stages) and all(
+        spec.layers == old.layers and spec.worker in (old.worker, old.twin)
+        for spec, old in zip(plan.stages, before.stages, strict=True)
     )

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 from relay.control import wire
 from relay.control.election import Candidacy, run_planner
 from relay.control.fingerprint import workers_share
+from relay.control.heartbeat import BEAT_S
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
-from relay.control.silence import BEAT_S
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.dispatch import Dispatcher

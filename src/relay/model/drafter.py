@@ -41,8 +41,8 @@ MATCH_STARTS = (
     24,
     32,
 )  # Each begins a class of n-gram matches; class 0 is none.
-SHORTLIST = 6  # Tokens that calibration chooses between.
-EVIDENCE, DOUBTS, CALIBRATION_WIDTH = 4 * SHORTLIST + 3, 8, 48
+TOP_K = 6  # Tokens that calibration chooses between.
+EVIDENCE, DOUBTS, CALIBRATION_WIDTH = 4 * TOP_K + 3, 8, 48
 
 Size = Annotated[int, Meta(ge=1, lt=2**24)]
 Tensors = dict[str, NDArray[np.float32]]
@@ -95,8 +95,8 @@ class Shape(Struct, frozen=True):
             "calibration.doubts": (DOUBTS, width),
             "calibration.hidden": (CALIBRATION_WIDTH, EVIDENCE + DOUBTS),
             "calibration.hidden_bias": (CALIBRATION_WIDTH,),
-            "calibration.odds": (SHORTLIST + 2, CALIBRATION_WIDTH),
-            "calibration.odds_bias": (SHORTLIST + 2,),
+            "calibration.odds": (TOP_K + 2, CALIBRATION_WIDTH),
+            "calibration.odds_bias": (TOP_K + 2,),
         }
         for block, mlp in enumerate(self.mlps):
             shapes |= {

@@ -1,11 +1,13 @@
 """The ring's protocol and scheduling, as state machines without I/O.
 
-Start with `messages`, and then follow a window round:
+Start with `relay.speculation.windows` and `messages`, and then follow a window round the ring:
 
-- the `first_stage` has a `scheduler`, which keeps a `sequence` for each request and fills each step from its
-  `waiting_queue` and then with drafts, as far as the `token_budget` allows; its `model_runner` runs the step;
-- each `stage` queues batches at its `intake`, and runs the windows that their `sequence_state` admits;
-- the `last_stage` does the same, and its `verifier` answers the first stage with verdicts.
+1. `first_stage` asks its `scheduler` for a step. The scheduler keeps a `sequence` for each request, and fills
+   the `token_budget` from the `waiting_queue` and then with draft tokens. `model_runner` runs the step.
+2. Each of the `later_stages` takes batches from its `batch_queue`, and runs the windows that its
+   `stage_cache` admits. The rules of fencing and rollback are in `sequence_state`.
+3. The last stage verifies the drafts (`relay.speculation.verifier`), and sends verdicts to the first stage.
+4. The scheduler commits their tokens. After a reject, the `sequence` opens a new epoch: that is the rollback.
 
-Each measures itself with a `gauge`. `machine` is the shape that a worker sees.
+`interface` is what a worker sees of any stage. The three meters measure what steps and links cost.
 """

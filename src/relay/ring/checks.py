@@ -3,7 +3,9 @@
 import math
 
 from relay.backend.interface import Layers, Logprobs, Sampling
-from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Tokens, Verdicts, Window
+from relay.fields import Tokens
+from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Verdicts
+from relay.speculation.windows import Window
 
 SPARE_SLOTS = 128  # Beyond its positions, for the branches of a sequence's drafts.
 MAX_LOGPROBS = 20
@@ -45,20 +47,20 @@ def _check_logprobs(reports: tuple[Logprobs, ...], vocabulary: int) -> None:
 
 
 def _check_window(window: Window, layers: Layers) -> None:
-    _require(bool(window.tokens) and window.given > 0, "an empty window")
+    _require(bool(window.tokens) and window.committed_slots > 0, "an empty window")
     _check_tokens(window.tokens, layers)
-    if (backs := window.backs) is not None:
-        _require(len(backs) == len(window.tokens), "backs do not match the tokens")
-        for slot, back in enumerate(backs, window.start):
-            _require(back == 1 or back <= slot - window.given + 1, "a parent outside the tree")
+    if (parent_offsets := window.parent_offsets) is not None:
+        _require(len(parent_offsets) == len(window.tokens), "backs do not match the tokens")
+        for slot, back in enumerate(parent_offsets, window.start):
+            _require(back == 1 or back <= slot - window.committed_slots + 1, "a parent outside the tree")
     if moved := window.rollback:
         _require(list(moved) == sorted(set(moved)), "moved slots do not ascend")
         _require(0 <= window.start - len(moved) <= moved[0], "slots move only towards the start")
-    if opening := window.opening:
+    if header := window.header:
         _require(window.rollback is not None, "an opening within an epoch")
-        _require(0 < opening.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
-        _check_tokens(opening.text, layers)
-        _check_sampling(opening.sampling, layers)
+        _require(0 < header.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
+        _check_tokens(header.text, layers)
+        _check_sampling(header.sampling, layers)
 
 
 def _check_tokens(tokens: Tokens, layers: Layers) -> None:

@@ -8,34 +8,26 @@ from copy import copy
 from typing import Literal, NamedTuple
 
 from relay.backend.constraint import Constraints
-from relay.ring.cache import Cache, Ran
+from relay.fields import MAX_SECONDS
 from relay.ring.checks import check_submit, check_verdicts
-from relay.ring.gauge import Gauge
-from relay.ring.machine import Announce, Effect, Forward, GatewayId, Reply, Step
-from relay.ring.messages import (
-    MAX_SECONDS,
-    Batch,
-    Cost,
-    ProtocolError,
-    Queued,
-    RingStatus,
-    Submit,
-    Verdicts,
-    Window,
-)
+from relay.ring.interface import Announce, Effect, Forward, GatewayId, Reply, Step
+from relay.ring.load_meter import LoadMeter
+from relay.ring.messages import Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
 from relay.ring.model_runner import ModelRunner, StepResult
 from relay.ring.scheduler import Scheduler, StepPlan
-from relay.ring.speculation import Speculation
+from relay.ring.stage_cache import StageCache, StepOutput
+from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Drafter
+from relay.speculation.windows import Window
 
 TICK_S = 0.1
-ROSTER_S = 0.5
+LIVE_SEQUENCES_S = 0.5
 QUEUED_S = 0.5  # A gateway is told this often which of its requests have waited at least this long.
 
 
 class _Running(NamedTuple):
     began_s: float
-    ran: Ran
+    ran: StepOutput
     windows: tuple[Window, ...]
 
 
@@ -44,10 +36,10 @@ class FirstStage:
         self,
         ring: int,
         generation: int,
-        cache: Cache,
+        cache: StageCache,
         costs: list[Cost],
         capacity_pages: int,
-        speculation: Speculation,
+        speculation: SpeculationConfig,
         drafter: Drafter | None,
         constraints: Constraints,
         now_s: float,
@@ -56,10 +48,10 @@ class FirstStage:
         self._speculation = speculation
         self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
         self.use_drafter(drafter)
-        self._gauge = Gauge(costs[0])
+        self._load_meter = LoadMeter(costs[0])
         self._running: _Running | None = None
         self._undrafted: tuple[StepPlan, StepResult] | None = None
-        self._sent_s = self._roster_s = now_s - ROSTER_S
+        self._sent_s = self._listed_s = now_s - LIVE_SEQUENCES_S
         self._tick_s = self._stepped_s = self._reported_s = now_s
         self._retry_s = math.inf
 
@@ -122,13 +114,13 @@ class FirstStage:
         assert self._running
         (began_s, ran, windows), self._running = self._running, None
         self._stepped_s = now_s
-        self._gauge.observe_step(ran, began_s, began_s, now_s)
+        self._load_meter.observe_step(ran, began_s, began_s, now_s)
         return [self._send(windows, self._cache.layers.encode_rows(ran.outputs), began_s, now_s)]
 
     def _send(self, windows: tuple[Window, ...], states: bytes, began_s: float, now_s: float) -> Forward:
-        scheduler, roster = self._scheduler, None
-        if now_s - self._roster_s >= ROSTER_S:
-            roster, self._roster_s = scheduler.roster, now_s
+        scheduler, live_sequences = self._scheduler, None
+        if now_s - self._listed_s >= LIVE_SEQUENCES_S:
+            live_sequences, self._listed_s = scheduler.live_sequences, now_s
         self._sent_s = now_s
         number_bytes: Literal[2, 4] = 4 if self._cache.layers.row_bytes == 4 * self._cache.layers.width else 2
         batch = Batch(
@@ -139,8 +131,8 @@ class FirstStage:
             windows=windows,
             states=states,
             ended=scheduler.take_ended(),
-            roster=roster,
-            loads=(self._gauge.load(self._cache, now_s),),
+            live_sequences=live_sequences,
+            loads=(self._load_meter.load(self._cache, now_s),),
             pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
         )
         return Forward(batch)

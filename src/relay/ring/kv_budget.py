@@ -12,8 +12,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.ring.cache import MAX_SEQUENCES, pages_for
 from relay.ring.sequence import Sequence
+from relay.ring.stage_cache import MAX_SEQUENCES, pages_for
 
 # Slots granted beyond the text, for drafts: the first while the cache is nearly empty, then the second.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96

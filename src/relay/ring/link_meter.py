@@ -9,8 +9,8 @@ so a greater *jump* is not ours: if it lasts, it becomes part of the least.
 import math
 from dataclasses import dataclass, field
 
+from relay.ring.cost_meter import CostMeter, RecentRows
 from relay.ring.messages import Cost
-from relay.ring.meter import CostMeter, RecentRows
 
 _CLOCK_DRIFT = 1e-3
 _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.

@@ -1,5 +1,8 @@
 """What stages say to each other, and what a first stage and a gateway say.
 
+A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. Windows and verdicts themselves
+are in `relay.speculation.windows`, and the wire format is in `relay.control.wire`.
+
 Types and ranges are checked as a frame is decoded. What only a receiver can check, it checks
 before use, and raises `ProtocolError`.
 """
@@ -9,47 +12,12 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from relay.backend.interface import Logprobs, Sampling
-
-MAX_SECONDS = 1e12
-
-Count = Annotated[int, Meta(ge=0, lt=2**31)]
-Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]
-Back = Annotated[int, Meta(ge=1, lt=2**31)]
-Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
-Chance = Annotated[float, Meta(ge=0, le=1)]
-Tokens = tuple[Count, ...]
+from relay.fields import Chance, Count, Id, Seconds, Tokens
+from relay.speculation.windows import Verdict, Verified, Window
 
 
 class ProtocolError(Exception):
     """A peer sent what no correct peer sends."""
-
-
-class Opening(Struct, frozen=True, array_like=True):
-    """What a stage needs to take on a sequence."""
-
-    limit_slots: Count
-    sampling: Sampling
-    prompt_length: Count
-    text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
-    tenant: str = ""  # Who pays for the grammar's time, if there is one.
-
-
-class Window(Struct, frozen=True, array_like=True, gc=False):
-    """Rows of one sequence, for consecutive slots. Prompts, drafts and recovery all travel as windows."""
-
-    sequence: Id
-    epoch: Count
-    start: Count  # The slot of tokens[0].
-    tokens: Tokens
-    given: Count  # The committed offset: in this epoch, slots below it hold committed tokens, not drafts.
-    backs: tuple[Back, ...] | None = None  # From each row to its parent. None for a plain run.
-    # Set on an epoch's first window, which is the rollback: keep `start` slots, the last of them
-    # moved up from these slots of the epoch before.
-    rollback: Tokens | None = None
-    opening: Opening | None = None
-    keys_from: Count = 0
-    keys: tuple[bytes, ...] = ()  # Prefix-cache keys of committed pages, from page `keys_from` on.
-    wants_feedback: bool = False
 
 
 class Gap(Struct, frozen=True, array_like=True):
@@ -60,7 +28,7 @@ class Gap(Struct, frozen=True, array_like=True):
     held: Count
 
 
-class Roster(Struct, frozen=True, array_like=True):
+class LiveSequences(Struct, frozen=True, array_like=True):
     """Every sequence below `next_sequence` that is not listed has ended. It makes good lost endings."""
 
     next_sequence: Id
@@ -118,28 +86,10 @@ class Batch(Struct, frozen=True, tag=True):
     windows: tuple[Window, ...]
     states: bytes  # A row for each token of each window.
     ended: tuple[Id, ...] = ()
-    roster: Roster | None = None
+    live_sequences: LiveSequences | None = None
     gaps: tuple[Gap, ...] = ()
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
     pack_by: Literal[2, 4] | None = None  # If the links are to compress `states`: the bytes in a number.
-
-
-class Verdict(Struct, frozen=True, array_like=True, gc=False):
-    """True tokens: the accepted drafts' samples, ending in one that no draft so far has matched."""
-
-    sequence: Id
-    position: Count  # Of tokens[0], counting the prompt.
-    tokens: Tokens
-    logprobs: tuple[Logprobs, ...] = ()
-    prompt_logprobs: tuple[Logprobs, ...] = ()  # With the output's first token, if they were asked for.
-
-
-class Verified(Struct, frozen=True, array_like=True, gc=False):
-    """A row on the true path, whose final state is in the feedback."""
-
-    sequence: Id
-    epoch: Count
-    slot: Count
 
 
 class Verdicts(Struct, frozen=True, tag=True):

@@ -7,22 +7,23 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import Ints
-from relay.ring.cache import Cache, Ran, StepRows, pick
-from relay.ring.messages import Verdicts, Window
+from relay.ring.messages import Verdicts
 from relay.ring.scheduler import StepPlan
-from relay.speculation.interface import Choices, Drafter
+from relay.ring.stage_cache import StageCache, StepOutput, StepRows, pick
+from relay.speculation.interface import Candidates, Drafter
 from relay.speculation.tree.queries import Queries
+from relay.speculation.windows import Window
 
 
 class StepResult(NamedTuple):
     tokens: Ints
-    ran: Ran
+    ran: StepOutput
     noted: Ints  # Indices of the rows that the drafter is to remember...
     skipped: Ints  # ...and of those that it is to do without.
 
 
 class ModelRunner:
-    def __init__(self, cache: Cache, drafter: Drafter | None) -> None:
+    def __init__(self, cache: StageCache, drafter: Drafter | None) -> None:
         self._cache, self._drafter = cache, drafter
 
     def execute(self, plan: StepPlan) -> StepResult:
@@ -39,7 +40,7 @@ class ModelRunner:
         wanted = np.repeat(plan.noted, [len(window.tokens) for window in plan.windows])[ran.computed]
         return StepResult(tokens, ran, ran.computed[wanted], ran.computed[~wanted])
 
-    def draft(self, plan: StepPlan, result: StepResult) -> Choices | None:
+    def draft(self, plan: StepPlan, result: StepResult) -> Candidates | None:
         """Run the drafter over the layers' output. Returns the answers to the plan's queries."""
         if not (drafter := self._drafter):
             return None
@@ -50,7 +51,7 @@ class ModelRunner:
             drafter.skip(pick(ran.rows, skipped))
         if not (queries := plan.queries):
             return None
-        at, hints = _rows_of(queries, plan.windows), queries.hints._replace(spell_paths=plan.spell_paths)
+        at, hints = _rows_of(queries, plan.windows), queries.hints._replace(get_paths=plan.get_paths)
         return drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
 
     def absorb(self, verdicts: Verdicts) -> None:

@@ -13,32 +13,31 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from relay.backend.constraint import Constraints
-from relay.ring.cache import Cache, pages_for
+from relay.ring.interface import GatewayId, Reply
 from relay.ring.kv_budget import KvBudget, Preempted
-from relay.ring.machine import GatewayId, Reply
 from relay.ring.messages import (
     Admission,
     Commit,
     Commits,
     Cost,
+    LiveSequences,
     ProtocolError,
-    Roster,
     Submit,
     Tally,
-    Verdict,
     Verdicts,
-    Window,
 )
 from relay.ring.sequence import Sequence
+from relay.ring.stage_cache import StageCache, pages_for
 from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.history import History
-from relay.speculation.interface import Choices, Path
+from relay.speculation.interface import Candidates, Path
 from relay.speculation.row_weight import row_weight
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import Stream
 from relay.speculation.tree.queries import Queries
+from relay.speculation.windows import Verdict, Window
 
 
 class StepPlan(NamedTuple):
@@ -47,13 +46,13 @@ class StepPlan(NamedTuple):
     windows: tuple[Window, ...]
     noted: tuple[bool, ...]  # For each window: whether the drafter is to remember its rows.
     queries: Queries | None  # The rows that it is to draft after.
-    spell_paths: Callable[[], list[Path]] = list  # Of those rows. Few drafters want them, so they wait.
+    get_paths: Callable[[], list[Path]] = list  # Of those rows. Few drafters want them, so they wait.
 
 
 class Scheduler:
     def __init__(
         self,
-        cache: Cache,
+        cache: StageCache,
         costs: list[Cost],
         capacity_pages: int,
         policy: DraftPolicy | None,
@@ -82,8 +81,8 @@ class Scheduler:
         return len(self._sequences)
 
     @property
-    def roster(self) -> Roster:
-        return Roster(self._next_sequence, frozenset(self._sequences))
+    def live_sequences(self) -> LiveSequences:
+        return LiveSequences(self._next_sequence, frozenset(self._sequences))
 
     def take_ended(self) -> tuple[int, ...]:
         """The sequences that have ended since the last call."""
@@ -182,9 +181,9 @@ class Scheduler:
         budget.last_row_weight = weighed_rows / sum([len(w.tokens) for w in windows])
         budget.on_step(weighed_rows, now_s)
         noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
-        return StepPlan(windows, noted, drafting.queries, partial(self._spell_paths, drafting.queries))
+        return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
 
-    def _spell_paths(self, queries: Queries | None) -> list[Path]:
+    def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
         drafts = self._forest.drafts_down_to(queries)
@@ -222,10 +221,10 @@ class Scheduler:
             now_s,
         )
 
-    def update(self, plan: StepPlan, choices: Choices | None) -> None:
-        """The plan has been run, and the drafter's `choices` are the next step's candidates."""
-        if plan.queries and choices:
-            self._forest.take_choices(plan.queries, choices)
+    def update(self, plan: StepPlan, candidates: Candidates | None) -> None:
+        """The plan has been run, and the drafter's `candidates` are the next step's candidates."""
+        if plan.queries and candidates:
+            self._forest.take_candidates(plan.queries, candidates)
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Reply]:
         self.budget.on_answer(message.serial, message.loads, now_s)

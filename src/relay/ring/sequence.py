@@ -10,11 +10,13 @@ from hashlib import blake2b
 from typing import Literal
 
 from relay.backend.interface import PAGE_SLOTS, Logprobs
+from relay.fields import Tokens
 from relay.ring.checks import SPARE_SLOTS
-from relay.ring.machine import GatewayId
-from relay.ring.messages import Commit, Opening, Submit, Tally, Tokens, TraceEvent, Window
-from relay.ring.sizes import opening_bytes
+from relay.ring.interface import GatewayId
+from relay.ring.messages import Commit, Submit, Tally, TraceEvent
+from relay.ring.sizes import header_bytes
 from relay.speculation.tree.forest import Drafts, Outcome
+from relay.speculation.windows import SequenceHeader, Window
 
 _KEY_BYTES = 16
 
@@ -37,10 +39,10 @@ class Sequence:
         self._has_root = False
         self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
-        self._given = 0  # The committed offset, as this epoch's windows state it.
+        self._committed_slots = 0  # The committed offset, as this epoch's windows state it.
         self._moved: list[int] = []  # Accepted slots that are not at their positions.
         self._rollback: tuple[int, ...] | None = None
-        self._opening_due = False
+        self._header_due = False
         self._keys: list[bytes] = []
         self._keys_sent = self._keys_sent_before = 0
 
@@ -64,16 +66,16 @@ class Sequence:
         return max(len(self.text), self._moved[-1] + 1 if self._moved else 0)
 
     @property
-    def opening_bytes(self) -> int:
+    def header_bytes(self) -> int:
         """What its next window will carry besides rows."""
-        if not self._opening_due:
+        if not self._header_due:
             return 0
         text_tokens = len(self.text) if self.job.sampling.reads_history else 0
-        return opening_bytes(self.job.sampling, text_tokens, len(self.text) // PAGE_SLOTS)
+        return header_bytes(self.job.sampling, text_tokens, len(self.text) // PAGE_SLOTS)
 
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
-        straight = self._given if self._moved else len(self.text)
+        straight = self._committed_slots if self._moved else len(self.text)
         for page in range(len(self._keys), straight // PAGE_SLOTS):
             before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
@@ -92,7 +94,7 @@ class Sequence:
         if self.job.sampling.prompt_logprobs is not None and len(self.text) == len(self.job.prompt):
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
-        self._opening_due = True
+        self._header_due = True
         self._keys_sent = 0
 
     def _open_epoch(self, start: int, moved: tuple[int, ...]) -> None:
@@ -107,17 +109,19 @@ class Sequence:
         assert 0 <= committed <= self.unsent, (committed, self.unsent)
         start, keys, count = self.slots, self.keys(), len(drafts.tokens)
         if committed:
-            self._given, self._has_root = len(self.text), committed == self.unsent
+            self._committed_slots, self._has_root = len(self.text), committed == self.unsent
         assert not count or (self._has_root and drafts.start == start + committed), (drafts, start, committed)
         window = Window(
             self.number,
             self.epoch,
             start,
             tokens=(*self.text[start : start + committed], *drafts.tokens),
-            given=self._given,
-            backs=(*[1] * committed, *drafts.backs) if sum(drafts.backs) > count else None,
+            committed_slots=self._committed_slots,
+            parent_offsets=(*[1] * committed, *drafts.parent_offsets)
+            if sum(drafts.parent_offsets) > count
+            else None,
             rollback=self._rollback,
-            opening=self._opening() if self._opening_due else None,
+            header=self._header() if self._header_due else None,
             keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,
             keys=tuple(keys[self._keys_sent :]),
             wants_feedback=wants_feedback,
@@ -126,14 +130,14 @@ class Sequence:
         self._tally.drafts += count
         self._note("sent", start if committed else drafts.position, committed + count, now_s)
         self.slots += committed + count
-        self._rollback, self._opening_due, self._keys_sent = None, False, len(keys)
+        self._rollback, self._header_due, self._keys_sent = None, False, len(keys)
         return window
 
-    def _opening(self) -> Opening:
+    def _header(self) -> SequenceHeader:
         sampling = self.job.sampling
         text = tuple(self.text) if sampling.reads_history else ()
         tenant = "" if sampling.grammar is None else self.job.tenant
-        return Opening(self.limit_slots, sampling, len(self.job.prompt), text, tenant)
+        return SequenceHeader(self.limit_slots, sampling, len(self.job.prompt), text, tenant)
 
     def commit(
         self, tokens: Tokens, logprobs: tuple[Logprobs, ...], outcomes: Iterable[Outcome], now_s: float

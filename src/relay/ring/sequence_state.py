@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.ring.messages import Window
+from relay.speculation.windows import Window
 
 
 class Fit(Enum):
@@ -27,10 +27,10 @@ class SequenceState:
     found_slots: int  # Those of them that it found there.
     length: int = 0
     written: int = 0  # No row from here on has been run. On the last stage it may be short of `length`.
-    given: int = 0
+    committed_slots: int = 0
     keys: list[bytes] = field(default_factory=list)
     pages: int = 0  # That its rows have ever reached.
-    is_spoiled: bool = False  # It has met a non-finite value: see `relay.ring.soundness`.
+    is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
     # The newest rollback to have arrived, which may still be waiting its turn.
     fence_epoch: int = 0
     fence_start: int = 0
@@ -38,7 +38,7 @@ class SequenceState:
     @property
     def held(self) -> int:
         """Slots that hold committed rows, whatever epochs this stage has missed."""
-        return max(self.sealed_slots, min(self.given, self.length))
+        return max(self.sealed_slots, min(self.committed_slots, self.length))
 
     def raise_fence(self, window: Window) -> None:
         if window.rollback is not None and window.epoch > self.fence_epoch:
@@ -68,7 +68,7 @@ class SequenceState:
         return moved[-1] < self.length and window.start - len(moved) >= self.sealed_slots
 
     def append(self, window: Window) -> None:
-        self.epoch, self.given = window.epoch, window.given
+        self.epoch, self.committed_slots = window.epoch, window.committed_slots
         self.written = min(self.written, window.start)
         self.length = window.start + len(window.tokens)
         if window.keys and window.keys_from <= len(self.keys):

@@ -15,7 +15,7 @@ _BOXED_TOKEN_BYTES = 40  # In a Python tuple.
 _MESSAGE_BYTES = 512
 
 
-def opening_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
+def header_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
     settings = _BIAS_BYTES * len(sampling.logit_bias) + _TOKEN_BYTES * len(sampling.stop_tokens)
     grammar = len(sampling.grammar.encode()) if sampling.grammar else 0
     return settings + grammar + _TOKEN_BYTES * text_tokens + _KEY_BYTES * keys
@@ -24,12 +24,12 @@ def opening_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
 def message_bytes(message: object) -> int:
     match message:
         case Batch():
-            openings = ((w.opening, len(w.keys)) for w in message.windows if w.opening)
-            extra = sum(opening_bytes(each.sampling, len(each.text), keys) for each, keys in openings)
+            headers = ((w.header, len(w.keys)) for w in message.windows if w.header)
+            extra = sum(header_bytes(each.sampling, len(each.text), keys) for each, keys in headers)
             return _MESSAGE_BYTES + len(message.states) + extra
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)
         case Submit(job=job):
             tokens = len(job.prompt) + len(job.prediction) + len(message.committed)
-            return _MESSAGE_BYTES + _BOXED_TOKEN_BYTES * tokens + opening_bytes(job.sampling, 0, 0)
+            return _MESSAGE_BYTES + _BOXED_TOKEN_BYTES * tokens + header_bytes(job.sampling, 0, 0)
     return _MESSAGE_BYTES

@@ -9,13 +9,13 @@ import math
 from collections import deque
 from statistics import median_low
 
+from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
-from relay.ring.meter import Rate
 from relay.ring.sizes import MAX_STEP_BYTES
 
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
-_BACKLOG_STEPS = 10
+_WAITING_STEPS = 10
 _MIN_STEP_S = 0.01
 _MIN_ROW_S = 1e-6
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
@@ -100,7 +100,7 @@ class TokenBudget:
     def step_rows(self, waiting_rows: int) -> int:
         """The bound on one step, with this many committed rows waiting."""
         step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
-        wanted_s = waiting_rows * self.row_s / _BACKLOG_STEPS
+        wanted_s = waiting_rows * self.row_s / _WAITING_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
         return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
 
@@ -121,10 +121,10 @@ class TokenBudget:
         """
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
-    def price(self, backlog_s: float, now_s: float) -> float:
+    def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain. Waiting prompts and queues add to the load's."""
         grace_s = _PROMPT_GRACE_S if self.first_is_slowest else 0
-        queues_s = max(backlog_s - grace_s, 0) + self._excess_queue_s
+        queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
         return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
 
     def load_price(self, now_s: float) -> float:

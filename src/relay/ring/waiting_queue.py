@@ -65,7 +65,7 @@ class WaitingQueue:
     def add(self, sequence: Sequence, now_s: float) -> None:
         if sequence in self._prompts:
             return
-        if sequence.unsent == 1 and sequence.opening_bytes < self._row_bytes:
+        if sequence.unsent == 1 and sequence.header_bytes < self._row_bytes:
             self._tokens[sequence] = None
             return
         self._tokens.pop(sequence, None)
@@ -113,4 +113,4 @@ class WaitingQueue:
         count = min(sequence.unsent, math.ceil(room / weight))
         if count == sequence.unsent:
             self.discard(sequence)
-        return count, room - count * weight - sequence.opening_bytes // self._row_bytes
+        return count, room - count * weight - sequence.header_bytes // self._row_bytes

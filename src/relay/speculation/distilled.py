@@ -6,7 +6,7 @@ from relay.backend.drafter.network import Network
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
 from relay.model.drafter import DrafterFile
-from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Hints
 
 
 class DistilledDrafter:
@@ -19,6 +19,8 @@ class DistilledDrafter:
         self.note_share, self.draft_share = file.label.shape.shares(layers.checkpoint.config)
         self.description = file.label.describe(layers.count)
 
-    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
-        shortlist, chances = self.network.draft(rows, tokens, states, hints[:2], draws)
-        return Choices(shortlist[:, :CHOICES].copy(), chances[:, :CHOICES].copy())
+    def draft(
+        self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
+    ) -> Candidates:
+        top_k, chances = self.network.draft(rows, tokens, states, hints[:2], draws)
+        return Candidates(top_k[:, :CANDIDATES].copy(), chances[:, :CANDIDATES].copy())

@@ -10,15 +10,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.draft_readout import DraftReadout
 from relay.backend.footprint import work_in_layers
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint, Config
-from relay.speculation.interface import CHOICES, Choices, Hints, Path
-from relay.speculation.path_cache import PathCache
+from relay.speculation.draft_model_cache import PathCache
+from relay.speculation.draft_model_readout import DraftModelReadout
+from relay.speculation.interface import CANDIDATES, Candidates, Hints, Path
+from relay.speculation.ngram import EVEN_MATCH
 
-EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
 MAX_PENDING_HINTS = 4096
 LEARNING_RATE = 0.004
 MAX_BOOST = 3.0
@@ -72,7 +72,7 @@ class DraftModel:
         self.draft_share = work_in_layers(draft.config, served)
         self._layers = LayerRange(draft, range(draft.config.layers), capacity_pages * PAGE_SLOTS)
         self._paths, self.boost = PathCache(self._layers), HintBoost()
-        self._readout = DraftReadout(self._layers.sampler, served.vocabulary)
+        self._readout = DraftModelReadout(self._layers.sampler, served.vocabulary)
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None: ...
 
@@ -80,20 +80,22 @@ class DraftModel:
 
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None: ...
 
-    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+    def draft(
+        self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
+    ) -> Candidates:
         """A row that the draft model has yet to catch up with keeps the n-gram index's hint."""
-        chosen = np.repeat(hints.tokens[:, None], CHOICES, axis=1)
+        chosen = np.repeat(hints.tokens[:, None], CANDIDATES, axis=1)
         chances = np.zeros(chosen.shape, np.float32)
         chances[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
-        paths = hints.spell_paths()
+        paths = hints.get_paths()
         reached, finals, rows_run = self._paths.run(paths)
         if reached:
             self.boost.learn()
             hinted, strengths = hints.tokens[reached], np.log2(1 + hints.lengths[reached].astype(np.float32))
             boosts, asked = np.float32(self.boost.logits) * strengths, [draws[row] for row in reached]
-            listed = self._readout.shortlist(finals, hinted, boosts, asked, CHOICES)
+            listed = self._readout.top_k(finals, hinted, boosts, asked, CANDIDATES)
             chosen[reached], chances[reached] = listed.tokens, listed.chances
             firsts = (listed.tokens[:, 0] == hinted).tolist()
             for row, *hint in zip(reached, hinted.tolist(), strengths.tolist(), firsts, strict=True):
                 self.boost.expect(paths[row], *hint)
-        return Choices(chosen, chances, extra_rows=rows_run - len(draws))
+        return Candidates(chosen, chances, extra_rows=rows_run - len(draws))

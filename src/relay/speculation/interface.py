@@ -9,7 +9,7 @@ from typing import NamedTuple, Protocol
 
 from relay.backend.interface import Draw, Floats, Ints, Rows
 
-CHOICES = 4
+CANDIDATES = 4
 MAX_AHEAD = 3
 
 
@@ -26,7 +26,7 @@ class Hints(NamedTuple):
 
     tokens: Ints
     lengths: Ints  # Zero where nothing matches; the token then means nothing.
-    spell_paths: Callable[[], Sequence[Path]] = tuple  # For a drafter that reads the paths themselves.
+    get_paths: Callable[[], Sequence[Path]] = tuple  # For a drafter that reads the paths themselves.
 
 
 class Ahead(NamedTuple):
@@ -36,8 +36,8 @@ class Ahead(NamedTuple):
     chances: Floats
 
 
-class Choices(NamedTuple):
-    """For each row, `CHOICES` drafts at the next token, best first, and the chance that each is right."""
+class Candidates(NamedTuple):
+    """For each row, `CANDIDATES` drafts at the next token, best first, and the chance that each is right."""
 
     tokens: Ints
     chances: Floats
@@ -69,5 +69,7 @@ class Drafter(Protocol):
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
         """Learn from the last stage's feedback on these slots. Raises ValueError if the size is wrong."""
 
-    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+    def draft(
+        self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
+    ) -> Candidates:
         """Draft after some of the rows just noted."""

@@ -13,6 +13,7 @@ from relay.backend.interface import Ints
 from relay.backend.kernels.jit import inner, kernel
 
 LONGEST_MATCH = 32
+EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
 _BUCKETS = 1024
 _MAX_CANDIDATES = 512
 

@@ -48,8 +48,8 @@ class Layout:
             Node(f"gateway-{number}", "gateway", self.sites[0], LOOPBACK, gateway_port, ports.reserve())
             for number, gateway_port in enumerate(gateway_ports, start=1)
         ]
-        seats = Counter(islice(cycle(self.sites), stages))
-        each_seat = options.rings * (2 if options.standby else 1)
+        specs = Counter(islice(cycle(self.sites), stages))
+        per_stage = options.rings * (2 if options.standby else 1)
         self.workers = [
             Node(
                 f"{site}-{number + 1}",
@@ -60,7 +60,7 @@ class Layout:
                 ports.reserve(),
             )
             for site in self.sites
-            for number in range(seats[site] * each_seat + options.spares)
+            for number in range(specs[site] * per_stage + options.spares)
         ]
 
     @property

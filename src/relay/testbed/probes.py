@@ -33,7 +33,7 @@ def listed_nodes(url: str) -> list[dict[str, Any]]:
 
 
 def is_whole(nodes: Sequence[NodeState], options: Options) -> bool:
-    """Whether every process is up and registered, every seat is filled and every gateway is healthy."""
+    """Whether every process is up and registered, every stage is filled and every gateway is healthy."""
     urls = [node.url for node in nodes if node.kind == "gateway" and node.url]
     if not all(node.pid for node in nodes) or not all(map(is_healthy, urls)):
         return False

@@ -24,9 +24,9 @@ from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, che
 from relay.transport.link_shell import HAS_DATAGRAMS, LinkShell, Port, Route
 from relay.transport.tls import Credentials, Holder, holder_of
 
-__all__ = ["MAX_BACKLOG_BYTES", "MAX_FRAME_BYTES", "Connection", "Dialer", "Priority", "listen"]
+__all__ = ["MAX_FRAME_BYTES", "MAX_UNSENT_BYTES", "Connection", "Dialer", "Priority", "listen"]
 
-MAX_BACKLOG_BYTES = 4 * MAX_FRAME_BYTES  # Unsent, on an open connection.
+MAX_UNSENT_BYTES = 4 * MAX_FRAME_BYTES  # Unsent, on an open connection.
 MAX_QUEUED_BYTES = MAX_FRAME_BYTES  # Waiting for a dialer to connect.
 MAX_QUEUED_FRAMES = 16384
 CONNECT_TIMEOUT_S = 4.0
@@ -57,7 +57,7 @@ class Connection(asyncio.Protocol):
         self.sent_bytes = 0
 
     @property
-    def backlog_bytes(self) -> int:
+    def unsent_bytes(self) -> int:
         """Sent by us, but not yet taken by the kernel."""
         if not self.is_open:
             return 0
@@ -77,8 +77,8 @@ class Connection(asyncio.Protocol):
         """Never blocks: a peer that has stopped reading loses its connection instead."""
         if not self.is_open:
             return
-        if self.backlog_bytes + len(frame) > MAX_BACKLOG_BYTES:
-            _log.warning("link dropped: the peer is not reading", backlog_bytes=self.backlog_bytes)
+        if self.unsent_bytes + len(frame) > MAX_UNSENT_BYTES:
+            _log.warning("link dropped: the peer is not reading", unsent_bytes=self.unsent_bytes)
             self.abort()
             return
         self.sent_bytes += len(frame)
@@ -234,8 +234,8 @@ class Dialer:
         self._task = asyncio.get_running_loop().create_task(self._keep_dialling())
 
     @property
-    def backlog_bytes(self) -> int:
-        return self._queued_bytes + (self._connection.backlog_bytes if self._connection else 0)
+    def unsent_bytes(self) -> int:
+        return self._queued_bytes + (self._connection.unsent_bytes if self._connection else 0)
 
     @property
     def figures(self) -> Figures | None:

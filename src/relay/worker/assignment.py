@@ -1,13 +1,13 @@
-"""A worker's place in the cluster: which seat the plans give it, and so whom it talks to and guards.
+"""A worker's place in the cluster: which stage the plans give it, and so whom it talks to and guards.
 
 Plans name one life of a process, so a worker that restarts has no place until it is given one. One
-that wakes from a pause still believes in its old seat, but the others' generation has moved on.
+that wakes from a pause still believes in its old stage, but the others' generation has moved on.
 """
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from relay.control.plan import Peer, Plan, Seat
+from relay.control.plan import Peer, Plan, StageSpec
 from relay.worker.failure_detector import FailureDetector
 
 MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last looked.
@@ -28,16 +28,16 @@ class Assignment(NamedTuple):
     stage: int
 
     @property
-    def seat(self) -> Seat:
-        return self.plan.seats[self.stage]
+    def spec(self) -> StageSpec:
+        return self.plan.stages[self.stage]
 
     @property
     def shard(self) -> Shard:
-        return Shard(self.seat.layers, self.plan.capacity_pages)
+        return Shard(self.spec.layers, self.plan.capacity_pages)
 
-    def neighbour(self, offset: int) -> Seat | None:
-        seats = self.plan.seats
-        return seats[(self.stage + offset) % len(seats)] if len(seats) > 1 else None
+    def neighbour(self, offset: int) -> StageSpec | None:
+        specs = self.plan.stages
+        return specs[(self.stage + offset) % len(specs)] if len(specs) > 1 else None
 
 
 class Assignments:
@@ -65,9 +65,9 @@ class Assignments:
         if self.assignment:
             return self.assignment.shard
         stages = [
-            Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.seats))
+            Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
         ]
-        local = [each for each in stages if each.seat.home == self._me.site]
+        local = [each for each in stages if each.spec.home == self._me.site]
         shards = sorted({each.shard for each in local or stages}, key=lambda shard: shard.layers.start)
         if not shards or (held and any(map(held.serves, shards))):
             return held
@@ -76,15 +76,15 @@ class Assignments:
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""
-        return ring in self._plans and any(seat.worker == peer for seat in self._plans[ring].seats)
+        return ring in self._plans and any(spec.worker == peer for spec in self._plans[ring].stages)
 
     def sends_windows(self, peer: Peer) -> bool:
         return peer == self._previous_stage
 
     def _find_assignment(self) -> Assignment | None:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
-            for stage, seat in enumerate(plan.seats):
-                if seat.worker == self._me:
+            for stage, spec in enumerate(plan.stages):
+                if spec.worker == self._me:
                     return Assignment(plan, stage)
         return None
 
@@ -100,7 +100,7 @@ class Assignments:
 
     @property
     def twin(self) -> Peer | None:
-        return self.assignment.seat.twin if self.assignment else None
+        return self.assignment.spec.twin if self.assignment else None
 
     @property
     def downstream(self) -> set[Peer]:
@@ -112,7 +112,7 @@ class Assignments:
 
     def _spares(self, site: str) -> list[Peer]:
         """In the order that the planner takes them."""
-        placed = {seat.worker for plan in self._plans.values() for seat in plan.seats}
+        placed = {spec.worker for plan in self._plans.values() for spec in plan.stages}
         spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
         return sorted(spares, key=lambda peer: peer.name)
 

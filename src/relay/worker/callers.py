@@ -9,9 +9,9 @@ import structlog
 
 from relay.control import wire
 from relay.control.fingerprint import differences
+from relay.control.heartbeat import DEAD_LINK_S, HeartbeatTimer
 from relay.control.links import BEAT
 from relay.control.plan import Peer
-from relay.control.silence import DEAD_LINK_S, Silence
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 
@@ -23,7 +23,7 @@ class Caller:
     number: int
     connection: Connection
     hello: wire.Hello
-    silence: Silence
+    timer: HeartbeatTimer
 
 
 class Callers:
@@ -45,7 +45,7 @@ class Callers:
         try:
             message = wire.decode(frame)
             if caller := self._by_connection.get(connection):
-                caller.silence.hear(time.monotonic())
+                caller.timer.hear(time.monotonic())
                 self._on_message(caller, message)
             else:
                 self._greet(connection, message)
@@ -68,7 +68,7 @@ class Callers:
         if hello.to != self._me:
             connection.abort()  # Usual after a restart, until the plan changes.
             return
-        caller = Caller(next(self._numbers), connection, hello, Silence(time.monotonic()))
+        caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(time.monotonic()))
         self._by_connection[connection] = self._by_number[caller.number] = caller
 
     def on_close(self, connection: Connection) -> None:
@@ -93,7 +93,7 @@ class Callers:
 
     def beat(self, now_s: float) -> None:
         for caller in self._by_number.values():
-            if caller.silence.tick(now_s) > DEAD_LINK_S or caller.hello.peer.name in self._removed():
+            if caller.timer.tick(now_s) > DEAD_LINK_S or caller.hello.peer.name in self._removed():
                 caller.connection.abort()
             else:
                 caller.connection.send(BEAT)

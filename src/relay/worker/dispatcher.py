@@ -15,7 +15,7 @@ from relay.control import wire
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
-from relay.ring.machine import Announce, Effect, Forward, Reply, ToTwin
+from relay.ring.interface import Announce, Effect, Forward, Reply, ToTwin
 from relay.ring.messages import Batch, Cancel, Cost, LinkReport, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.stage_runner import StageRunner
@@ -33,7 +33,7 @@ class Links(Protocol):
 
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer]) -> None: ...
     def send(self, peer: Peer | None, message: wire.Message) -> None: ...
-    def backlog_bytes(self, peer: Peer | None) -> int: ...
+    def unsent_bytes(self, peer: Peer | None) -> int: ...
     def report(self, peer: Peer | None) -> LinkReport | None: ...
     def beat(self, now_s: float) -> None: ...
 
@@ -75,7 +75,7 @@ class Dispatcher:
     ) -> None:
         self._shell, self._me, self._config = shell, me, config
         self._assignments, self._runner = assignments, runner
-        self._watchdog = Watchdog(runner.soundness)
+        self._watchdog = Watchdog(runner.nan_guard)
         self._shard: Shard | None = None
         self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
@@ -138,14 +138,14 @@ class Dispatcher:
     def beat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
         ours = self._assignments.assignment
-        self._watchdog.check(self._shell.engine.task, ours.seat.cost if ours else Cost(0, 0), now_s)
+        self._watchdog.check(self._shell.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
         self._shell.links.beat(now_s)
         self._shell.callers.beat(now_s)
         self._pace_mirror()
         return self._assignments.detector.tick(now_s)
 
     def can_leave(self, now_s: float) -> bool:
-        """Call often, once draining. True when our seat has gone to another, or the ring has run dry."""
+        """Call often, once draining. True when our stage has gone to another, or the ring has run dry."""
         ours = self._assignments.assignment
         if self._needed_s is None or (ours and not (ours.plan.draining and self._runner.idle)):
             self._needed_s = now_s
@@ -184,13 +184,13 @@ class Dispatcher:
         )
 
     def _pace_mirror(self) -> None:
-        unsent_bytes = self._shell.links.backlog_bytes(self._assignments.twin)
+        unsent_bytes = self._shell.links.unsent_bytes(self._assignments.twin)
         self._runner.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
 
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:
-    for seat in plan.seats:
-        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(seat.layers))
-        if seat.worker == me.peer and cache_bytes > me.memory_bytes:
+    for spec in plan.stages:
+        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(spec.layers))
+        if spec.worker == me.peer and cache_bytes > me.memory_bytes:
             return "the plan's cache does not fit this worker"
     return flaw(plan, config.layers)

@@ -10,7 +10,7 @@ from concurrent.futures import Future
 
 from relay.control.wire import ToStage
 from relay.model.drafter import DrafterFile
-from relay.ring.machine import Effect, GatewayId, Reply
+from relay.ring.interface import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.worker.assignment import Assignment, Shard
@@ -47,12 +47,12 @@ class Engine:
         await self._crashed
 
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
-        def take_seat() -> None:
+        def start_stage() -> None:
             self.task = Task(next(self._numbers), is_loading=True)
             self._runner.prepare(shard)
             self._runner.assign(assignment, time.monotonic())
 
-        self._inbox.put(take_seat)
+        self._inbox.put(start_stage)
 
     async def change_drafter(self, file: DrafterFile) -> None:
         """The drafter is built in another thread, so that no step waits for it."""

@@ -3,8 +3,8 @@
 It only reports. Whether that is a death, a broken link or an outage is for the planner to say.
 """
 
+from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
 from relay.control.plan import Peer, Suspicion
-from relay.control.silence import FIRST_CONTACT_S, Silence
 
 # The stage before us also beats on a second connection, because one may stall by itself. But a stage that
 # lives and whose windows do not come is no use, once they are this many times as late.
@@ -16,15 +16,15 @@ class FailureDetector:
         self._suspect_after_s = suspect_after_s
         self._generation = 0
         self._previous: Peer | None = None
-        self._neighbours: dict[Peer, Silence] = {}  # On any link.
-        self._on_ring_link = Silence(0)
+        self._neighbours: dict[Peer, HeartbeatTimer] = {}  # On any link.
+        self._on_ring_link = HeartbeatTimer(0)
 
     def guard(self, generation: int, previous: Peer | None, following: Peer | None, now_s: float) -> None:
         """A neighbour that stays through a change of generation gets no fresh start."""
         if previous != self._previous:
-            self._on_ring_link = Silence(now_s, FIRST_CONTACT_S)
+            self._on_ring_link = HeartbeatTimer(now_s, FIRST_CONTACT_S)
         self._neighbours = {
-            peer: self._neighbours.get(peer) or Silence(now_s, FIRST_CONTACT_S)
+            peer: self._neighbours.get(peer) or HeartbeatTimer(now_s, FIRST_CONTACT_S)
             for peer in (previous, following)
             if peer
         }
@@ -37,14 +37,14 @@ class FailureDetector:
         self.hear(peer, now_s)
 
     def hear(self, peer: Peer, now_s: float) -> None:
-        if silence := self._neighbours.get(peer):
-            silence.hear(now_s)
+        if timer := self._neighbours.get(peer):
+            timer.hear(now_s)
 
     def tick(self, now_s: float) -> tuple[Suspicion, ...]:
         """Call at every beat. Returns what to publish."""
         stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._suspect_after_s
         return tuple(
             Suspicion(self._generation, peer)
-            for peer, silence in self._neighbours.items()
-            if silence.tick(now_s) >= self._suspect_after_s or (stalled and peer == self._previous)
+            for peer, timer in self._neighbours.items()
+            if timer.tick(now_s) >= self._suspect_after_s or (stalled and peer == self._previous)
         )

@@ -1,4 +1,4 @@
-"""Loads what a seat needs: its layers, and on the first stage the drafter."""
+"""Loads what a stage needs: its layers, and on the first stage the drafter."""
 
 import time
 from pathlib import Path

@@ -15,8 +15,8 @@ from contextlib import suppress
 from itertools import islice, takewhile
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.ring.cache import Cache
 from relay.ring.messages import KeyChain, Pages
+from relay.ring.stage_cache import StageCache
 
 ROUND_S = 2.0  # In which every stream's keys are sent.
 MAX_BYTES_PER_S = 64 * 2**20  # Filling a new twin must leave time for the streams.
@@ -27,7 +27,7 @@ MAX_CHAINS_A_MESSAGE = 64
 
 
 class Mirror:
-    def __init__(self, cache: Cache, layers: range, now_s: float) -> None:
+    def __init__(self, cache: StageCache, layers: range, now_s: float) -> None:
         self._cache, self._layers = cache, layers
         self._held_back: dict[bytes, int] = {}  # With the serial of the batch that takes their keys round.
         self._fresh: dict[bytes, None] = {}

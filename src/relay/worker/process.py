@@ -18,15 +18,15 @@ from relay.backend.constraint import Clocks, Constraints
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
+from relay.control.heartbeat import BEAT_S
 from relay.control.joining.replica import open_replica
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
-from relay.control.silence import BEAT_S
 from relay.errors import UserError
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.ring.messages import Cost
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.transport.connection import listen
 from relay.transport.tls import Credentials
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -35,7 +35,7 @@ from relay.worker.dispatcher import Dispatcher
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
 from relay.worker.loading import Loaded, load, load_with_draft_model, time_one_layer
-from relay.worker.stage_runner import StageRunner
+from relay.worker.stage_runner import StageRunner, TimeFloor
 from relay.worker.survey import survey
 from relay.worker.warm import warm
 from relay.worker.watchdog import UnfitError
@@ -64,8 +64,8 @@ class WorkerSettings:
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
     drafter: Path | None
     draft_model: Path | None
-    speculation: Speculation
-    layer_cost: Cost  # The least that a layer takes, to stand in for a larger model.
+    speculation: SpeculationConfig
+    floor: TimeFloor
     threads: int
     suspect_after_s: float
     memory_bytes: int
@@ -80,7 +80,7 @@ async def serve(settings: WorkerSettings) -> None:
     )
     watch = DrafterWatch(checkpoint, settings.drafter)
     warm()
-    timed, least = time_one_layer(checkpoint), settings.layer_cost
+    timed, least = time_one_layer(checkpoint), settings.floor.layer
     member = Member(
         Peer(settings.name, secrets.randbits(63), settings.site, settings.advertise),
         "worker",
@@ -97,7 +97,7 @@ async def serve(settings: WorkerSettings) -> None:
             return load_with_draft_model(checkpoint, settings.draft_model, layers, capacity_pages)
         return load(checkpoint, watch.file, layers, capacity_pages, drafting=drafting)
 
-    runner = StageRunner(load_layers, settings.speculation, least, constraints)
+    runner = StageRunner(load_layers, settings.speculation, settings.floor, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
@@ -119,7 +119,7 @@ class Worker:
         runner: StageRunner,
         config: Config,
     ) -> None:
-        self._settings, self._credentials, self._soundness = settings, credentials, runner.soundness
+        self._settings, self._credentials, self._nan_guard = settings, credentials, runner.nan_guard
         self._assignments = Assignments(me.peer, settings.suspect_after_s)
         self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
         self.callers = Callers(
@@ -187,7 +187,7 @@ class Worker:
         await self._membership.leave()
 
     async def _drain(self) -> None:
-        """Keep working until the planner has given our seat to another, or the ring has run dry."""
+        """Keep working until the planner has given our stage to another, or the ring has run dry."""
         log.info("draining")
         self._publish(draining=True)
         deadline_s = time.monotonic() + DRAIN_LIMIT_S
@@ -199,7 +199,7 @@ class Worker:
     async def _beat(self) -> None:
         non_finite_steps = 0
         while True:
-            if non_finite_steps != (non_finite_steps := self._soundness.events):
+            if non_finite_steps != (non_finite_steps := self._nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.beat(time.monotonic())
             if version := self._dispatcher.unconfirmed_version(time.monotonic()):

@@ -1,44 +1,58 @@
-"""Runs whichever stage a worker is assigned, one step at a time, each lasting at least its modelled cost.
+"""Runs whichever stage a worker is assigned, one step at a time.
 
 No I/O and no clock: the shell calls `advance` whenever it has delivered something, and at `wake_s`.
 """
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple, Protocol
 
 from relay.backend.constraint import Constraints
+from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
-from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
-from relay.ring.last_stage import LastStage
-from relay.ring.machine import Effect, GatewayId, Machine, Reply, ToTwin
+from relay.ring.interface import Effect, GatewayId, Reply, Stage, Step, ToTwin
+from relay.ring.later_stages import LastStage, MiddleStage
 from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, Submit, Verdicts
-from relay.ring.solo import Solo
-from relay.ring.soundness import Soundness
-from relay.ring.speculation import Speculation
-from relay.ring.stage import Stage
+from relay.ring.single_stage import SingleStage
+from relay.ring.stage_cache import StageCache
+from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.mirror import Mirror
-from relay.worker.modelled_cost import least_times
+
+
+class LeastTimes(NamedTuple):
+    layers_s: float  # Until the step's windows may leave.
+    drafter_s: float  # From then until the next step may begin.
+
+
+class TimeFloor(Protocol):
+    """Makes steps last longer than their arithmetic does: see `relay.testbed.modelled_cost`."""
+
+    @property
+    def layer(self) -> Cost:
+        """The least that one layer takes."""
+
+    def least_times(self, step: Step, loaded: Loaded) -> LeastTimes: ...
 
 
 class StageRunner:
     def __init__(
         self,
         load: Callable[[range, int], Loaded],
-        speculation: Speculation,
-        layer_cost: Cost,
+        speculation: SpeculationConfig,
+        floor: TimeFloor,
         constraints: Constraints,
     ) -> None:
-        """`load` takes layers and a capacity in pages. `layer_cost` is the least that a layer takes."""
+        """`load` takes layers and a capacity in pages."""
         self.loaded: Loaded | None = None
-        self.soundness, self._constraints = Soundness(), constraints
-        self._load, self._speculation, self._layer_cost = load, speculation, layer_cost
+        self.nan_guard, self._constraints = NanGuard(), constraints
+        self._load, self._speculation, self._floor = load, speculation, floor
         self._assignment: Assignment | None = None
         self._shard: Shard | None = None
-        self._cache: Cache | None = None
-        self._machine: Machine | None = None
+        self._cache: StageCache | None = None
+        self._stage: Stage | None = None
         self._first_stage: FirstStage | None = None
         self._busy_until_s: float | None = None
         self._began_s: float | None = None  # Of a step whose follow-up is still due.
@@ -48,7 +62,7 @@ class StageRunner:
         self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
 
     def prepare(self, shard: Shard | None) -> None:
-        """The slow part of taking a seat. Layers that serve are kept, and with them the prefix cache."""
+        """The slow part of taking a stage. Layers that serve are kept, and with them the prefix cache."""
         if shard and not (self._shard and self._shard.serves(shard)):
             self._leave()
             self.loaded = self._assignment = None  # So that two sets are never in memory together.
@@ -61,13 +75,13 @@ class StageRunner:
         if assignment is None:
             self._leave()
             return
-        if not self._machine or not before or before.plan.generation != assignment.plan.generation:
+        if not self._stage or not before or before.plan.generation != assignment.plan.generation:
             self._leave()
-            self._take_seat(assignment, now_s)
-        elif before.seat.twin == assignment.seat.twin:
+            self._start_stage(assignment, now_s)
+        elif before.spec.twin == assignment.spec.twin:
             return
         assert self._cache
-        self._mirror = Mirror(self._cache, assignment.seat.layers, now_s) if assignment.seat.twin else None
+        self._mirror = Mirror(self._cache, assignment.spec.layers, now_s) if assignment.spec.twin else None
 
     def change_drafter(self, loaded: Loaded) -> None:
         """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
@@ -80,16 +94,16 @@ class StageRunner:
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._machine = self._first_stage = self._mirror = self._busy_until_s = (
-            self._began_s
-        ) = None
+        self._cache = self._stage = self._first_stage = self._mirror = self._busy_until_s = self._began_s = (
+            None
+        )
 
-    def _take_seat(self, assignment: Assignment, now_s: float) -> None:
+    def _start_stage(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
-        plan, cost = assignment.plan, assignment.seat.cost
-        cache = self._cache = Cache(self.loaded.layers, self.soundness)
+        plan, cost = assignment.plan, assignment.spec.cost
+        cache = self._cache = StageCache(self.loaded.layers, self.nan_guard)
         if assignment.stage == 0:
-            costs = [seat.cost for seat in plan.seats]
+            costs = [spec.cost for spec in plan.stages]
             speculation, drafter = self._speculation, self.loaded.drafter
             self._first_stage = FirstStage(
                 plan.ring,
@@ -102,23 +116,23 @@ class StageRunner:
                 self._constraints,
                 now_s,
             )
-            self._machine = (
+            self._stage = (
                 self._first_stage
-                if len(plan.seats) > 1
-                else Solo(self._first_stage, cache, self._constraints)
+                if len(plan.stages) > 1
+                else SingleStage(self._first_stage, cache, self._constraints)
             )
-        elif assignment.stage == len(plan.seats) - 1:
-            self._machine = LastStage(plan.generation, cache, cost, self._constraints)
+        elif assignment.stage == len(plan.stages) - 1:
+            self._stage = LastStage(plan.generation, cache, cost, self._constraints)
         else:
-            self._machine = Stage(plan.generation, cache, cost)
+            self._stage = MiddleStage(plan.generation, cache, cost)
 
     def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         """`source` numbers the connection. Raises ProtocolError."""
         self._follow_up()
         self._may_step = True
         match message:
-            case Batch() | Verdicts() if self._machine:
-                return self._machine.receive(message, now_s)
+            case Batch() | Verdicts() if self._stage:
+                return self._stage.receive(message, now_s)
             case Submit():
                 if (
                     self._first_stage
@@ -146,21 +160,21 @@ class StageRunner:
 
     @property
     def wake_s(self) -> float:
-        if not self._machine:
+        if not self._stage:
             return math.inf
         if self._began_s is not None:
             return self._began_s
         if self._busy_until_s is not None:
-            return min(self._busy_until_s, self._machine.wake_s)
-        return min(self._free_s, self._machine.wake_s) if self._may_step else self._machine.wake_s
+            return min(self._busy_until_s, self._stage.wake_s)
+        return min(self._free_s, self._stage.wake_s) if self._may_step else self._stage.wake_s
 
     def advance(self, now_s: float) -> list[Effect]:
         """Do the one thing that is most overdue, so that its effects leave before the next is begun."""
-        if not self._machine:
+        if not self._stage:
             return []
         if self._busy_until_s is not None and now_s >= self._busy_until_s:
             self._busy_until_s, self._may_step = None, True
-            return self._machine.finish(now_s)
+            return self._stage.finish(now_s)
         if self.is_mid_step:
             self._began_s = None
             self._follow_up()
@@ -168,17 +182,17 @@ class StageRunner:
         if now_s < self.wake_s:
             return []
         self._may_step = True
-        if now_s >= self._machine.wake_s:
-            return self._machine.tick(now_s)
-        self._begin_step(self._machine, now_s)
+        if now_s >= self._stage.wake_s:
+            return self._stage.tick(now_s)
+        self._begin_step(self._stage, now_s)
         return []
 
-    def _begin_step(self, machine: Machine, now_s: float) -> None:
+    def _begin_step(self, stage: Stage, now_s: float) -> None:
         assert self.loaded
-        if (step := machine.step(now_s)) is None:
+        if (step := stage.step(now_s)) is None:
             self._may_step = False
             return
-        least = least_times(step, self.loaded, self._layer_cost)
+        least = self._floor.least_times(step, self.loaded)
         self._busy_until_s = now_s + least.layers_s
         self._free_s, self._began_s = self._busy_until_s + least.drafter_s, now_s
 
@@ -188,8 +202,8 @@ class StageRunner:
         return self._began_s is not None
 
     def _follow_up(self) -> None:
-        if self._machine and self.loaded:
-            self._free_s += least_times(self._machine.follow_up(), self.loaded, self._layer_cost).drafter_s
+        if self._stage and self.loaded:
+            self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
 
     def _mirror_pages(self, now_s: float) -> list[Effect]:
         assert self._cache

@@ -12,7 +12,7 @@ import numpy as np
 import relay
 from relay.backend import probe
 from relay.backend.cores import cores
-from relay.backend.drafter.feedback import encode_feedback
+from relay.backend.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.slots import link_rows

@@ -8,9 +8,9 @@ it as it would any dead stage, and its supervisor starts it afresh, with its wei
 from collections import deque
 from typing import NamedTuple
 
-from relay.control.silence import Silence
+from relay.backend.nan_guard import NanGuard
+from relay.control.heartbeat import HeartbeatTimer
 from relay.ring.messages import Cost
-from relay.ring.soundness import Soundness
 
 MIN_HANG_S = 10.0
 # A task has hung once it has taken this many times what a step should, and the longest that one has.
@@ -32,10 +32,10 @@ class Task(NamedTuple):
 
 
 class Watchdog:
-    def __init__(self, soundness: Soundness) -> None:
-        self._soundness = soundness
+    def __init__(self, nan_guard: NanGuard) -> None:
+        self._nan_guard = nan_guard
         self._task: Task | None = None
-        self._held = Silence(0)  # It leaves out time in which the whole process was paused.
+        self._held = HeartbeatTimer(0)  # It leaves out time in which the whole process was paused.
         self._longest_s = 0.0
         self._glitches_s: deque[float] = deque(maxlen=MAX_GLITCHES)
         self._glitches_seen = 0
@@ -58,11 +58,11 @@ class Watchdog:
             raise UnfitError(f"this worker's computing has hung for {limit_s:.0f} s, so it is stopping")
 
     def _check_arithmetic(self, now_s: float) -> None:
-        glitches = self._soundness.glitches
+        glitches = self._nan_guard.glitches
         self._glitches_s += [now_s] * (glitches - self._glitches_seen)
         self._glitches_seen = glitches
         repeated = len(self._glitches_s) == MAX_GLITCHES and now_s - self._glitches_s[0] < GLITCH_MEMORY_S
-        if repeated or self._soundness.is_broken:
+        if repeated or self._nan_guard.is_broken:
             raise UnfitError(
                 "this worker keeps computing non-finite values, so it is stopping: test its memory"
             )

@@ -38,7 +38,7 @@ def note(matrix: Linear, layout: Layout, cache: Slots, rows: Rows, inputs: Float
     turn = np.empty((2, len(ROTARY_SPEEDS)), np.float32)
     for row in range(len(inputs)):
         sequence, slot = rows.sequences[row], rows.slots[row]
-        (page, offset), parent = locate(cache.tables, sequence, slot), slot - rows.backs[row]
+        (page, offset), parent = locate(cache.tables, sequence, slot), slot - rows.parent_offsets[row]
         _set_turn(position_of(cache, rows, row), turn)
         for head in range(layout.heads):
             key, for_children = notes[row, head, 0], layout.for_children + head * HEAD_WORDS // 2

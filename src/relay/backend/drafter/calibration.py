@@ -8,7 +8,7 @@ from relay.backend.drafter.constants import MARGIN, MAX_LOG_SHARPNESS, NONE, SHA
 from relay.backend.drafter.parts import Linear, project
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inner, kernel
-from relay.model.drafter import SHORTLIST, Tensors
+from relay.model.drafter import TOP_K, Tensors
 
 
 class Calibration(NamedTuple):
@@ -29,9 +29,9 @@ def choose(calibration: Calibration, expected: Floats, tokens: Ints, evidence: F
     chosen, chances = np.empty_like(tokens), np.empty(tokens.shape, np.float32)
     for row in range(len(odds)):
         _share_out(odds[row], evidence[row])
-        for choice in range(SHORTLIST):
+        for choice in range(TOP_K):
             best = 0
-            for place in range(SHORTLIST):
+            for place in range(TOP_K):
                 best = place if odds[row, place] > odds[row, best] else best
             chosen[row, choice], chances[row, choice] = tokens[row, best], odds[row, best]
             odds[row, best] = -np.inf
@@ -42,13 +42,13 @@ def choose(calibration: Calibration, expected: Floats, tokens: Ints, evidence: F
 def _share_out(odds: Floats, evidence: Floats) -> None:
     """Turn one row of the network's outputs into a chance for each token, counting its margin too."""
     sharpness, top = UNIT * np.exp(min(odds[SHARPNESS], MAX_LOG_SHARPNESS)), odds[NONE]
-    for place in range(SHORTLIST):
+    for place in range(TOP_K):
         odds[place] += evidence[MARGIN + place] * sharpness
         top = max(top, odds[place])
     total = 0.0
     for place in range(NONE + 1):
         odds[place] = np.exp(odds[place] - top)
         total += odds[place]
-    for place in range(SHORTLIST):
+    for place in range(TOP_K):
         # Broken states must not put a NaN in the scheduler's order.
         odds[place] = odds[place] / total if total > 0 else 0

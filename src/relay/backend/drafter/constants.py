@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from relay.model.drafter import HEAD_WIDTH, SHORTLIST
+from relay.model.drafter import HEAD_WIDTH, TOP_K
 
 EPSILON = 1e-5
 MAX_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.
@@ -16,8 +16,8 @@ NOTHING = 2  # How alike a key must be to weigh as much as making no correction.
 RECENCY = 3  # A key's weight falls as its age to this power.
 
 # Where each kind of evidence starts in a row of calibration's input. The first four have a column a token.
-MARGIN, LIKELIHOOD, EDGE, HINTED, TEMPERATURE = range(0, 5 * SHORTLIST, SHORTLIST)
+MARGIN, LIKELIHOOD, EDGE, HINTED, TEMPERATURE = range(0, 5 * TOP_K, TOP_K)
 ENTROPY, YOUTH = TEMPERATURE + 1, TEMPERATURE + 2
 UNIT = 4.0  # Evidence is in these many logits, which keeps it near one.
 # Calibration gives log-odds for each token, then for none of them, then how much their margins count.
-NONE, SHARPNESS = SHORTLIST, SHORTLIST + 1
+NONE, SHARPNESS = TOP_K, TOP_K + 1

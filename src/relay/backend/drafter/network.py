@@ -14,10 +14,10 @@ import numpy as np
 from relay.backend.drafter.attention import Attention, add_attention, note
 from relay.backend.drafter.calibration import Calibration, choose
 from relay.backend.drafter.correction import Correction, correct, learn
-from relay.backend.drafter.feedback import decode_feedback
 from relay.backend.drafter.memory import Layout, clear
 from relay.backend.drafter.parts import Linear, normed, project
 from relay.backend.drafter.readout import Readout
+from relay.backend.feedback import decode_feedback
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.rowwise import add
@@ -93,8 +93,8 @@ class Network:
     ) -> tuple[Ints, Floats]:
         """For each row, the tokens of its shortlist and their chances, best first."""
         expected, boosts = self.expect(rows, tokens, states, hints)
-        shortlist, evidence = self._readout.shortlist(expected, hints[0] * (hints[1] > 0), boosts, draws)
-        return choose(self._calibration, expected, shortlist, evidence)
+        top_k, evidence = self._readout.top_k(expected, hints[0] * (hints[1] > 0), boosts, draws)
+        return choose(self._calibration, expected, top_k, evidence)
 
     def expect(
         self, rows: Rows, tokens: Ints, states: Floats, hints: tuple[Ints, Ints]

@@ -52,7 +52,7 @@ from relay.backend.matrix import Matrix
 from relay.backend.sampler import padded, settings, unpack_mask
 from relay.backend.tensors import output_gains
 from relay.model.checkpoint import Checkpoint
-from relay.model.drafter import EVIDENCE, SHORTLIST
+from relay.model.drafter import EVIDENCE, TOP_K
 
 LOGIT_LIMIT = 1e4
 REACH = 20.0  # Logits further apart than this are all alike: hopeless.
@@ -82,11 +82,11 @@ class Readout:
             rows[unranked] = self._output_rows(tokens[unranked])
         return rows
 
-    def shortlist(
+    def top_k(
         self, expected: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw]
     ) -> tuple[Ints, Floats]:
         """Best first. Each row's hinted token gains its boost; where that is zero, there is none."""
-        tokens = np.empty((len(draws), SHORTLIST), np.int32)
+        tokens = np.empty((len(draws), TOP_K), np.int32)
         evidence, hints = np.empty((len(draws), EVIDENCE), np.float32), np.array(hinted, np.int32)
         expected = expected * self._gains
         hint_logits = np.einsum("rc,rc->r", expected, self.rows(hints)) + boosts
@@ -205,7 +205,7 @@ def _keep_best(
 
 @inner
 def _insert(column: int, score: float, best: Ints, scores: Floats) -> None:
-    place = SHORTLIST - 1
+    place = TOP_K - 1
     while place > 0 and score > scores[place - 1]:
         best[place], scores[place] = best[place - 1], scores[place - 1]
         place -= 1
@@ -218,7 +218,7 @@ def _list_row(
 ) -> None:
     log_total, entropy = _normalise(logits)
     floor = _cut_off(logits, scratch, setting) if setting["temperature"] >= GREEDY_BELOW else -REACH
-    scores = scratch[:SHORTLIST]
+    scores = scratch[:TOP_K]
     _keep_best(logits, tokens, setting, floor, best, scores)
     for place, column in enumerate(best):
         evidence[MARGIN + place] = max(-REACH, scores[place] - scores[0]) / UNIT

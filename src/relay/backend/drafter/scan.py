@@ -60,7 +60,7 @@ def mark_path(cache: Slots, sequence: int, start: int, slot: int, scratch: Scrat
     scratch.seen[: (slot // PAGE_SLOTS + 1) * PAGE_SLOTS - first] = 0
     while slot >= start and cache.lags[locate(cache.tables, sequence, slot)]:
         scratch.seen[slot - first] = 1
-        slot -= cache.backs[locate(cache.tables, sequence, slot)]
+        slot -= cache.parent_offsets[locate(cache.tables, sequence, slot)]
     scratch.seen[start - first : max(slot + 1 - first, 0)] = 1
 
 

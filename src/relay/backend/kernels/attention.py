@@ -79,7 +79,7 @@ def _find_path(
     while straight > start and slot >= straight:
         straight -= 1
         scratch.paths[query, straight] = slot
-        slot -= cache.backs[locate(cache.tables, sequence, slot)]
+        slot -= cache.parent_offsets[locate(cache.tables, sequence, slot)]
     bounds = scratch.bounds[query]
     bounds[START], bounds[STRAIGHT], bounds[STOP] = start, min(straight, stop), stop
     return int(scratch.paths[query, stop - 1] if straight < stop else stop - 1)
@@ -233,7 +233,7 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
     partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
     for start in range(0, len(x), max(1, batch)):
         stop = min(start + batch, len(x))
-        some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.backs[start:stop])
+        some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.parent_offsets[start:stop])
         _attend_tasks(threads, (how, cache, some, x[start:stop], partials, last_slot, np.zeros(1, np.int64)))
         count = (stop - start) * how.key_heads
         _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))

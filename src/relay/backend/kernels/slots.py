@@ -24,7 +24,7 @@ class Slots(NamedTuple):
     drafter_keys: Floats  # [page, word, slot]. See `backend.drafter.memory`.
     drafter_values: Floats  # [page, slot, word]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when it is straight.
-    backs: Ints  # [page, slot]
+    parent_offsets: Ints  # [page, slot]
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
 
 
@@ -37,14 +37,14 @@ def locate(tables: Ints, sequence: int, slot: int) -> tuple[int, int]:
 def link_rows(cache: Slots, rows: Rows, context: int) -> None:
     """Record where each row hangs in its tree."""
     for row in range(len(rows.slots)):
-        sequence, slot, back = rows.sequences[row], rows.slots[row], rows.backs[row]
+        sequence, slot, back = rows.sequences[row], rows.slots[row], rows.parent_offsets[row]
         assert 1 <= back <= slot + 1, "a row's parent is outside its sequence"
         lag = back - 1
         if back <= slot:
             lag += cache.lags[locate(cache.tables, sequence, slot - back)]
         assert 0 <= slot - lag < context, "a row's position is outside the context"
         cache.lags[locate(cache.tables, sequence, slot)] = lag
-        cache.backs[locate(cache.tables, sequence, slot)] = back
+        cache.parent_offsets[locate(cache.tables, sequence, slot)] = back
 
 
 @inline
@@ -106,4 +106,4 @@ def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
             cache.drafter_values[page, offset, at] = cache.drafter_values[old_page, old_offset, at]
         for at in range(0, cache.outputs.shape[2], LANES):
             store(cache.outputs[page, offset], at, load(cache.outputs[old_page, old_offset], at, LANES))
-        cache.lags[page, offset], cache.backs[page, offset] = 0, 1
+        cache.lags[page, offset], cache.parent_offsets[page, offset] = 0, 1

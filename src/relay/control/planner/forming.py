@@ -5,77 +5,79 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 from relay.control.plan import Member, Plan
-from relay.control.planner.draft import Draft
-from relay.control.planner.sizing import affordable_pages, seat_for, split
+from relay.control.planner.decision import Decision
+from relay.control.planner.sizing import affordable_pages, spec_for, split
 
 # How long after the latest arrival a ring is formed without what it would like to have.
 SETTLE_S = 2.0  # Measurements, or cities that nobody has named.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A ring stays lopsided, so this is worth a wait.
 
 
-def form_ring(draft: Draft) -> bool:
+def form_ring(decision: Decision) -> bool:
     """Add one ring, if there are workers for it and nothing better is worth waiting for."""
-    available = _available(draft)
-    if len(available) < draft.settings.stages:
+    available = _available(decision)
+    if len(available) < decision.settings.stages:
         return False
-    chosen = _spread(draft, available)
-    if min(draft.evidence.present_for_s(worker.peer) for worker in available) < _wait_s(draft, chosen):
+    chosen = _spread(decision, available)
+    if min(decision.liveness.present_for_s(worker.peer) for worker in available) < _wait_s(decision, chosen):
         return False
-    workers = _in_ring_order(draft, chosen)
-    ranges = split(workers, draft.settings)
+    workers = _in_ring_order(decision, chosen)
+    ranges = split(workers, decision.settings)
     if ranges is None:
         return False
     work = list(zip(workers, ranges, strict=True))
-    seats = tuple(seat_for(worker, layers) for worker, layers in work)
-    pages = min(affordable_pages(worker, layers, draft.settings) for worker, layers in work)
-    draft.put(Plan(draft.unused_ring, version=0, generation=0, seats=seats, capacity_pages=pages))
+    specs = tuple(spec_for(worker, layers) for worker, layers in work)
+    pages = min(affordable_pages(worker, layers, decision.settings) for worker, layers in work)
+    decision.put(Plan(decision.unused_ring, version=0, generation=0, stages=specs, capacity_pages=pages))
     return True
 
 
-def _available(draft: Draft) -> list[Member]:
+def _available(decision: Decision) -> list[Member]:
     """Whom a new ring may take, the best first. One that nobody asked for leaves a spare in each city."""
-    settings = draft.settings
-    workers = sorted(draft.spares(), key=lambda w: -affordable_pages(w, range(settings.layers), settings))
-    if settings.rings is not None or not draft.rings:
+    settings = decision.settings
+    workers = sorted(decision.spares(), key=lambda w: -affordable_pages(w, range(settings.layers), settings))
+    if settings.rings is not None or not decision.rings:
         return workers
     by_site = defaultdict(list)
     for worker in workers:
         by_site[worker.peer.site].append(worker)
-    each_seat = 2 if settings.standby else 1
-    return [worker for local in by_site.values() for worker in local[: (len(local) - 1) // each_seat]]
+    per_stage = 2 if settings.standby else 1
+    return [worker for local in by_site.values() for worker in local[: (len(local) - 1) // per_stage]]
 
 
-def _preference(draft: Draft, site: str) -> tuple[int, str]:
-    sites = draft.settings.sites
+def _preference(decision: Decision, site: str) -> tuple[int, str]:
+    sites = decision.settings.sites
     return sites.index(site) if site in sites else len(sites), site
 
 
-def _spread(draft: Draft, available: Sequence[Member]) -> list[Member]:
+def _spread(decision: Decision, available: Sequence[Member]) -> list[Member]:
     """A worker from each city in turn, until there is one for each stage."""
     taken: Counter[str] = Counter()
     turns = {}
     for worker in available:
-        turns[worker.peer] = taken[worker.peer.site], _preference(draft, worker.peer.site)
+        turns[worker.peer] = taken[worker.peer.site], _preference(decision, worker.peer.site)
         taken[worker.peer.site] += 1
-    return sorted(available, key=lambda worker: turns[worker.peer])[: draft.settings.stages]
+    return sorted(available, key=lambda worker: turns[worker.peer])[: decision.settings.stages]
 
 
-def _wait_s(draft: Draft, chosen: Sequence[Member]) -> float:
-    stages, named = draft.settings.stages, draft.settings.sites
-    seats = Counter(worker.peer.site for worker in chosen)
+def _wait_s(decision: Decision, chosen: Sequence[Member]) -> float:
+    stages, named = decision.settings.stages, decision.settings.sites
+    specs = Counter(worker.peer.site for worker in chosen)
     fair_share = math.ceil(stages / (len(named) or stages))
-    if max(seats.values()) > fair_share or any(site not in seats for site in named[:stages]):
+    if max(specs.values()) > fair_share or any(site not in specs for site in named[:stages]):
         return AWAIT_SITES_S if named else SETTLE_S
-    has_one_tour = len(seats) <= 3 or set(seats) <= set(named)
-    return 0.0 if has_one_tour or draft.geography.is_measured(seats) else SETTLE_S
+    has_one_tour = len(specs) <= 3 or set(specs) <= set(named)
+    return 0.0 if has_one_tour or decision.geography.is_measured(specs) else SETTLE_S
 
 
-def _in_ring_order(draft: Draft, chosen: Sequence[Member]) -> list[Member]:
+def _in_ring_order(decision: Decision, chosen: Sequence[Member]) -> list[Member]:
     """The first stage goes where a gateway is, because every token passes from one to the other."""
-    sites = sorted({worker.peer.site for worker in chosen}, key=lambda site: _preference(draft, site))
-    if set(sites) <= set(draft.settings.sites):  # The operator has fixed the order.
+    sites = sorted({worker.peer.site for worker in chosen}, key=lambda site: _preference(decision, site))
+    if set(sites) <= set(decision.settings.sites):  # The operator has fixed the order.
         return sorted(chosen, key=lambda worker: sites.index(worker.peer.site))
-    gateway_sites = {member.peer.site for member in draft.view.members.values() if member.role == "gateway"}
+    gateway_sites = {
+        member.peer.site for member in decision.view.members.values() if member.role == "gateway"
+    }
     first = next((i for i, site in enumerate(sites) if site in gateway_sites), 0)
-    tour = draft.geography.order(sites[first:] + sites[:first])
+    tour = decision.geography.order(sites[first:] + sites[:first])
     return sorted(chosen, key=lambda worker: tour.index(worker.peer.site))

@@ -8,8 +8,8 @@ was on its way to etcd.
 import math
 from collections.abc import Mapping
 
+from relay.control.heartbeat import DEAD_LINK_S, FIRST_CONTACT_S
 from relay.control.plan import Peer, View
-from relay.control.silence import DEAD_LINK_S, FIRST_CONTACT_S
 
 GONE_S = 10.0  # A worker that is this long unheard, and has lost its lease, is gone rather than cut off.
 

@@ -4,10 +4,10 @@ from msgspec.structs import replace
 
 from relay.control.plan import Plan, View
 from relay.control.plan_checks import PlanAudit
-from relay.control.planner.draft import Draft
-from relay.control.planner.evidence import Evidence
+from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over
+from relay.control.planner.liveness import Liveness
 from relay.control.planner.observation import Observation
 from relay.control.planner.repair import is_broken, merge, repair
 from relay.control.planner.settings import Settings
@@ -21,68 +21,76 @@ DRAIN_S = 60.0  # Streams still on a surplus ring after this are placed again, w
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._audit, self._evidence = PlanAudit(settings.layers), Evidence()
+        self._audit, self._liveness = PlanAudit(settings.layers), Liveness()
         self._beyond_repair = Stopwatch[int]()  # Both by generation.
         self._draining = Stopwatch[int]()
 
     def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes."""
         view = self._audit.vet(view)
-        self._evidence.observe(view, seen, now_s)
-        draft = Draft(view, self._evidence, self.settings)
-        self._repair(draft, now_s)
-        self._drain(draft, now_s)
-        self._form(draft)
-        introduce_twins(draft)
-        return draft.changes()
+        self._liveness.observe(view, seen, now_s)
+        decision = Decision(view, self._liveness, self.settings)
+        self._repair(decision, now_s)
+        self._drain(decision, now_s)
+        self._form(decision)
+        introduce_twins(decision)
+        return decision.changes()
 
-    def _groups(self, draft: Draft) -> list[int]:
+    def _groups(self, decision: Decision) -> list[int]:
         """For each ring, what it counts as. Twins count as one."""
-        return [ring // 2 if self.settings.standby else ring for ring in draft.rings]
+        return [ring // 2 if self.settings.standby else ring for ring in decision.rings]
 
-    def _wanted(self, draft: Draft) -> list[int]:
-        groups = self._groups(draft)
+    def _wanted(self, decision: Decision) -> list[int]:
+        groups = self._groups(decision)
         kept = set(sorted(set(groups))[: self.settings.rings])
-        return [ring for ring, group in zip(draft.rings, groups, strict=True) if group in kept]
+        return [ring for ring, group in zip(decision.rings, groups, strict=True) if group in kept]
 
-    def _repair(self, draft: Draft, now_s: float) -> None:
-        wanted = self._wanted(draft)
+    def _repair(self, decision: Decision, now_s: float) -> None:
+        wanted = self._wanted(decision)
         for ring in wanted:
-            if not draft.is_full:
-                repair(draft, ring)
-        broken = [draft.plans[ring] for ring in wanted if is_broken(draft, ring)]
+            if not decision.is_full:
+                repair(decision, ring)
+        broken = [decision.plans[ring] for ring in wanted if is_broken(decision, ring)]
         self._beyond_repair.observe((plan.generation for plan in broken), now_s)
         overdue = self._beyond_repair.past(MERGE_AFTER_S)
-        merge(draft, [plan.ring for plan in broken if plan.generation in overdue or _lost_city(draft, plan)])
+        merge(
+            decision,
+            [plan.ring for plan in broken if plan.generation in overdue or _lost_city(decision, plan)],
+        )
 
-    def _drain(self, draft: Draft, now_s: float) -> None:
-        wanted = set(self._wanted(draft))
-        plans = (draft.plans[ring] for ring in draft.rings)
+    def _drain(self, decision: Decision, now_s: float) -> None:
+        wanted = set(self._wanted(decision))
+        plans = (decision.plans[ring] for ring in decision.rings)
         self._draining.observe((p.generation for p in plans if p.draining or p.ring not in wanted), now_s)
-        for ring in draft.rings:
-            if draft.is_full or not draft.plans[ring].seats:  # Its twin may just have dissolved it.
+        for ring in decision.rings:
+            if decision.is_full or not decision.plans[ring].stages:  # Its twin may just have dissolved it.
                 continue
-            draining_for_s = self._draining.seconds.get(draft.plans[ring].generation, 0)
+            draining_for_s = self._draining.seconds.get(decision.plans[ring].generation, 0)
             if ring in wanted:
-                draining = hand_over(draft, ring, draining_for_s)
-                draft.put(replace(draft.plans[ring], draining=draining))
-            elif draining_for_s >= DRAIN_S or is_broken(draft, ring):
-                draft.dissolve(ring)
+                draining = hand_over(decision, ring, draining_for_s)
+                decision.put(replace(decision.plans[ring], draining=draining))
+            elif draining_for_s >= DRAIN_S or is_broken(decision, ring):
+                decision.dissolve(ring)
             else:
-                draft.put(replace(draft.plans[ring], draining=True))
+                decision.put(replace(decision.plans[ring], draining=True))
 
-    def _form(self, draft: Draft) -> None:
+    def _form(self, decision: Decision) -> None:
         asked = self.settings.rings
-        while asked and len(set(self._groups(draft))) < asked and not draft.is_full and form_ring(draft):
+        while (
+            asked
+            and len(set(self._groups(decision))) < asked
+            and not decision.is_full
+            and form_ring(decision)
+        ):
             pass
-        while not draft.is_full:
+        while not decision.is_full:
             if self.settings.standby:
-                form_twins(draft, self._wanted(draft))
-            if asked is not None or not form_ring(draft):
+                form_twins(decision, self._wanted(decision))
+            if asked is not None or not form_ring(decision):
                 return
 
 
-def _lost_city(draft: Draft, plan: Plan) -> bool:
+def _lost_city(decision: Decision, plan: Plan) -> bool:
     """Which will not be back in a moment."""
-    workers = [seat.worker for seat in plan.seats]
-    return plan.twin is not None and any(map(draft.evidence.fell_with_its_site, workers))
+    workers = [spec.worker for spec in plan.stages]
+    return plan.twin is not None and any(map(decision.liveness.fell_with_its_site, workers))

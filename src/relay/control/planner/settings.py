@@ -8,7 +8,7 @@ from relay.control.planner.footprint import Footprint
 @dataclass(frozen=True, slots=True, kw_only=True)
 class Settings:
     layers: int
-    fingerprint: str  # Only workers that have it are seated.
+    fingerprint: str  # Only workers that have it are assigned.
     stages: int = 4
     rings: int | None = None  # None for as many as leave a spare in each city.
     standby: bool = False  # Each of those rings has a twin as well.

@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.control.plan import Member, Seat
+from relay.control.plan import Member, StageSpec
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
@@ -41,9 +41,9 @@ def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
     return affordable_pages(worker, layers, settings) >= min(MIN_CAPACITY_PAGES, settings.capacity_pages)
 
 
-def seat_for(worker: Member, layers: range) -> Seat:
+def spec_for(worker: Member, layers: range) -> StageSpec:
     cost = Cost(len(layers) * worker.layer_cost.step_s, len(layers) * worker.layer_cost.row_s)
-    return Seat(worker.peer, layers.start, layers.stop, cost, home=worker.peer.site)
+    return StageSpec(worker.peer, layers.start, layers.stop, cost, home=worker.peer.site)
 
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:

@@ -38,9 +38,9 @@ class Choice:
         self.index = index
         self.seed = seed  # A request for one choice with this seed gives the same output.
         self.job = replace(prompt.job, sampling=replace(prompt.job.sampling, seed=seed % 2**64))
-        spellings = model.plain_spellings if order.wording.skip_special_tokens else model.spellings
-        self._spellings = model.spellings
-        self.output = Detokenizer(spellings, prompt.ending)
+        token_bytes = model.plain_token_bytes if order.wording.skip_special_tokens else model.token_bytes
+        self._token_bytes = model.token_bytes
+        self.output = Detokenizer(token_bytes, prompt.ending)
         self.cached_tokens = self.reasoning_tokens = 0
         self._parser = OutputParser(order.syntax) if order.syntax else None
         self._call_salt = order.call_salt
@@ -79,7 +79,7 @@ class Choice:
         scored, offset = list(zip(self.job.prompt, [None, *logprobs], strict=False)), 0
         for start in range(0, len(scored), PIECE_TOKENS):
             tokens, reports = zip(*scored[start : start + PIECE_TOKENS], strict=True)
-            lengths = (len(self._spellings[token].decode(errors="ignore")) for token in tokens)
+            lengths = (len(self._token_bytes[token].decode(errors="ignore")) for token in tokens)
             *offsets, offset = accumulate(lengths, initial=offset)
             yield Piece(tokens, (), offsets, reports, (), is_prompt=True)
 

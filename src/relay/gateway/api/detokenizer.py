@@ -29,12 +29,12 @@ class Ending(Struct, frozen=True):
 
 
 class Detokenizer:
-    def __init__(self, spellings: Sequence[bytes], ending: Ending) -> None:
+    def __init__(self, token_bytes: Sequence[bytes], ending: Ending) -> None:
         self.tokens: list[int] = []
         self.decoded_chars = 0
         self.finish_reason: FinishReason | None = None if ending.max_tokens else "length"
         self.stop_string: str | None = None  # That ended it.
-        self._spellings = spellings
+        self._token_bytes = token_bytes
         self._ending = ending
         self._decoder = _Utf8Decoder("replace")
         self._stops = StringFinder(ending.stops)
@@ -53,7 +53,7 @@ class Detokenizer:
 
     def take_one(self, token: int) -> str:
         self.tokens.append(token)
-        spelling = self._spellings[token]
+        spelling = self._token_bytes[token]
         if token in self._ending.stop_tokens:
             self.finish_reason, spelling = "stop", b""
         elif len(self.tokens) == self._ending.max_tokens:

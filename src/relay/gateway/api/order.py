@@ -6,9 +6,10 @@ A helper process makes it, and the event loop serves it.
 from msgspec import Struct
 from msgspec.structs import replace
 
+from relay.fields import Tokens
 from relay.gateway.api.detokenizer import Ending
 from relay.gateway.api.tools.syntax import Syntax
-from relay.ring.messages import Job, Tokens
+from relay.ring.messages import Job
 
 
 class ToolAlias(Struct, frozen=True):

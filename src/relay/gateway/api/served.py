@@ -10,7 +10,7 @@ from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
 from relay.model.checkpoint import Checkpoint
-from relay.model.spelling import spell_tokens
+from relay.model.token_bytes import token_bytes_of
 
 MIN_TOKENIZED_LIMIT = 2**16
 COUNTED_CHARS = 2**14
@@ -25,12 +25,14 @@ class ServedModel:
         self.context = checkpoint.config.context
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
-        self.spellings = spell_tokens(self._tokenizer, checkpoint.config.vocabulary)
+        self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
         specials = SpecialTokens(self._tokenizer)
         self.disarm = specials.disarm
         # The parser needs its tags, even where a tokenizer counts them special.
         hidden = specials.ids - set(map(self.token_named, (THINK, END_THINK, CALL, END_CALL)))
-        self.plain_spellings = [b"" if token in hidden else each for token, each in enumerate(self.spellings)]
+        self.plain_token_bytes = [
+            b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
+        ]
         self.grammars = grammars_of(checkpoint)
         source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
         self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
@@ -42,8 +44,8 @@ class ServedModel:
             raise ApiError(404, "model_not_found", f"model: this cluster serves only '{self.name}'", "model")
 
     def check_tokens(self, field: str, tokens: Iterable[int]) -> None:
-        if max(tokens, default=0) >= len(self.spellings):
-            raise bad_field(field, f"token ids must be below {len(self.spellings)}")
+        if max(tokens, default=0) >= len(self.token_bytes):
+            raise bad_field(field, f"token ids must be below {len(self.token_bytes)}")
 
     def encode(self, text: str, *, add_special_tokens: bool = False) -> list[int]:
         self._check_length(text)

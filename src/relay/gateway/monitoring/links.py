@@ -35,7 +35,7 @@ class Link(Struct, frozen=True):
 def list_links(cluster: Cluster) -> Iterator[Link]:
     """With `--tcp-only` there are none to list: the kernel keeps its counts to itself."""
     for ring, plan in sorted(cluster.view.plans.items()):
-        if not (workers := [seat.worker for seat in plan.seats]):
+        if not (workers := [spec.worker for spec in plan.stages]):
             continue
         if own := cluster.link_to(workers[0]):
             yield Link(ring, GATEWAY, workers[0].name, asdict(own))

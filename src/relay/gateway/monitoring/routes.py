@@ -5,16 +5,17 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
-from relay.gateway.api.served import ServedModel
 from relay.gateway.errors import not_serving
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import OPERATOR
+from relay.gateway.live_page import live_page
 from relay.gateway.monitoring.kill_button import kill_router
-from relay.gateway.monitoring.page import live_page
 from relay.gateway.monitoring.status import describe
 
 
-def monitoring_router(cluster: Cluster, model: ServedModel, registry: CollectorRegistry) -> APIRouter:
+def monitoring_router(
+    cluster: Cluster, model: str, fingerprint: str, registry: CollectorRegistry
+) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
     router = APIRouter()
 
@@ -28,7 +29,7 @@ def monitoring_router(cluster: Cluster, model: ServedModel, registry: CollectorR
     @router.get("/status")
     async def status() -> Response:
         return Response(
-            msgspec.json.encode(describe(cluster, model.name, model.fingerprint)),
+            msgspec.json.encode(describe(cluster, model, fingerprint)),
             media_type="application/json",
         )
 

@@ -53,7 +53,7 @@ class Status(Struct, frozen=True):
 
 
 def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
-    plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.seats]
+    plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]
     rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
     recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view)
     links = list(list_links(cluster))
@@ -65,25 +65,25 @@ def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
 
 def list_nodes(view: View) -> list[Node]:
     """Gateways, then each ring in order, then spares."""
-    seated = [node for _, plan in sorted(view.plans.items()) for node in _seated(plan, view)]
-    taken = {node.name for node in seated if node.role != "lost"}
-    others = [_unseated(member) for name, member in sorted(view.members.items()) if name not in taken]
+    assigned = [node for _, plan in sorted(view.plans.items()) for node in _assigned(plan, view)]
+    taken = {node.name for node in assigned if node.role != "lost"}
+    others = [_unassigned(member) for name, member in sorted(view.members.items()) if name not in taken]
     gateways = [node for node in others if node.role == "gateway"]
-    return [*gateways, *seated, *(node for node in others if node.role == "spare")]
+    return [*gateways, *assigned, *(node for node in others if node.role == "spare")]
 
 
-def _seated(plan: Plan, view: View) -> Iterator[Node]:
+def _assigned(plan: Plan, view: View) -> Iterator[Node]:
     suspects = {
         suspicion.suspect
         for member in view.members.values()
         for suspicion in member.suspicions
         if suspicion.generation == plan.generation
     }
-    for stage, seat in enumerate(plan.seats):
-        member = _living(seat.worker, view)
-        node = _node(member, "stage") if member else _lost(seat.worker)
-        health = "suspected" if member and seat.worker in suspects else node.health
-        layers = seat.first_layer, seat.stop_layer
+    for stage, spec in enumerate(plan.stages):
+        member = _living(spec.worker, view)
+        node = _node(member, "stage") if member else _lost(spec.worker)
+        health = "suspected" if member and spec.worker in suspects else node.health
+        layers = spec.first_layer, spec.stop_layer
         yield replace(node, ring=plan.ring, stage=stage, layers=layers, health=health)
 
 
@@ -93,7 +93,7 @@ def _living(peer: Peer, view: View) -> Member | None:
     return member if member is not None and member.peer == peer else None
 
 
-def _unseated(member: Member) -> Node:
+def _unassigned(member: Member) -> Node:
     return _node(member, "gateway" if member.role == "gateway" else "spare")
 
 

@@ -44,17 +44,17 @@ class Examiner:
         )
 
     @torch.no_grad()
-    def shortlist(self, lesson: Lesson, draws: Sequence[Draw]) -> tuple[Floats, Ints, Floats]:
+    def top_k(self, lesson: Lesson, draws: Sequence[Draw]) -> tuple[Floats, Ints, Floats]:
         """For each row: the state that the drafter expects, its shortlist, and the evidence."""
         expected, boosts = (part.numpy() for part in self._network(lesson))
-        return expected, *self._readout.shortlist(expected, lesson.hinted.numpy(), boosts, draws)
+        return expected, *self._readout.top_k(expected, lesson.hinted.numpy(), boosts, draws)
 
     def examine(self, sample: Sample, rng: np.random.Generator) -> Trials:
         """Under fresh noise, and only on text that the model wrote, as nothing is drafted in a prompt."""
         own, lesson = rng.random() > OTHER_TEMPERATURE_SHARE, random_lesson(sample, rng, earlier_share=0)
         sampling = random_sampling(rng, sample.temperature if own else random_temperature(rng))
         draws = [Draw(sampling, lesson.position + row + 1) for row in range(ROWS)]
-        expected, tokens, evidence = self.shortlist(lesson, draws)
+        expected, tokens, evidence = self.top_k(lesson, draws)
         right = tokens == np.array(self._sampler.sample(lesson.final.numpy(), draws)[0])[:, None]
         return Trials(expected, evidence, np.where(right.any(1), right.argmax(1), NONE))
 

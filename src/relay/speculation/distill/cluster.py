@@ -13,7 +13,7 @@ from typing import Any
 import httpx
 import numpy as np
 
-from relay.backend.drafter.feedback import decode_feedback
+from relay.backend.feedback import decode_feedback
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint

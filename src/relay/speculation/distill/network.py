@@ -25,7 +25,7 @@ from relay.backend.drafter.constants import (
 )
 from relay.backend.interface import Ints
 from relay.model.config import Config
-from relay.model.drafter import HEAD_WIDTH, SHORTLIST, WINDOW, Shape, attention_heads, correction_key_width
+from relay.model.drafter import HEAD_WIDTH, TOP_K, WINDOW, Shape, attention_heads, correction_key_width
 from relay.speculation.distill.lessons import Lesson
 from relay.speculation.distill.samples import ROWS
 
@@ -139,7 +139,7 @@ def log_odds(w: Weights, states: Tensor, evidence: Tensor) -> Tensor:
     hidden = functional.linear(inputs, w["calibration.hidden"], w["calibration.hidden_bias"]).relu()
     odds = functional.linear(hidden, w["calibration.odds"], w["calibration.odds_bias"])
     sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MAX_LOG_SHARPNESS).exp()
-    listed = odds[:, :SHORTLIST] + evidence[:, MARGIN : MARGIN + SHORTLIST] * sharpness
+    listed = odds[:, :TOP_K] + evidence[:, MARGIN : MARGIN + TOP_K] * sharpness
     return torch.cat([listed, odds[:, NONE, None]], 1)
 
 

@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 from relay.backend.constraint import Constraint, Constraints
 from relay.backend.interface import Draw, Floats, Ints, Sampling
 from relay.backend.kernels.jit import kernel
-from relay.speculation.interface import Choices
+from relay.speculation.interface import Candidates
 from relay.speculation.tree import nodes
-from relay.speculation.tree.guide import Guide
+from relay.speculation.tree.acceptance import MatchTable
+from relay.speculation.tree.grammar_guide import GrammarGuide
 from relay.speculation.tree.nodes import (
     Stream,
     Tree,
@@ -24,10 +25,9 @@ from relay.speculation.tree.nodes import (
     depth,
     node_at,
     plant,
-    take_choices,
+    take_candidates,
     take_run,
 )
-from relay.speculation.tree.odds import MatchTable
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
 from relay.speculation.tree.selection import Terms, greatest_favour, grow_best_first, grow_chains
 
@@ -42,7 +42,7 @@ class Drafts(NamedTuple):
     start: int = 0  # The slot of tokens[0]...
     position: int = 0  # ...and its position.
     tokens: Sequence[int] = ()
-    backs: Sequence[int] = ()  # From each slot to its parent's.
+    parent_offsets: Sequence[int] = ()  # From each slot to its parent's.
 
 
 class Outcome(NamedTuple):
@@ -59,7 +59,7 @@ class Forest:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
         self._limits: dict[int, Table] = {}  # Views of the trees' own.
-        self._guides: dict[int, Guide] = {}
+        self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
         self._trees: Any = None  # `Trees`, once Numba has learned their type from the first.
@@ -79,7 +79,7 @@ class Forest:
         if (grammar := stream.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, stream.tenant, grammar, stream.prompt_length)
-            self._guides[sequence] = Guide(tree, constraint, stream.text)
+            self._guides[sequence] = GrammarGuide(tree, constraint, stream.text)
 
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
@@ -125,10 +125,10 @@ class Forest:
         for guide in self._guides.values():
             guide.check_fresh()
         spans, rows = _fresh_drafts(self._trees)
-        (tokens, backs), first, drafts = rows.tolist(), 0, {}
+        (tokens, parent_offsets), first, drafts = rows.tolist(), 0, {}
         for sequence, start, position, count in spans.tolist():
             own, first = slice(first, first + count), first + count
-            drafts[sequence] = Drafts(start, position, tokens[own], backs[own])
+            drafts[sequence] = Drafts(start, position, tokens[own], parent_offsets[own])
         return drafts
 
     def queries(self, terms: Terms, row_cost: float) -> Queries:
@@ -148,11 +148,11 @@ class Forest:
         tokens, depths = _drafts_down_to(self._trees, queries.records)
         return [row[:count] for row, count in zip(tokens.tolist(), depths.tolist(), strict=True)]
 
-    def take_choices(self, queries: Queries, choices: Choices) -> None:
+    def take_candidates(self, queries: Queries, candidates: Candidates) -> None:
         """The drafter's answers. Nothing may have been committed since it was asked."""
-        tokens = np.array(choices.tokens, np.int32)
-        _take_choices(self._trees, queries.records, tokens, _probabilities(choices.chances))
-        if ahead := choices.ahead:
+        tokens = np.array(candidates.tokens, np.int32)
+        _take_candidates(self._trees, queries.records, tokens, _probabilities(candidates.chances))
+        if ahead := candidates.ahead:
             tokens = np.array(ahead.tokens, np.int32)
             _take_runs(self._trees, queries.records, tokens, _probabilities(ahead.chances))
         if self._guides:
@@ -234,10 +234,10 @@ def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
 
 
 @kernel
-def _take_choices(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
+def _take_candidates(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
     for number, query in enumerate(queries):
         tree = trees[query.sequence]
-        take_choices(tree, node_at(tree, query.slot), tokens[number], chances[number])
+        take_candidates(tree, node_at(tree, query.slot), tokens[number], chances[number])
 
 
 @kernel

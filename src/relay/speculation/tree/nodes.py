@@ -17,11 +17,11 @@ from numpy.typing import NDArray
 from relay.backend.interface import Floats, Ints, Sampling
 from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import inline, inner
-from relay.speculation.interface import CHOICES, MAX_AHEAD
+from relay.speculation.interface import CANDIDATES, MAX_AHEAD
 from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
-from relay.speculation.tree.followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
-from relay.speculation.tree.odds import (
-    Odds,
+from relay.speculation.ngram_followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
+from relay.speculation.tree.acceptance import (
+    AcceptanceStats,
     chance_of_claim,
     chance_of_match,
     observe_claim,
@@ -46,13 +46,13 @@ _NODE = np.dtype(
         ("source", "i4"),  # ...from this place in its text...
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
         ("follower", "i4"),  # The likeliest of the tokens that have followed any match...
-        ("prior", "f4"),  # ...and its chance, before `odds` has corrected it.
+        ("prior", "f4"),  # ...and its chance, before `acceptance` has corrected it.
         ("claim", "f4"),  # The drafter's chance for its first choice. Zero until it has been asked.
         ("children", "i2"),
-        ("choices", "i2"),  # How many of the next three there are.
-        ("tokens", "i4", CHOICES),
-        ("chances", "f4", CHOICES),
-        ("sent", "u1", CHOICES),
+        ("candidates", "i2"),  # How many of the next three there are.
+        ("tokens", "i4", CANDIDATES),
+        ("chances", "f4", CANDIDATES),
+        ("sent", "u1", CANDIDATES),
         ("ahead_tokens", "i4", MAX_AHEAD),  # The drafter's run after the first choice...
         ("ahead_chances", "f4", MAX_AHEAD),  # ...which ends at the first zero here.
     ],
@@ -97,13 +97,13 @@ class Tree(NamedTuple):
     state: Any  # An array of one `_STATE`.
     ngrams: NgramIndex
     followers: Followers  # Room to work in.
-    odds: Odds
+    acceptance: AcceptanceStats
 
 
 Trees = dict[int, Tree]  # By sequence. Numba's own kind of dictionary, which only kernels may touch.
 
 
-def make_tree(stream: Stream, odds: Odds) -> Tree:
+def make_tree(stream: Stream, acceptance: AcceptanceStats) -> Tree:
     # The prediction is indexed as if it had once followed the prompt. So drafts start at its
     # beginning, and find their place in it again after a difference.
     prompt_end = stream.text[max(stream.prompt_length - LONGEST_MATCH, 0) : stream.prompt_length]
@@ -114,7 +114,7 @@ def make_tree(stream: Stream, odds: Odds) -> Tree:
     state["unseen"] = 1
     state["tenant"] = int.from_bytes(blake2b(stream.tenant.encode(), digest_size=7).digest())
     state["seed"], state["heat"] = stream.sampling.seed, min(stream.sampling.temperature / _FULL_HEAT, 1)
-    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), odds)
+    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), acceptance)
 
 
 @inline
@@ -169,7 +169,7 @@ def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
     goes_on = parent.matched and parent.hint == token
     copying = goes_on and parent.source + 1 < tree.ngrams.length[0]
     if not copying or parent.matched + 1 < LONG_MATCH:
-        _spell_path(tree, node)
+        _write_path(tree, node)
     if copying:
         node.source, node.matched = parent.source + 1, parent.matched + 1
     else:
@@ -188,7 +188,7 @@ def _end_of_path(tree: Tree, node: Node) -> int:
 
 
 @inner
-def _spell_path(tree: Tree, node: Node) -> None:
+def _write_path(tree: Tree, node: Node) -> None:
     """Write the drafts down to `node` after the index's text."""
     for place in range(_end_of_path(tree, node) - 1, tree.ngrams.length[0] - 1, -1):
         tree.ngrams.text[place] = node.token
@@ -198,11 +198,11 @@ def _spell_path(tree: Tree, node: Node) -> None:
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
     """Give a new node the candidates that its own text suggests."""
-    node.claim = node.children = node.choices = node.ahead_chances[0] = 0
+    node.claim = node.children = node.candidates = node.ahead_chances[0] = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched >= LONG_MATCH:
         node.follower, node.prior = node.hint, prior_of_long_match(node.matched)
-        _add_choice(node, node.hint, chance_of_match(tree.odds, node.matched, node.prior))
+        _add_candidate(node, node.hint, chance_of_match(tree.acceptance, node.matched, node.prior))
     elif node.matched:
         _take_followers(tree, node)
 
@@ -212,19 +212,19 @@ def _take_followers(tree: Tree, node: Node) -> None:
     state, followers = tree.state[0], tree.followers
     key, end = noise_key(state.seed, node.position + 1), _end_of_path(tree, node)
     count, scale = find_followers(tree.ngrams, end, node.source, key, state.heat, followers), 0.0
-    for rank in range(min(count, CHOICES)):
+    for rank in range(min(count, CANDIDATES)):
         best = followers[0]
         for place in range(count):
             best = followers[place] if followers[place].chance > best.chance else best
         if rank == 0:
             node.follower, node.prior = best.token, best.chance
-            _add_choice(node, best.token, chance_of_match(tree.odds, node.matched, best.chance))
+            _add_candidate(node, best.token, chance_of_match(tree.acceptance, node.matched, best.chance))
             # The others gain little if it is wrong more often than it says: then the text is not copying.
             scale = min(
                 (1 - node.chances[0]) / max(1 - best.chance, _MIN_DOUBT), node.chances[0] / best.chance
             )
         elif best.chance * scale >= _MIN_CHANCE:
-            _add_choice(node, best.token, best.chance * scale)
+            _add_candidate(node, best.token, best.chance * scale)
         best.chance = 0
 
 
@@ -232,9 +232,9 @@ def _take_followers(tree: Tree, node: Node) -> None:
 def _inherit_run(parent: Node, node: Node) -> None:
     """The next token of the drafter's run takes the n-gram's place, unless the n-gram is surer."""
     token, chance = parent.ahead_tokens[0], parent.ahead_chances[0]
-    if node.choices and node.chances[0] > chance and node.follower != token:
+    if node.candidates and node.chances[0] > chance and node.follower != token:
         return
-    node.tokens[0], node.chances[0], node.sent[0], node.choices = token, chance, False, 1
+    node.tokens[0], node.chances[0], node.sent[0], node.candidates = token, chance, False, 1
     for level in range(1, MAX_AHEAD):
         node.ahead_tokens[level - 1] = parent.ahead_tokens[level]
         node.ahead_chances[level - 1] = parent.ahead_chances[level]
@@ -242,25 +242,25 @@ def _inherit_run(parent: Node, node: Node) -> None:
 
 
 @inline
-def _add_choice(node: Node, token: int, chance: float) -> None:
-    for choice in range(node.choices):
-        if node.tokens[choice] == token:
-            node.chances[choice] += chance
+def _add_candidate(node: Node, token: int, chance: float) -> None:
+    for rank in range(node.candidates):
+        if node.tokens[rank] == token:
+            node.chances[rank] += chance
             return
-    if node.choices < CHOICES:
-        last = node.choices
+    if node.candidates < CANDIDATES:
+        last = node.candidates
         node.tokens[last], node.chances[last], node.sent[last] = token, chance, False
-        node.choices += 1
+        node.candidates += 1
 
 
 @inline
 def _attach(parent: Node, node: Node) -> None:
     parent.children += 1
     node.survival = 0
-    for choice in range(parent.choices):
-        if parent.tokens[choice] == node.token:
-            parent.sent[choice] = True
-            node.survival = parent.survival * parent.chances[choice]
+    for rank in range(parent.candidates):
+        if parent.tokens[rank] == node.token:
+            parent.sent[rank] = True
+            node.survival = parent.survival * parent.chances[rank]
 
 
 @inner
@@ -283,27 +283,27 @@ def revalue(tree: Tree) -> None:
 def likeliest(node: Node) -> int:
     """Which of its choices. It must have one."""
     best = 0
-    for choice in range(node.choices):
-        best = choice if node.chances[choice] > node.chances[best] else best
+    for rank in range(node.candidates):
+        best = rank if node.chances[rank] > node.chances[best] else best
     return best
 
 
 @inline
 def doubt(node: Node) -> float:
     """The chance that the likeliest next token is wrong."""
-    return float(1 - node.chances[likeliest(node)]) if node.choices else 1.0
+    return float(1 - node.chances[likeliest(node)]) if node.candidates else 1.0
 
 
 @inner
-def take_choices(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
+def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
     """The drafter has seen the n-gram's draft too, so its word replaces all others."""
-    best = chance_of_claim(tree.odds, claims[0])
+    best = chance_of_claim(tree.acceptance, claims[0])
     rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
-    node.claim, node.choices, node.ahead_chances[0] = claims[0], 0, 0
-    _add_choice(node, tokens[0], best)
-    for choice in range(1, len(tokens)):
-        if claims[choice] >= _MIN_CHANCE:
-            _add_choice(node, tokens[choice], claims[choice] * rest)
+    node.claim, node.candidates, node.ahead_chances[0] = claims[0], 0, 0
+    _add_candidate(node, tokens[0], best)
+    for rank in range(1, len(tokens)):
+        if claims[rank] >= _MIN_CHANCE:
+            _add_candidate(node, tokens[rank], claims[rank] * rest)
 
 
 @inner
@@ -342,6 +342,6 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
 @inline
 def _learn(tree: Tree, node: Node, token: int) -> None:
     if node.matched:
-        observe_match(tree.odds, node.matched, node.prior, node.follower == token)
+        observe_match(tree.acceptance, node.matched, node.prior, node.follower == token)
     if node.claim:
-        observe_claim(tree.odds, node.claim, node.tokens[0] == token)
+        observe_claim(tree.acceptance, node.claim, node.tokens[0] == token)

@@ -36,7 +36,7 @@ class Rules(NamedTuple):
 
     max_depth: int = 192
     max_in_window: int = 48
-    max_choices: int = 4  # After one row.
+    max_children: int = 4  # After one row.
     max_favour: float = 8.0
     haste: float = 0.05  # What leaving a step sooner gains, in tokens.
     lateness: float = 2.0  # The share of its gain that a draft loses for each token's time that it is late.
@@ -82,7 +82,7 @@ def grow_chains(trees: Trees, length: int, room: int, now_s: float) -> None:
         state = tree.state[0]
         while state.has_root and room > 0:
             leaf = node_at(tree, state.stop - 1)
-            if not (leaf.choices and depth(tree, leaf) < length and can_grow(tree, leaf)):
+            if not (leaf.candidates and depth(tree, leaf) < length and can_grow(tree, leaf)):
                 break
             grow(tree, state.stop - 1, leaf.tokens[likeliest(leaf)], now_s)
             room -= 1
@@ -112,8 +112,8 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
 @inline
 def _best_unsent_chance(node: Node) -> float:
     best = 0.0
-    for choice in range(node.choices):
-        best = best if node.sent[choice] else max(best, node.chances[choice])
+    for rank in range(node.candidates):
+        best = best if node.sent[rank] else max(best, node.chances[rank])
     return best
 
 
@@ -150,12 +150,12 @@ def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
 def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[Candidate]) -> None:
     node = node_at(tree, slot)
     gain, unasked = gain_after(tree, node, terms), terms.has_drafter and slot >= tree.state[0].fresh
-    for choice in range(node.choices):
-        chance = node.chances[choice]
+    for rank in range(node.candidates):
+        chance = node.chances[rank]
         # To ask the drafter first loses a step if the draft is right, and saves a row if it is not.
         should_wait = unasked and node.survival * chance * terms.rules.haste < terms.price * (1 - chance)
-        if gain * chance >= terms.price and not node.sent[choice] and not should_wait:
-            candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[choice])
+        if gain * chance >= terms.price and not node.sent[rank] and not should_wait:
+            candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[rank])
             heapq.heappush(heap, candidate)
 
 
@@ -164,7 +164,7 @@ def _has_room(tree: Tree, parent: Node, rules: Rules) -> bool:
     state = tree.state[0]
     return bool(
         depth(tree, parent) < rules.max_depth
-        and parent.children < rules.max_choices
+        and parent.children < rules.max_children
         and state.stop - max(state.fresh, state.root + 1) < rules.max_in_window
         and can_grow(tree, parent)
     )

@@ -3,7 +3,7 @@
 import numpy as np
 
 from relay.backend.interface import Sampling
-from relay.speculation.interface import CHOICES, Ahead, Choices
+from relay.speculation.interface import CANDIDATES, Ahead, Candidates
 from relay.speculation.tree.forest import Forest
 from relay.speculation.tree.nodes import Stream
 from relay.speculation.tree.selection import Rules, Terms
@@ -22,9 +22,9 @@ def warm() -> None:
     forest.drafts()
     queries = forest.queries(terms, row_cost=0.0)
     forest.drafts_down_to(queries)
-    shape = len(queries.records), CHOICES
+    shape = len(queries.records), CANDIDATES
     tokens, chances = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
-    forest.take_choices(queries, Choices(tokens, chances, Ahead(tokens, chances)))
+    forest.take_candidates(queries, Candidates(tokens, chances, Ahead(tokens, chances)))
     forest.commit([(0, 0)], now_s=0.0)
     forest.uproot(0)
     forest.remove(0)

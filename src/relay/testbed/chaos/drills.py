@@ -9,7 +9,7 @@ from relay.testbed.chaos.stalls import TWIN_GAP_S
 from relay.testbed.traffic.record import End
 
 FAULT_S = 10.0
-SECOND_FAULT_AFTER_S = 3.0  # The replacement is in its seat by then, and still reading prompts.
+SECOND_FAULT_AFTER_S = 3.0  # The replacement is in its stage by then, and still reading prompts.
 SHORT_STALL_S = 5.0
 
 

@@ -64,7 +64,7 @@ class Chaos:
     ) -> tuple[Findings, list[Record]]:
         with local_cluster(options) as cluster:
             gateways = Gateways(tuple(cluster.gateway_urls))
-            seated = _seated(cluster)
+            assigned = _assigned(cluster)
             injector = Injector(cluster, Targets(cluster, gateways), script, self.load.seed)
             with start_traffic(gateways, self.load) as traffic:
                 while traffic.running and traffic.started < after_started:
@@ -75,7 +75,7 @@ class Chaos:
             findings = examine(records, self.oracle.expected, judge)
             findings.faults, findings.load_average = injector.faults, load_average
             findings.breaches += _aftermath(cluster, gateways, injector)
-            findings.replaced = sorted(name for name, _ in seated - _seated(cluster))
+            findings.replaced = sorted(name for name, _ in assigned - _assigned(cluster))
             shutil.copytree(cluster.log("up").parent, self.out / "logs", dirs_exist_ok=True)
         return findings, records
 
@@ -99,7 +99,7 @@ class Chaos:
         return findings
 
 
-def _seated(cluster: LocalCluster) -> set[tuple[str, int]]:
+def _assigned(cluster: LocalCluster) -> set[tuple[str, int]]:
     return {(node["name"], node["pid"]) for node in cluster.status() if node["role"] == "stage"}
 
 

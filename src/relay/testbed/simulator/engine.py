@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from relay.control.wire import ToStage
-from relay.ring.machine import Effect
+from relay.ring.interface import Effect
 from relay.testbed.simulator.world import Action, Process
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.stage_runner import StageRunner
@@ -33,11 +33,11 @@ class Engine:
         return Task(self._stalls) if self._clock.now_s < self._stalled_until_s else None
 
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
-        def take_seat() -> None:
+        def start_stage() -> None:
             self._runner.prepare(shard)
             self._runner.assign(assignment, self._clock.now_s)
 
-        self._put(take_seat)
+        self._put(start_stage)
 
     def deliver(self, message: ToStage, source: int) -> None:
         arrived_s = self._clock.now_s

@@ -99,11 +99,11 @@ class Etcd:
 
 
 def _check_plans(view: View, fingerprint: str) -> None:
-    placed = [seat.worker for plan in view.plans.values() for seat in plan.seats]
+    placed = [spec.worker for plan in view.plans.values() for spec in plan.stages]
     if len(set(placed)) < len(placed):
         raise SimulationError(f"a worker is in two places: {view.plans}")
     if any(member.fingerprint != fingerprint for member in view.members.values() if member.peer in placed):
-        raise SimulationError(f"a worker was seated, though it has other weights: {view.plans}")
+        raise SimulationError(f"a worker was assigned, though it has other weights: {view.plans}")
 
 
 class Session:
@@ -180,8 +180,8 @@ class Session:
         before, self.seen = self.seen, state
         if self.member.role == "worker" and state.view.plans is before.view.plans:
             return
-        newly_seated = state.view.generation_of(self.member.peer) > self._version_seen
+        newly_assigned = state.view.generation_of(self.member.peer) > self._version_seen
         self._version_seen = max(self._version_seen, View(plans=state.view.plans).latest_version)
-        if newly_seated:
+        if newly_assigned:
             self.publish(version_seen=self._version_seen)
         self._on_view(state.view)

@@ -18,9 +18,9 @@ HANG_S = 1e6
 
 def _victim(sim: Simulation) -> str:
     """Usually a stage, since that hurts most."""
-    seated = [seat.worker.name for plan in sim.plans.values() for seat in plan.seats]
+    assigned = [spec.worker.name for plan in sim.plans.values() for spec in plan.stages]
     return sim.rng.choice(
-        sim.rng.choice([seated, seated, list(sim.workers), list(sim.gateways)]) or list(sim.workers)
+        sim.rng.choice([assigned, assigned, list(sim.workers), list(sim.gateways)]) or list(sim.workers)
     )
 
 

@@ -5,9 +5,9 @@ from functools import partial
 
 from relay.control import wire
 from relay.control.election import TICK_S, Candidacy
+from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Member, Peer, View
 from relay.control.planner import Planner
-from relay.control.silence import BEAT_S
 from relay.gateway.dispatch import Dispatcher
 from relay.gateway.interface import Reason
 from relay.gateway.placements import Effect, Send

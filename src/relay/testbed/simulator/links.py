@@ -5,8 +5,8 @@ from functools import partial
 
 from relay.control import wire
 from relay.control.fingerprint import differences
+from relay.control.heartbeat import DEAD_LINK_S, HeartbeatTimer
 from relay.control.plan import Member, Peer, Plan
-from relay.control.silence import DEAD_LINK_S, Silence
 from relay.testbed.simulator.network import End, Network
 from relay.testbed.simulator.world import Process
 from relay.transport.connection import MAX_BACKOFF_S, MIN_BACKOFF_S
@@ -19,15 +19,15 @@ class Pulse:
 
     def __init__(self, end: End, on_message: Callable[[wire.Message], None]) -> None:
         self.end, self._on_message = end, on_message
-        self._silence = Silence(end.process.clock.now_s)
+        self._timer = HeartbeatTimer(end.process.clock.now_s)
         end.on_message = self._hear
 
     def _hear(self, message: wire.Message) -> None:
-        self._silence.hear(self.end.process.clock.now_s)
+        self._timer.hear(self.end.process.clock.now_s)
         self._on_message(message)
 
     def beat(self, now_s: float) -> None:
-        if self._silence.tick(now_s) > DEAD_LINK_S:
+        if self._timer.tick(now_s) > DEAD_LINK_S:
             self.end.close()
         else:
             self.end.send(wire.Beat())
@@ -43,7 +43,7 @@ class _Dialer:
         self._dial(after_s=0)
 
     @property
-    def backlog_bytes(self) -> int:
+    def unsent_bytes(self) -> int:
         queued_bytes = sum(len(wire.encode(message)) for message in self._queue)
         return queued_bytes + (self.pulse.end.other.awaited_bytes if self.pulse else 0)
 
@@ -114,8 +114,8 @@ class Links:
         if peer in self._dialers:
             self._dialers[peer].send(message)
 
-    def backlog_bytes(self, peer: Peer | None) -> int:
-        return self._dialers[peer].backlog_bytes if peer in self._dialers else 0
+    def unsent_bytes(self, peer: Peer | None) -> int:
+        return self._dialers[peer].unsent_bytes if peer in self._dialers else 0
 
     def report(self, peer: Peer | None) -> None:
         """There are no packets here to count."""

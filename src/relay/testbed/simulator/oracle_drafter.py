@@ -10,7 +10,7 @@ from random import Random
 import numpy as np
 
 from relay.backend.interface import Draw, Floats, Ints, Rows
-from relay.speculation.interface import CHOICES, Choices, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Hints
 
 SHARE = 0.25  # Of a layer, for any of their work.
 
@@ -19,21 +19,21 @@ class Answers:
     def __init__(self, rng: Random, vocabulary: int, hit_rate: float) -> None:
         self.by_seed: dict[int, Sequence[int]] = {}  # Prompt and output, by the sampling's seed.
         self._rng, self._vocabulary = rng, vocabulary
-        self._chances = [hit_rate * (1 - hit_rate) ** rank for rank in range(CHOICES)]
+        self._chances = [hit_rate * (1 - hit_rate) ** rank for rank in range(CANDIDATES)]
 
-    def choices(self, draws: Sequence[Draw]) -> Choices:
-        tokens = np.array([self._drafts(draw) for draw in draws], np.int32).reshape(-1, CHOICES)
-        return Choices(tokens, np.tile(np.array(self._chances, np.float32), (len(draws), 1)))
+    def choices(self, draws: Sequence[Draw]) -> Candidates:
+        tokens = np.array([self._drafts(draw) for draw in draws], np.int32).reshape(-1, CANDIDATES)
+        return Candidates(tokens, np.tile(np.array(self._chances, np.float32), (len(draws), 1)))
 
     def _drafts(self, draw: Draw) -> list[int]:
         answer = self.by_seed[draw.sampling.seed]
         right = answer[min(draw.position, len(answer) - 1)]
         drafts = [
-            (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CHOICES)
+            (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CANDIDATES)
         ]
-        (rank,) = self._rng.choices(range(CHOICES + 1), [*self._chances, 1 - sum(self._chances)])
+        (rank,) = self._rng.choices(range(CANDIDATES + 1), [*self._chances, 1 - sum(self._chances)])
         drafts.insert(rank, right)
-        return drafts[:CHOICES]
+        return drafts[:CANDIDATES]
 
 
 class OracleDrafter:
@@ -52,5 +52,7 @@ class OracleDrafter:
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
         assert len(sequences) == len(slots)
 
-    def draft(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]) -> Choices:
+    def draft(
+        self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
+    ) -> Candidates:
         return self._answers.choices(draws)

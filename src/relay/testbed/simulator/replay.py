@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job, RingStatus
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.simulation import Simulation
@@ -22,7 +22,7 @@ STATUS_WAIT_S = 0.5
 
 
 def replay(
-    requests: Sequence[Request], profile: Profile, speculation: Speculation
+    requests: Sequence[Request], profile: Profile, speculation: SpeculationConfig
 ) -> tuple[list[Record], RingStatus]:
     """What the clients got, as a benchmark would record it, and the first stage's last word."""
     checkpoint = open_checkpoint()

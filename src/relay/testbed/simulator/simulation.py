@@ -17,7 +17,8 @@ from relay.gateway.dispatch import Dispatcher
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
 from relay.ring.messages import Cost, Job, RingStatus
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd
@@ -48,7 +49,7 @@ class Simulation:
     standby: bool = False
     gateway_count: int = 1  # One to a city, in turn.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))
-    speculation: Speculation = field(default_factory=Speculation)
+    speculation: SpeculationConfig = field(default_factory=SpeculationConfig)
     checkpoint: Checkpoint = field(default_factory=tiny_checkpoint)
     after_loading: Callable[[range, Loaded], Loaded] = lambda _layers, loaded: loaded
     constraints: Callable[["Simulation"], Constraints] | None = None  # For each worker.
@@ -68,15 +69,15 @@ class Simulation:
         sites = self.profile.sites
         for number in range(self.gateway_count):
             self.start_gateway(f"gateway-{number}", sites[number % len(sites)])
-        seats = [sites[stage % len(sites)] for stage in range(self.stages)]
-        for number, site in enumerate([*seats * self.rings * (1 + self.standby), *sites * self.spares]):
+        specs = [sites[stage % len(sites)] for stage in range(self.stages)]
+        for number, site in enumerate([*specs * self.rings * (1 + self.standby), *sites * self.spares]):
             self.start_worker(f"{site}-{number}", site)
         self.run_until(lambda: self.is_whole, "the rings to form")
 
     @property
     def plans(self) -> dict[int, Plan]:
         """Of the rings that exist."""
-        return {ring: plan for ring, plan in self.etcd.state.view.plans.items() if plan.seats}
+        return {ring: plan for ring, plan in self.etcd.state.view.plans.items() if plan.stages}
 
     @property
     def is_whole(self) -> bool:
@@ -95,8 +96,8 @@ class Simulation:
         return self.workers.get(name) or self.gateways[name]
 
     def stage(self, stage: int, ring: int = 0) -> str:
-        """The name of the worker in a seat."""
-        return self.plans[ring].seats[stage].worker.name
+        """The name of the worker in a stage."""
+        return self.plans[ring].stages[stage].worker.name
 
     def between_cities(self, source: str | None, target: str | None) -> list[Direction]:
         """Every path from one city to another. None is every city."""
@@ -175,7 +176,7 @@ class Simulation:
             self._member(name, site, "worker"), fingerprint="weights=other" if mismatched else FINGERPRINT
         )
         constraints = self.constraints(self) if self.constraints else timeless_constraints(self.checkpoint)
-        runner = StageRunner(load_layers, self.speculation, me.layer_cost, constraints)
+        runner = StageRunner(load_layers, self.speculation, ModelledCost(me.layer_cost), constraints)
         worker = self.workers[name] = Worker(
             self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s
         )

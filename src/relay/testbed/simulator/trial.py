@@ -10,7 +10,7 @@ from random import Random
 from typing import NamedTuple
 
 from relay.gateway.interface import Reason
-from relay.ring.speculation import Speculation
+from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.faults import FAULTS, heal
@@ -92,7 +92,7 @@ class Trial:
             standby=rng.random() < 0.4,
             gateway_count=rng.choice([1, 2, 3]),
             profile=profile,
-            speculation=Speculation.parse(speculation),
+            speculation=SpeculationConfig.parse(speculation),
             checkpoint=self._checkpoint,
             after_loading=self._with_oracle_drafter
             if rng.random() < 0.8 and not self._on_toy

@@ -4,10 +4,10 @@ The production shell drops a link that breaks the protocol. Here every peer is o
 """
 
 from relay.control import wire
+from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Member, Peer, View
-from relay.control.silence import BEAT_S
 from relay.model.config import Config
-from relay.ring.machine import Effect, Forward
+from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch
 from relay.testbed.simulator.engine import Engine
 from relay.testbed.simulator.etcd import Etcd, Session

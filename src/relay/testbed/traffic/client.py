@@ -62,14 +62,14 @@ class Client:
         url, body = f"{exchange.url}/v1/completions", self._body(request, held)
         try:
             async with (
-                asyncio.timeout(MAX_SILENCE_S) as silence,
+                asyncio.timeout(MAX_SILENCE_S) as timer,
                 self.http.post(url, json=body, headers=self._headers(request)) as response,
             ):
                 exchange.status, exchange.retry_after = response.status, response.headers.get("Retry-After")
                 if response.status != 200:
                     exchange.failure = _decode_event(await response.read()).error
                     return "refused"
-                return await self._read(response, exchange, len(held), hang_up_after, silence)
+                return await self._read(response, exchange, len(held), hang_up_after, timer)
         except aiohttp.ClientError:
             return "unreachable" if exchange.status is None else "disconnected"
         except TimeoutError:
@@ -83,7 +83,7 @@ class Client:
         exchange: Exchange,
         offset: int,
         hang_up_after: int | None,
-        silence: asyncio.Timeout,
+        timer: asyncio.Timeout,
     ) -> End:
         finished = False
         async for line in response.content:
@@ -103,7 +103,7 @@ class Client:
                     self.on_tokens(len(choice.token_ids), offset + len(exchange.token_ids) == 0)
                     exchange.token_ids += choice.token_ids
                     exchange.arrivals.append((time.time(), len(choice.token_ids)))
-                    silence.reschedule(asyncio.get_running_loop().time() + MAX_SILENCE_S)
+                    timer.reschedule(asyncio.get_running_loop().time() + MAX_SILENCE_S)
             if hang_up_after is not None and offset + len(exchange.token_ids) >= hang_up_after:
                 response.close()
                 return "hung_up"

@@ -179,7 +179,11 @@ class ChatReply(ChunkedReply):
         return {"content": content}
 
     def _entry(self, token: int, logprob: float) -> Json:
-        return {"token": self._label(token), "logprob": logprob, "bytes": list(self._model.spellings[token])}
+        return {
+            "token": self._label(token),
+            "logprob": logprob,
+            "bytes": list(self._model.token_bytes[token]),
+        }
 
 
 def _call(choice: Choice, call: int, name: str, arguments: str) -> Json:

@@ -156,7 +156,7 @@ class ChunkedReply(Reply):
         if self._order.wording.tokens_as_ids:
             return f"token_id:{token}"
         # Escaped, not replaced, so that two fragments of characters do not get one label.
-        return self._model.spellings[token].decode(errors="backslashreplace")
+        return self._model.token_bytes[token].decode(errors="backslashreplace")
 
     @abstractmethod
     def _delta(self, choice: Choice, piece: Piece) -> Json:

@@ -33,7 +33,9 @@ def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Ans
         tokens = model.encode(body.prompt, add_special_tokens=adds)
     answer: Json = {"count": len(tokens), "max_model_len": model.context, "tokens": tokens}
     if body.return_token_strs:
-        answer["token_strs"] = [model.spellings[token].decode(errors="backslashreplace") for token in tokens]
+        answer["token_strs"] = [
+            model.token_bytes[token].decode(errors="backslashreplace") for token in tokens
+        ]
     return Answer(encode(answer))
 
 

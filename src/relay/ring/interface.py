@@ -39,7 +39,7 @@ class Step(NamedTuple):
     drafted: int = 0  # Through the drafter.
 
 
-class Machine(Protocol):
+class Stage(Protocol):
     """One stage in one generation. Its shell calls `step`, and `finish` once the step's time is up.
 
     Messages may arrive between the two, but only after `follow_up`, which may come before or after `finish`.

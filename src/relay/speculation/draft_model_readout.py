@@ -13,26 +13,24 @@ MAX_TEMPERATURE = 10.0
 LOGIT_LIMIT = 1e4
 
 
-class Shortlist(NamedTuple):
+class TopK(NamedTuple):
     tokens: Ints  # Best first.
     chances: Floats
 
 
-class DraftReadout:
+class DraftModelReadout:
     def __init__(self, sampler: Sampler, vocabulary: int) -> None:
         """`vocabulary` is the served model's. Members of a family pad the same tokens to different sizes."""
         self._sampler, self._vocabulary = sampler, vocabulary
 
-    def shortlist(
-        self, states: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw], count: int
-    ) -> Shortlist:
+    def top_k(self, states: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw], count: int) -> TopK:
         """The best `count` tokens for each state. Each row's `hinted` token gains its boost."""
         most_rows, parts = max(1, BATCH_LOGITS // self._vocabulary), []
         for rows in (slice(start, start + most_rows) for start in range(0, len(draws), most_rows)):
             logits = self._logits(states[rows])
             logits[np.arange(len(logits)), hinted[rows]] += boosts[rows]
             parts.append(_take_best(_chances(logits, self._vocabulary, draws[rows]), count))
-        return Shortlist(*map(np.concatenate, zip(*parts, strict=True)))
+        return TopK(*map(np.concatenate, zip(*parts, strict=True)))
 
     def _logits(self, states: Floats) -> Floats:
         """Finite, and `padded` to the served model's vocabulary."""

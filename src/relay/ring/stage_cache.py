@@ -11,9 +11,10 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
-from relay.ring.messages import Gap, Roster, Window
+from relay.backend.nan_guard import NanGuard, non_finite_rows
+from relay.ring.messages import Gap, LiveSequences
 from relay.ring.sequence_state import Fit, SequenceState
-from relay.ring.soundness import Soundness, non_finite_rows
+from relay.speculation.windows import Window
 
 MAX_SEQUENCES = 4096
 
@@ -22,7 +23,7 @@ def pages_for(slots: int) -> int:
     return -(-slots // PAGE_SLOTS)
 
 
-class Ran(NamedTuple):
+class StepOutput(NamedTuple):
     outputs: Floats  # For every row added, in order.
     rows: Rows  # Likewise.
     computed: Ints  # Indices of the rows that were run, rather than recalled.
@@ -35,7 +36,7 @@ class StepRows:
         self.sequences: dict[int, SequenceState] = {}
         self._handles: list[int] = []
         self._slots: list[int] = []
-        self._backs: list[int] = []
+        self._parent_offsets: list[int] = []
         self._recalls: list[tuple[int, int, int, int]] = []
 
     def __len__(self) -> int:
@@ -45,43 +46,47 @@ class StepRows:
         """Add a window's rows, or only those at `offsets`."""
         self.sequences[window.sequence] = state
         start, stop = window.start, window.start + len(window.tokens)
-        if start < (recalled := min(state.sealed_slots, window.given, stop)):
+        if start < (recalled := min(state.sealed_slots, window.committed_slots, stop)):
             self._recalls.append((len(self), state.handle, start, recalled))
         if offsets is None:
             self._slots += range(start, stop)
-            self._backs += window.backs or repeat(1, stop - start)
+            self._parent_offsets += window.parent_offsets or repeat(1, stop - start)
         else:
             self._slots += [start + offset for offset in offsets]
-            self._backs += [window.backs[o] for o in offsets] if window.backs else repeat(1, len(offsets))
+            self._parent_offsets += (
+                [window.parent_offsets[o] for o in offsets]
+                if window.parent_offsets
+                else repeat(1, len(offsets))
+            )
         if offsets is None or offsets:
             state.written = self._slots[-1] + 1
         self._handles += repeat(state.handle, len(self._slots) - len(self._handles))
 
-    def run(self, layers: Layers, soundness: Soundness, inputs: Floats) -> Ran:
-        rows = Rows(*np.array([self._handles, self._slots, self._backs], np.int32).reshape(3, -1))
+    def run(self, layers: Layers, nan_guard: NanGuard, inputs: Floats) -> StepOutput:
+        rows = Rows(*np.array([self._handles, self._slots, self._parent_offsets], np.int32).reshape(3, -1))
         if self._slots and not self._recalls:
-            return Ran(soundness.run(layers, rows, inputs), rows, np.arange(len(self), dtype=np.int32))
+            return StepOutput(nan_guard.run(layers, rows, inputs), rows, np.arange(len(self), dtype=np.int32))
         outputs, fresh = np.empty_like(inputs), np.ones(len(self), bool)
         for index, handle, start, stop in self._recalls:
             outputs[index : index + stop - start] = layers.recall(handle, start, stop)
             fresh[index : index + stop - start] = False
         computed = np.flatnonzero(fresh).astype(np.int32)
         if len(computed):
-            outputs[computed] = soundness.run(layers, pick(rows, computed), inputs[computed])
-        return Ran(outputs, rows, computed)
+            outputs[computed] = nan_guard.run(layers, pick(rows, computed), inputs[computed])
+        return StepOutput(outputs, rows, computed)
 
 
 def pick(rows: Rows, indices: Ints) -> Rows:
-    return Rows(rows.sequences[indices], rows.slots[indices], rows.backs[indices])
+    return Rows(rows.sequences[indices], rows.slots[indices], rows.parent_offsets[indices])
 
 
-class Cache:
-    def __init__(self, layers: Layers, soundness: Soundness | None = None) -> None:
-        self.layers, self.soundness = layers, soundness or Soundness()
+class StageCache:
+    def __init__(self, layers: Layers, nan_guard: NanGuard | None = None) -> None:
+        self.layers, self.nan_guard = layers, nan_guard or NanGuard()
         self.sequences: dict[int, SequenceState] = {}
         self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
-        self._roster = Roster(0, frozenset())
+        self._live_sequences = LiveSequences(0, frozenset())
         self._ended: set[int] = set()  # Those that the roster does not yet account for.
         self._sealed: list[bytes] = []
 
@@ -130,19 +135,19 @@ class Cache:
         if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if not window.opening or len(self.sequences) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
+        if not window.header or len(self.sequences) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts an epoch behind, so that the opening window is a rollback like any other.
-        self.open(window.sequence, window.epoch - 1, window.opening.limit_slots, window.keys)
+        self.open(window.sequence, window.epoch - 1, window.header.limit_slots, window.keys)
         return self.admit(window, gaps)
 
     def _count_fenced(self, window: Window) -> None:
         self.fenced_windows += 1
         self.fenced_rows += len(window.tokens)
 
-    def run(self, rows: StepRows, inputs: Floats) -> Ran:
-        ran = rows.run(self.layers, self.soundness, inputs)
+    def run(self, rows: StepRows, inputs: Floats) -> StepOutput:
+        ran = rows.run(self.layers, self.nan_guard, inputs)
         self._spoil(rows.sequences.values(), inputs, ran)
         for state in rows.sequences.values():
             first, stop = state.sealed_slots // PAGE_SLOTS, state.sealable_pages
@@ -152,7 +157,7 @@ class Cache:
                 self._sealed += state.keys[first:stop]
         return ran
 
-    def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: Ran) -> None:
+    def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
         unsound = set(ran.rows.sequences[non_finite_rows(inputs) | non_finite_rows(ran.outputs)].tolist())
         for state in sequences:
             if state.is_spoiled or state.handle in unsound:
@@ -165,17 +170,22 @@ class Cache:
             self._ended.add(sequence)
         self._free(sequence)
 
-    def take_roster(self, roster: Roster) -> None:
+    def take_live_sequences(self, live_sequences: LiveSequences) -> None:
         # Sequences only begin and end, so of two rosters the later has more begun, or else fewer live.
-        if (roster.next_sequence, -len(roster.live)) > (self._roster.next_sequence, -len(self._roster.live)):
-            self._roster = roster
-            self._ended = {a for a in self._ended if a >= roster.next_sequence or a in roster.live}
+        if (live_sequences.next_sequence, -len(live_sequences.live)) > (
+            self._live_sequences.next_sequence,
+            -len(self._live_sequences.live),
+        ):
+            self._live_sequences = live_sequences
+            self._ended = {
+                a for a in self._ended if a >= live_sequences.next_sequence or a in live_sequences.live
+            }
             for sequence in [sequence for sequence in self.sequences if self._has_ended(sequence)]:
                 self._free(sequence)
 
     def _has_ended(self, sequence: int) -> bool:
         return sequence in self._ended or (
-            sequence < self._roster.next_sequence and sequence not in self._roster.live
+            sequence < self._live_sequences.next_sequence and sequence not in self._live_sequences.live
         )
 
     def _free(self, sequence: int) -> None:

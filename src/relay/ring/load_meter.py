@@ -2,17 +2,17 @@
 
 import numpy as np
 
-from relay.ring.cache import Cache, Ran
+from relay.ring.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
 from relay.ring.link_meter import LinkMeter
 from relay.ring.messages import Cost, Load
-from relay.ring.meter import ContextMeter, CostMeter, Rate, RecentRows
+from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 
 _BUSY_SPAN_S = 1.0
 _FAR_SLOTS_A_ROW = 512  # A step with more than this teaches the cost of context, and not that of rows.
 
 
-class Gauge:
+class LoadMeter:
     def __init__(self, prior: Cost) -> None:
         self.link = LinkMeter()
         self.skipped_rows = 0
@@ -31,7 +31,7 @@ class Gauge:
         fit = self._steps.cost
         return Cost(fit.step_s, min(fit.row_s, self._recent.row_s), self._context.far_slot_s)
 
-    def observe_step(self, ran: Ran, arrived_s: float, began_s: float, now_s: float) -> None:
+    def observe_step(self, ran: StepOutput, arrived_s: float, began_s: float, now_s: float) -> None:
         self._held_s = max(now_s - arrived_s, 0)
         self._recent.observe(len(ran.outputs), now_s - began_s)
         if rows := len(ran.computed):
@@ -49,7 +49,7 @@ class Gauge:
         else:
             self._steps.observe(rows, max(seconds - far_slots * self._context.far_slot_s, 0))
 
-    def load(self, cache: Cache, now_s: float) -> Load:
+    def load(self, cache: StageCache, now_s: float) -> Load:
         return Load(
             cost=self.cost,
             held_s=self._held_s,
@@ -61,9 +61,9 @@ class Gauge:
             fenced_rows=cache.fenced_rows,
             skipped_rows=self.skipped_rows,
             draft_row_s=self._drafts.cost.row_s,
-            non_finite_steps=cache.soundness.events,
+            non_finite_steps=cache.nan_guard.events,
         )
 
 
-def _far_slots(ran: Ran) -> int:
+def _far_slots(ran: StepOutput) -> int:
     return int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())

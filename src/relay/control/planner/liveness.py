@@ -32,7 +32,7 @@ class _Blame(NamedTuple):
     was_heard: bool  # If so it was alive, and the fault was its speed or its links.
 
 
-class Evidence:
+class Liveness:
     def __init__(self) -> None:
         self.seen = Observation()
         self._view = View()
@@ -57,14 +57,14 @@ class Evidence:
         self._generations.observe((plan.generation for plan in view.plans.values()), now_s)
         excused = self._outage.is_on(view, seen.unheard_s, now_s)
         silent = [] if excused else [p for p in view.plans.values() if p.generation not in seen.answering]
-        self._absent.observe((s.worker for p in silent for s in p.seats if not self.member(s.worker)), now_s)
+        self._absent.observe((s.worker for p in silent for s in p.stages if not self.member(s.worker)), now_s)
         generations = {plan.generation for plan in silent}
         made = (_Accusation(m.peer, each) for m in view.members.values() for each in m.suspicions)
         self._standing.observe((each for each in made if each.suspicion.generation in generations), now_s)
         self._blamed = {
             peer
             for plan in silent
-            for stage in range(len(plan.seats))
+            for stage in range(len(plan.stages))
             if (peer := self._culprit(plan, stage))
         }
         self._limping = set() if excused else set(seen.limping)
@@ -75,7 +75,7 @@ class Evidence:
         return member if member and member.peer == peer else None
 
     def is_lost(self, peer: Peer) -> bool:
-        """Whether a seated worker must be taken for dead."""
+        """Whether an assigned worker must be taken for dead."""
         restarted = peer.name in self._view.members and not self.member(peer)
         return restarted or self._absent.seconds.get(peer, 0) >= ABSENT_GRACE_S or peer in self._blamed
 
@@ -123,7 +123,7 @@ class Evidence:
 
     def _culprit(self, plan: Plan, stage: int) -> Peer | None:
         """Who is to blame, if this stage has gone unheard by those whom it sends to."""
-        before, suspect, after = (plan.seats[(stage + n) % len(plan.seats)].worker for n in (-1, 0, 1))
+        before, suspect, after = (plan.stages[(stage + n) % len(plan.stages)].worker for n in (-1, 0, 1))
         suspicion, standing_s = Suspicion(plan.generation, suspect), self._standing.seconds
         is_surrounded = (
             _Accusation(before, suspicion) in standing_s or before == suspect or before in self.seen.unheard_s

@@ -1,11 +1,11 @@
 """Which streams should be placed on a second ring while they are still on their first. No I/O.
 
 A request's output does not depend on where it runs, so two placements can only agree, and a needless one
-costs a few rows. A *race* rescues a stream that has stalled. A *move* takes one that has not, from a ring
+costs a few rows. A *hedge* rescues a stream that has stalled. A *move* takes one that has not, from a ring
 that is draining, limping or busier than its twin.
 
-Racing cannot feed on itself. A busy ring goes on answering, so nothing leaves it; only an answer from the
-twin starts a race, so none starts while everything is down; and a record has two placements at most.
+Hedging cannot feed on itself. A busy ring goes on answering, so nothing leaves it; only an answer from the
+twin starts a hedge, so none starts while everything is down; and a record has two placements at most.
 """
 
 from collections.abc import Iterator
@@ -18,11 +18,11 @@ from relay.gateway.ring_health import RingHealth
 # Begun at each beat, off one ring. If a stream's pages have not been mirrored, its move is a whole prefill.
 LIMPING_MOVES, DRAINING_MOVES, BALANCING_MOVES = 12, 6, 2
 MOVING_BEATS = 5  # No more are under way than were begun in this many.
-MAX_BACKLOG_S = 0.1  # Of prompts, on a ring that is given streams which could stay where they are.
+MAX_WAITING_S = 0.1  # Of prompts, on a ring that is given streams which could stay where they are.
 UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins may differ by both of these together.
 
 
-def races_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
+def hedges_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
     """Call when this ring's twin has just answered.
 
     Each stream waits out its own patience. Their last tokens came at different moments of the last
@@ -30,7 +30,7 @@ def races_from(ring: RingHealth, now_s: float) -> Iterator[Record]:
     """
     if ring.has_gone_quiet(now_s):
         for record in _movable(ring, now_s):
-            if max(now_s - record.advanced_s, ring.quiet_s(now_s)) > ring.race_after_s:
+            if max(now_s - record.advanced_s, ring.quiet_s(now_s)) > ring.hedge_after_s:
                 yield record
 
 
@@ -49,7 +49,7 @@ def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tupl
     if ring.limping.loses_streams(now_s):
         return _refuge(health, ring, now_s), LIMPING_MOVES
     target = _refuge(health, ring, now_s) if ring.plan.draining else health.twin_of(ring)
-    if not (target and target.is_sound(now_s) and target.is_warm(now_s) and target.backlog_s < MAX_BACKLOG_S):
+    if not (target and target.is_sound(now_s) and target.is_warm(now_s) and target.waiting_s < MAX_WAITING_S):
         return None, 0
     return target, DRAINING_MOVES if ring.plan.draining else BALANCING_MOVES * _is_busier(ring, target)
 

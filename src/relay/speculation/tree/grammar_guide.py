@@ -10,14 +10,14 @@ from contextlib import suppress
 
 from relay.backend.constraint import Constraint, Place
 from relay.backend.grammar import GrammarError, GrammarState
-from relay.speculation.interface import CHOICES, MAX_AHEAD
+from relay.speculation.interface import CANDIDATES, MAX_AHEAD
 from relay.speculation.tree.nodes import TREE_SLOTS, Tree
 
 _FEW_TOKENS = 12  # A grammar that allows no more than these is a drafter in itself.
 _LEAST_UNKNOWN = 0.05  # Of the chances, left for tokens that nobody has named.
 
 
-class Guide:
+class GrammarGuide:
     def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int]) -> None:
         """`text` is the sequence's own list, which grows as tokens are committed."""
         self._constraint, self._text = constraint, text
@@ -58,15 +58,15 @@ class Guide:
     def steer(self, slot: int) -> None:
         """Rewrite the candidates after a row."""
         node, place = self._nodes[slot % TREE_SLOTS], self._places.get(slot)
-        count = int(node["choices"])
+        count = int(node["candidates"])
         named = dict(zip(node["tokens"][:count].tolist(), node["chances"][:count].tolist(), strict=True))
-        choices = _within(place.state, named) if place else {}
+        candidates = _within(place.state, named) if place else {}
         for token in place.state.end_tokens if place else ():
-            choices.pop(token, None)  # Nothing follows the end, so its row would be wasted.
-        if choices != named:
-            node["choices"], node["claim"], node["ahead_chances"][0] = len(choices), 0, 0
-            node["tokens"][: len(choices)] = list(choices)
-            node["chances"][: len(choices)] = list(choices.values())
+            candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
+        if candidates != named:
+            node["candidates"], node["claim"], node["ahead_chances"][0] = len(candidates), 0, 0
+            node["tokens"][: len(candidates)] = list(candidates)
+            node["chances"][: len(candidates)] = list(candidates.values())
         if place and (run := place.state.forced[1 : 1 + MAX_AHEAD]):
             node["ahead_tokens"][: len(run)] = run
             node["ahead_chances"] = [1] * len(run) + [0] * (MAX_AHEAD - len(run))
@@ -92,5 +92,5 @@ def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:
     elif len(allowed) == len(named):
         return dict(named)
     whole = sum(allowed.values()) + unknown or 1
-    best = sorted(allowed, key=lambda token: -allowed[token])[:CHOICES]
+    best = sorted(allowed, key=lambda token: -allowed[token])[:CANDIDATES]
     return {token: allowed[token] / whole for token in best}

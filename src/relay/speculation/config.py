@@ -10,7 +10,7 @@ MAX_FIXED_DEPTH = 64
 NO_DRAFTER = "n-grams only. For more speed, run `relay distill --model MODEL --minutes 20`"
 
 
-class Speculation(NamedTuple):
+class SpeculationConfig(NamedTuple):
     mode: Literal["adaptive", "off", "fixed"] = "adaptive"
     depth: int | None = None  # If fixed.
 
@@ -28,7 +28,7 @@ class Speculation(NamedTuple):
         return drafter.description if drafter else NO_DRAFTER
 
     @classmethod
-    def parse(cls, text: str) -> "Speculation":
+    def parse(cls, text: str) -> "SpeculationConfig":
         if text == "adaptive":
             return cls("adaptive")
         if text in ("off", "fixed:0"):

@@ -1,16 +1,18 @@
 """A ring of one stage: a first stage whose own output is verified on the spot."""
 
 from relay.backend.constraint import Constraints
-from relay.ring.cache import Cache
 from relay.ring.first_stage import FirstStage
-from relay.ring.machine import Effect, Forward, Step
+from relay.ring.interface import Effect, Forward, Step
+from relay.ring.later_stages import answer
 from relay.ring.messages import Batch, Verdicts
-from relay.ring.verifier import Verifier
+from relay.ring.stage_cache import StageCache
+from relay.speculation.verifier import Verifier
 
 
-class Solo:
-    def __init__(self, first: FirstStage, cache: Cache, constraints: Constraints) -> None:
-        self._first, self._cache, self._verifier = first, cache, Verifier(cache, constraints)
+class SingleStage:
+    def __init__(self, first: FirstStage, cache: StageCache, constraints: Constraints) -> None:
+        self._first, self._cache = first, cache
+        self._verifier = Verifier(cache.layers, cache.nan_guard, constraints)
 
     @property
     def wake_s(self) -> float:
@@ -42,11 +44,11 @@ class Solo:
         return result
 
     def _answer(self, batch: Batch) -> Verdicts:
-        if batch.roster:
+        if batch.live_sequences:
             self._verifier.keep_only(self._cache.sequences)
         sources, first = [], 0
         for window in batch.windows:
             sources += [first + offset for offset in self._verifier.select(window)]
             first += len(window.tokens)
         outputs = self._cache.layers.decode_rows(batch.states)
-        return self._verifier.verify(outputs[sources]).message(batch, (), batch.loads)
+        return answer(batch, self._verifier.verify(outputs[sources]), (), batch.loads)

@@ -4,12 +4,13 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from relay.backend.interface import Floats, Layers
-from relay.ring.cache import Cache
 from relay.ring.checks import check_batch
-from relay.ring.gauge import Gauge
-from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts, Window
+from relay.ring.load_meter import LoadMeter
+from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts
 from relay.ring.sequence_state import SequenceState
 from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
+from relay.ring.stage_cache import StageCache
+from relay.speculation.windows import Window
 
 MAX_QUEUED_BYTES = (
     256 * 2**20
@@ -18,7 +19,7 @@ MAX_QUEUED_BATCHES = 4096
 
 
 @dataclass(slots=True)
-class Taken:
+class MergedBatches:
     """The batches merged into one step."""
 
     arrived_s: float
@@ -38,9 +39,9 @@ class Taken:
         return max(batch.serial for batch in self.batches)
 
 
-class Intake:
-    def __init__(self, generation: int, cache: Cache, gauge: Gauge) -> None:
-        self._generation, self._cache, self._gauge = generation, cache, gauge
+class BatchQueue:
+    def __init__(self, generation: int, cache: StageCache, load_meter: LoadMeter) -> None:
+        self._generation, self._cache, self._load_meter = generation, cache, load_meter
         self._queue: deque[tuple[Batch, int, float, int]] = deque()
         self._queued_bytes = 0
 
@@ -51,45 +52,45 @@ class Intake:
             raise ProtocolError("verdicts are for the first stage")
         check_batch(batch, self._cache.layers)
         rows = len(batch.states) // self._cache.layers.row_bytes
-        self._gauge.link.observe(rows, batch.sent_s, now_s)
+        self._load_meter.link.observe(rows, batch.sent_s, now_s)
         for window in batch.windows:
             if window.rollback is not None and (state := self._cache.sequences.get(window.sequence)):
                 state.raise_fence(window)
         for sequence in batch.ended:
             self._cache.end(sequence)
-        if batch.roster:
-            self._cache.take_roster(batch.roster)
+        if batch.live_sequences:
+            self._cache.take_live_sequences(batch.live_sequences)
         if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
             self._queue.append((batch, rows, now_s, size := message_bytes(batch)))
             self._queued_bytes += size
 
-    def take(self) -> Taken | None:
+    def take(self) -> MergedBatches | None:
         """Admit the first batch, and those behind it that fit in one step."""
         if not self._queue:
             return None
-        taken = Taken(arrived_s=self._queue[0][2])
-        while self._queue and (not taken.batches or self._can_merge(taken, *self._queue[0][:2])):
+        merged = MergedBatches(arrived_s=self._queue[0][2])
+        while self._queue and (not merged.batches or self._can_merge(merged, *self._queue[0][:2])):
             batch, _, _, size = self._queue.popleft()
             self._queued_bytes -= size
-            taken.size += size
-            taken.batches.append(batch)
-            taken.gaps += batch.gaps
+            merged.size += size
+            merged.batches.append(batch)
+            merged.gaps += batch.gaps
             for window in batch.windows:
-                if state := self._cache.admit(window, taken.gaps):
-                    taken.admitted.append((state, window, taken.rows))
-                taken.rows += len(window.tokens)
-        return taken
+                if state := self._cache.admit(window, merged.gaps):
+                    merged.admitted.append((state, window, merged.rows))
+                merged.rows += len(window.tokens)
+        return merged
 
     @staticmethod
-    def _can_merge(taken: Taken, batch: Batch, rows: int) -> bool:
-        if taken.rows + rows > batch.step_rows or taken.size > MAX_STEP_BYTES:
+    def _can_merge(merged: MergedBatches, batch: Batch, rows: int) -> bool:
+        if merged.rows + rows > batch.step_rows or merged.size > MAX_STEP_BYTES:
             return False
         # A rollback moves and cuts slots, so the rows before it must have been run.
-        waiting = {window.sequence for _, window, _ in taken.admitted}
+        waiting = {window.sequence for _, window, _ in merged.admitted}
         # Penalties read the tokens so far, so committed rows must not overtake a sample that is still due.
-        sampled = {w.sequence for _, w, _ in taken.admitted if w.start + len(w.tokens) >= w.given}
+        sampled = {w.sequence for _, w, _ in merged.admitted if w.start + len(w.tokens) >= w.committed_slots}
         return not any(
             (w.rollback is not None and w.sequence in waiting)
-            or (w.start < w.given and w.sequence in sampled)
+            or (w.start < w.committed_slots and w.sequence in sampled)
             for w in batch.windows
         )

@@ -133,9 +133,11 @@ class PathCache:
         if not self._rows:
             return np.empty((0, self._layers.width), np.float32)
         indices = {place: index for index, place in enumerate(sorted(self._rows))}
-        handles, slots, backs, tokens = np.array([(*at, *self._rows[at]) for at in indices], np.int32).T
+        handles, slots, parent_offsets, tokens = np.array(
+            [(*at, *self._rows[at]) for at in indices], np.int32
+        ).T
         known = np.minimum(tokens, self._layers.vocabulary - 1)  # The served model may have a few more.
-        states = self._layers.run(Rows(handles, slots, backs), self._layers.embed(known))
+        states = self._layers.run(Rows(handles, slots, parent_offsets), self._layers.embed(known))
         return states[[indices[end] for end in ends]]
 
     def _seal(self, branches: _Branches, keys: Sequence[bytes]) -> None:

@@ -2,22 +2,22 @@ import numpy as np
 from pytest import approx
 
 from relay.backend.interface import Rows
-from relay.ring.cache import Ran
-from relay.ring.gauge import Gauge
+from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Cost
+from relay.ring.stage_cache import StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 
 
-def ran(computed: int, recalled: int) -> Ran:
+def ran(computed: int, recalled: int) -> StepOutput:
     column = np.zeros(computed + recalled, np.int32)
-    return Ran(np.zeros((len(column), 1), np.float32), Rows(column, column, column), column[:computed])
+    return StepOutput(np.zeros((len(column), 1), np.float32), Rows(column, column, column), column[:computed])
 
 
 def row_s_when_tokens_cost_130_us(recalled: int) -> float:
-    gauge = Gauge(Cost(0.005, 40e-6))
+    load_meter = LoadMeter(Cost(0.005, 40e-6))
     for step, tokens in enumerate([4, 20, 60, 120] * 20):
-        gauge.observe_step(ran(tokens, recalled), step, step, step + 0.005 + tokens * 130e-6)
-    return gauge.cost.row_s
+        load_meter.observe_step(ran(tokens, recalled), step, step, step + 0.005 + tokens * 130e-6)
+    return load_meter.cost.row_s
 
 
 def test_dear_tokens_set_the_pace_of_a_stage_that_runs_nothing_else():
@@ -30,10 +30,10 @@ def test_dear_tokens_do_not_set_the_pace_of_rows_that_are_only_recalled():
 
 
 def test_long_contexts_teach_their_own_cost_and_leave_that_of_a_row_alone():
-    gauge = Gauge(Cost(0.005, 40e-6))
+    load_meter = LoadMeter(Cost(0.005, 40e-6))
     for step, slot in enumerate([100, 10_000, 30_000] * 30):
         far = ran(50, 0)._replace(rows=Rows(*np.full((3, 50), slot, np.int32)))
         seconds = 0.005 + 50 * (40e-6 + max(slot - NEAR_SLOTS, 0) * 1e-8)
-        gauge.observe_step(far, step, step, step + seconds)
-    assert gauge.cost.row_s == approx(40e-6, rel=0.05)
-    assert gauge.cost.far_slot_s == approx(1e-8, rel=0.05)
+        load_meter.observe_step(far, step, step, step + seconds)
+    assert load_meter.cost.row_s == approx(40e-6, rel=0.05)
+    assert load_meter.cost.far_slot_s == approx(1e-8, rel=0.05)

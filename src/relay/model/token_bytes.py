@@ -13,7 +13,7 @@ _FALLBACK_BYTE = re.compile(r"<0x([0-9A-F]{2})>")
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 
 
-def spell_tokens(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:
+def token_bytes_of(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:
     """A model may have more tokens than its tokenizer; those spell nothing."""
     byte_level = tokenizer.decoder is not None and tokenizer.decoder.decode([chr(0x100)]) == "\0"
     spell = _spell_byte_level if byte_level else _spell_sentence_piece

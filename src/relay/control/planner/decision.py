@@ -9,17 +9,17 @@ from itertools import count
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, View, twin_of
-from relay.control.planner.evidence import Evidence
 from relay.control.planner.geography import Geography
+from relay.control.planner.liveness import Liveness
 from relay.control.planner.settings import Settings
 
 MAX_CHANGED_RINGS = 96  # etcd takes 128 writes a transaction. The rest waits for the next decision.
 
 
-class Draft:
-    def __init__(self, view: View, evidence: Evidence, settings: Settings) -> None:
+class Decision:
+    def __init__(self, view: View, liveness: Liveness, settings: Settings) -> None:
         self.view = view
-        self.evidence = evidence
+        self.liveness = liveness
         self.settings = settings
         self.plans = dict(sorted(view.plans.items()))
         self._changed: set[int] = set()
@@ -28,7 +28,7 @@ class Draft:
             for _, member in sorted(view.members.items())
             if member.role == "worker" and member.fingerprint == settings.fingerprint and not member.draining
         ]
-        self._seated = {seat.worker for plan in self.plans.values() for seat in plan.seats}
+        self._assigned = {spec.worker for plan in self.plans.values() for spec in plan.stages}
 
     @cached_property
     def geography(self) -> Geography:
@@ -36,7 +36,7 @@ class Draft:
 
     @property
     def rings(self) -> list[int]:
-        return sorted(ring for ring, plan in self.plans.items() if plan.seats)
+        return sorted(ring for ring, plan in self.plans.items() if plan.stages)
 
     @property
     def unused_ring(self) -> int:
@@ -47,27 +47,27 @@ class Draft:
     def is_full(self) -> bool:
         return len(self._changed) >= MAX_CHANGED_RINGS
 
-    def unseated(self) -> list[Member]:
-        return [member for member in self._eligible if member.peer not in self._seated]
+    def unassigned(self) -> list[Member]:
+        return [member for member in self._eligible if member.peer not in self._assigned]
 
     def spares(self) -> list[Member]:
         """Those that can be relied on."""
-        return [member for member in self.unseated() if self.evidence.is_trusted(member.peer)]
+        return [member for member in self.unassigned() if self.liveness.is_trusted(member.peer)]
 
     def put(self, plan: Plan) -> None:
         """Set a ring's plan. Versions are given later."""
         if plan == self.plans.get(plan.ring):
             return
-        for seat in self.plans[plan.ring].seats if plan.ring in self.plans else ():
-            self._seated.discard(seat.worker)
-        for seat in plan.seats:
-            assert seat.worker not in self._seated, seat
-            self._seated.add(seat.worker)
+        for spec in self.plans[plan.ring].stages if plan.ring in self.plans else ():
+            self._assigned.discard(spec.worker)
+        for spec in plan.stages:
+            assert spec.worker not in self._assigned, spec
+            self._assigned.add(spec.worker)
         self.plans[plan.ring] = plan
         self._changed.add(plan.ring)
 
     def dissolve(self, ring: int) -> None:
-        self.put(replace(self.plans[ring], seats=(), draining=False))
+        self.put(replace(self.plans[ring], stages=(), draining=False))
 
     def changes(self) -> list[Plan]:
         changed = [self.plans[r] for r in sorted(self._changed) if self.plans[r] != self.view.plans.get(r)]
@@ -82,4 +82,4 @@ class Draft:
 
 
 def _work(plan: Plan) -> list[tuple[Peer, range]]:
-    return [(seat.worker, seat.layers) for seat in plan.seats]
+    return [(spec.worker, spec.layers) for spec in plan.stages]

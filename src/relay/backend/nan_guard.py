@@ -19,7 +19,7 @@ def non_finite_rows(states: Floats) -> NDArray[np.bool_]:
     return np.asarray(~np.isfinite(states).all(axis=1))
 
 
-class Soundness:
+class NanGuard:
     """One worker's record. It outlives generations; the worker's watchdog reads it from another thread."""
 
     def __init__(self) -> None:
