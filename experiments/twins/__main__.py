@@ -3,7 +3,8 @@
     python -m experiments.twins 'kill:*' 'flap:1' [--virtual] [--no-standby] [--workload FILE] [--keep DIR]
 
 In virtual time each drill starts from the same moment of one run. On real processes they follow each other
-on one cluster, and every request must end complete and exact. `--keep` saves each drill for `plot`.
+on one cluster, and every request must end complete and exact. `--keep` saves each drill for `plot`, and on
+real processes also the clients' records and when each drill ran.
 """
 
 import argparse
@@ -27,6 +28,7 @@ from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import Oracle, prepared_oracle
 from relay.testbed.traffic.promises import Judge
+from relay.testbed.traffic.record import write_records
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from relay.testbed.wan.network import packet_cluster
@@ -47,10 +49,9 @@ def play(name: str, rig: RealRig | VirtualRig) -> Played:
 def tell(played: Played, streams: Sequence[Arrivals], keep: Path | None) -> None:
     print(report(played, DRILLS[played.name], streams), flush=True)
     if keep:
-        keep.mkdir(exist_ok=True)
-        (keep / f"{played.name}.json").write_text(
-            json.dumps([[at_s - played.began_s for at_s, _ in each] for each in streams])
-        )
+        open_then = (s for s in streams if s and s[0][0] < played.ended_s and s[-1][0] > played.began_s - 5)
+        arrivals_s = [[round(at_s - played.began_s, 3) for at_s, _ in each] for each in open_then]
+        (keep / f"{played.name}.json").write_text(json.dumps(arrivals_s))
 
 
 def in_virtual_time(
@@ -91,6 +92,9 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
             history.append(play(name, rig))
         traffic.wind_down()
         records = traffic.records()
+    if ask.keep:
+        write_records(ask.keep / "records.jsonl", records)
+        (ask.keep / "drills.jsonl").write_text("".join(f"{json.dumps(p._asdict())}\n" for p in history))
     for played in history:
         tell(played, [record.arrivals for record in records], ask.keep)
     print(*examine(records, oracle.expected, Judge()).lines(), f"load {os.getloadavg()[0]:.0f}", sep="\n")
@@ -111,6 +115,8 @@ def main() -> None:
     parser.add_argument("--keep", type=Path)
     ask = parser.parse_args()
     names = [name for pattern in ask.drills for name in DRILLS if fnmatchcase(name, pattern)]
+    if ask.keep:
+        ask.keep.mkdir(parents=True, exist_ok=True)
     requests = find_workload(ask.workload, 0, ask.streams, None)
     (in_virtual_time if ask.virtual else for_real)(names, requests, prepared_oracle(None, requests), ask)
 

@@ -173,6 +173,30 @@ def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings
     assert_exact_and_freed(sim)
 
 
+def slow_down(sim: Simulation, name: str, for_s: float, when=lambda: True) -> None:
+    """Its steps take several times as long, but it answers pings in time."""
+    engine = sim.workers[name].engine
+    for step in range(round(for_s / 0.05)):
+        sim.clock.after(0.05 * step, lambda: when() and engine.stall(0.049))
+
+
+@pytest.mark.parametrize("stage", [1, 3])
+def test_a_slow_processor_beside_a_twin_loses_its_place_even_if_it_samples(stage):
+    sim = busy_twins(streams=24, max_tokens=150)
+    slow_down(sim, name := sim.stage(stage), for_s=25)
+    sim.run_until(lambda: sim.stage(stage) != name, limit_s=25)
+    assert_unnoticed(sim, longest_gap_s=0.6)
+
+
+def test_a_stage_that_is_slow_only_under_load_loses_some_streams_and_keeps_its_place():
+    sim = busy_twins(streams=24, max_tokens=150)
+    before = generations(sim)
+    slow_down(sim, sim.stage(1), for_s=25, when=lambda: 2 * placed(sim)[0] > placed(sim)[1])
+    sim.run_until(lambda: gateway(sim).health.limping_rings)
+    assert_unnoticed(sim, longest_gap_s=0.6)
+    assert generations(sim) == before
+
+
 @pytest.mark.parametrize("standby", [False, True])
 def test_a_whole_city_that_is_slow_costs_no_stage_its_place(standby):
     sim = Simulation(standby=standby, speculation=SpeculationConfig("off"))

@@ -3,6 +3,7 @@
 BEAT_S = 0.1
 FIRST_CONTACT_S = 1.5  # Extra, for a peer that must first learn of its stage and connect.
 DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
+DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off: they flow again three round trips sooner than that.
 _LONGEST_TICK_S = 2.5 * BEAT_S  # A longer gap between ticks was our own pause, and says nothing of the peer.
 
 

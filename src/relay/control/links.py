@@ -12,7 +12,7 @@ from typing import NamedTuple
 import structlog
 
 from relay.control import wire
-from relay.control.heartbeat import DEAD_LINK_S, HeartbeatTimer
+from relay.control.heartbeat import DEAD_DATAGRAM_LINK_S, DEAD_LINK_S, HeartbeatTimer
 from relay.control.plan import Member, Peer, Plan
 from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
 from relay.transport.connection import Connection, Dialer, Priority
@@ -29,6 +29,11 @@ def _priority(message: wire.Message) -> Priority:
     if isinstance(message, wire.Ping | Plan | Verdicts):
         return Priority.URGENT
     return Priority.BULK if isinstance(message, Pages) else Priority.NORMAL
+
+
+def is_dead(connection: Connection, silent_s: float) -> bool:
+    """Whether to give it up, so that it is dialled again."""
+    return silent_s > DEAD_LINK_S and (silent_s > DEAD_DATAGRAM_LINK_S or not connection.has_used_datagrams)
 
 
 class _Open(NamedTuple):
@@ -88,7 +93,7 @@ class Links:
 
     def beat(self, now_s: float) -> None:
         for peer, link in self._open.items():
-            if link.timer.tick(now_s) > DEAD_LINK_S or peer.name in self._credentials.removed():
+            if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._credentials.removed():
                 link.connection.abort()
             else:
                 link.connection.send(BEAT, Priority.URGENT)

@@ -1,17 +1,12 @@
 """All that one gateway knows at first hand: which workers it hears, and how each ring is doing. No I/O."""
 
-from statistics import median
-
 from relay.control import wire
 from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Peer, Plan, Suspicion, View
 from relay.control.planner import Observation
+from relay.gateway.limping import Timings
 from relay.gateway.reachability import Reachability
 from relay.gateway.ring_health import RingHealth
-
-AFTERMATH_S = 4.0
-# How much later than twice its peers' a stage's echoes must come, for it to be limping, or to be so still.
-LIMPING_LATE_S, STILL_LATE_S = 0.05, 0.01
 
 
 class ClusterHealth:
@@ -33,8 +28,9 @@ class ClusterHealth:
     def suspicions(self) -> tuple[Suspicion, ...]:
         return tuple(Suspicion(r.plan.generation, r.first_stage) for r in self.rings.values() if r.silent)
 
-    def limping_rings(self, now_s: float) -> list[int]:
-        return [number for number, ring in self.rings.items() if ring.limping.loses_streams(now_s)]
+    @property
+    def limping_rings(self) -> list[int]:
+        return [number for number, ring in self.rings.items() if ring.limping.loses_streams]
 
     def ring_led_by(self, worker: Peer) -> RingHealth | None:
         return self._by_first_stage.get(worker)
@@ -68,20 +64,19 @@ class ClusterHealth:
         self.reachability.tick(now_s)
         for ring in self.rings.values():
             ring.tick(now_s)
-        for ring in self.rings.values():
-            self._judge(ring, elapsed_s, now_s)
+        self._judge_limping(elapsed_s, now_s)
         return [
             worker for worker in self.reachability.workers if self.reachability.should_ping(worker, now_s)
         ]
 
     def observe(self, now_s: float) -> Observation:
         rings = [r for r in self.rings.values() if r.working and r.quiet_s(now_s) < self._suspect_after_s / 2]
-        limping = (self._culprit(ring) for ring in self.rings.values() if ring.limping.loses_place(now_s))
+        culprits = ((ring.plan, ring.limping.culprit) for ring in self.rings.values())
         return Observation(
             self.reachability.unheard_s,
             answering={ring.plan.generation for ring in rings},
-            idle={ring.plan.generation for ring in rings if ring.status and not ring.status.sequences},
-            limping=set(filter(None, limping)),
+            idle={ring.plan.generation for ring in rings if not ring.sequences},
+            limping={plan.stages[stage].worker for plan, stage in culprits if stage is not None},
         )
 
     def _wake(self, now_s: float) -> None:
@@ -91,41 +86,17 @@ class ClusterHealth:
             for ring in self.rings.values():
                 ring.answered_s = min(ring.answered_s + asleep_s, now_s)
 
-    def _judge(self, ring: RingHealth, elapsed_s: float, now_s: float) -> None:
-        twin = self.twin_of(ring)
-        # An outage leaves long trips behind it. What has struck both twins is the fault of neither.
-        if now_s - (twin.stalled_s if twin else ring.stopped_s) < AFTERMATH_S:
-            ring.limping.excuse(elapsed_s)
-        else:
-            timings = twin.limping.timings if twin and twin.route == ring.route else None
-            lags_twin = bool(twin) and self._lags_twin(ring, now_s)
-            ring.limping.judge(timings, lags_twin, self._last_is_late(ring), elapsed_s, now_s)
-
-    def _last_is_late(self, ring: RingHealth) -> bool:
-        *others, last = (self.reachability.lateness_s(spec.worker) for spec in ring.plan.stages)
-        return last > 2 * median(others or [0]) + STILL_LATE_S
-
-    def _lags_twin(self, ring: RingHealth, now_s: float) -> bool:
-        """Pings catch a stage that keeps pausing, which batches may fall into step with."""
-        lateness_s = self.reachability.lateness_s
-        for stage, spec in enumerate(ring.plan.stages):
-            # A stage that was found slow has lost its streams, so only pings can show that it still is.
-            margin_s = STILL_LATE_S if stage == ring.limping.slow_stage else LIMPING_LATE_S
-            twin = spec.twin if spec.twin and spec.twin.site == spec.worker.site else None
-            if twin and lateness_s(spec.worker) > 2 * lateness_s(twin) + margin_s:
-                return True
-        return ring.is_stalled(now_s)
-
-    def _culprit(self, ring: RingHealth) -> Peer | None:
-        """The stage that computes slowly, or else the one that alone is late to answer our pings."""
-        workers = [spec.worker for spec in ring.plan.stages]
-        if ring.limping.slow_stage is not None:
-            # Its timings stopped when another stage fell silent, and that one will want the spare.
-            slow = workers[ring.limping.slow_stage]
-            return None if (set(workers) - {slow}) & self.reachability.unheard_s.keys() else slow
-        lateness_s = self.reachability.lateness_s
-        *others, latest = sorted(workers, key=lateness_s)
-        # If the others in its city are as late, the fault is the city's, and a spare there would not help.
-        local = (peer for peer in self.reachability.workers if peer.site == latest.site and peer != latest)
-        usual_s = max([*map(lateness_s, others), min(map(lateness_s, local), default=0)])
-        return latest if lateness_s(latest) > 2 * usual_s + LIMPING_LATE_S else None
+    def _judge_limping(self, elapsed_s: float, now_s: float) -> None:
+        lateness_s, timings = self.reachability.lateness_s(), dict[RingHealth, Timings]()
+        for ring in self.rings.values():
+            timings[ring] = ring.limping.timings(
+                [lateness_s.get(spec.worker, 0) for spec in ring.plan.stages]
+            )
+        for ring, ours in timings.items():
+            if (twin := self.twin_of(ring)) is None:
+                ring.limping.judge(ours, None, True, elapsed_s)
+                continue
+            theirs = timings[twin] if twin.route == ring.route else timings[twin]._replace(links_s=0)
+            # Until a new ring is warm, it has the work of taking in its twin's pages.
+            is_relieved = 2 * ring.sequences <= twin.sequences and ring.is_warm(now_s)
+            ring.limping.judge(ours, theirs, is_relieved, elapsed_s)

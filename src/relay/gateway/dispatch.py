@@ -142,7 +142,7 @@ class Dispatcher:
         if admission.outcome == "too_large" and not record.admitted and self._is_largest(placement.ring):
             return effects + self.fail(record, Reason.TOO_LARGE)
         record.full_rings.add(placement.ring)
-        if (status := self._rings[placement.ring].status) and status.sequences:
+        if self._rings[placement.ring].sequences:
             record.deadline.on_queued(RETRY_S + self._rings[placement.ring].patience_s, now_s)
         return effects + self._place(record, now_s)
 

@@ -46,7 +46,7 @@ def moves(health: ClusterHealth, now_s: float) -> Iterator[tuple[Record, RingHea
 
 
 def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tuple[RingHealth | None, int]:
-    if ring.limping.loses_streams(now_s):
+    if ring.limping.loses_streams:
         return _refuge(health, ring, now_s), LIMPING_MOVES
     target = _refuge(health, ring, now_s) if ring.plan.draining else health.twin_of(ring)
     if not (target and target.is_sound(now_s) and target.is_warm(now_s) and target.waiting_s < MAX_WAITING_S):

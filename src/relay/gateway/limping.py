@@ -1,114 +1,114 @@
-"""Notices a ring that works, but far more slowly than its twin or its own past. No I/O.
+"""Notices a ring that works, but far too slowly, and finds the stage to blame. No I/O.
 
-Being busy is not limping. So what is compared is what load does not change: the least time that a trip has
-lately spent between stages, and each stage's cost of a step of one size.
+A stage is slow only if it stands out from every witness: its twin, and the other stages of its ring.
+So whatever slows them all, such as an outage, long contexts or a crowded machine, is no symptom.
+
+A second of symptoms costs a ring its streams, which is harmless if the alarm is false. That is also an
+experiment. If load was the cause, the symptoms leave with the streams. A stage loses its place only if
+it is still slow once its twin is doing most of the work.
 """
 
-import math
 from collections import deque
 from collections.abc import Sequence
+from statistics import fmean, median
 from typing import NamedTuple
 
 from relay.control.plan import Plan
 from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.ring.messages import RingStatus
 
-SLOW_LINKS_RATIO, SLOW_LINKS_S = 1.3, 0.04  # The links' time must pass both, one on top of the other.
-SLOW_STAGE_RATIO = 2.2
-LOSES_STREAMS_S = 1.0  # Of symptoms.
-LOSES_PLACE_S = 5.0
-SHUNNED_S = 10.0  # Then a ring gets streams again, since only work shows whether a slow stage has recovered.
-RELAPSE_S = 120.0
-_BUSY_SHARE = 0.05  # A stage that is less busy than this has nothing new to say of its cost.
-_BLEND = 0.3  # For each status.
-_PAST_BLEND = 0.002  # So a limp that nothing can cure, such as a longer route, is normal within a minute.
-_FIRST_STATUSES = 5  # Their batches waited for links to open and layers to load.
-_SETTLING_STATUSES = 15
-_REFILLING_STATUSES = 150  # Until then, taking in its twin's pages or the streams' prompts may slow a stage.
-_RECENT_STATUSES = 8
+SLOW_RATIO = 2
+SLOW_RATIO_ALONE = 3  # With no twin there is no experiment, and a replacement costs every stream a prefill.
+SLOW_LINKS_RATIO = 1.5
+MIN_MARGIN_S = 0.025  # Or a typical step, if that is longer. A shorter delay is noise.
+LOSES_STREAMS_S, LOSES_PLACE_S = 1.0, 3.0
+FORGIVEN_AFTER_S = 20.0
+_RECENT_STATUSES = 9
 
 
 class Timings(NamedTuple):
-    links_s: float
-    stages: tuple[float, ...]  # Each one's cost, over what its machine measured when it joined.
+    """Of one ring, lately. The first three are by stage."""
 
-    def towards(self, other: "Timings", share: float) -> "Timings":
-        stages = (a + share * (b - a) for a, b in zip(self.stages, other.stages, strict=True))
-        return Timings(self.links_s + share * (other.links_s - self.links_s), tuple(stages))
+    echoes_s: Sequence[float]  # How late it answers pings. This shows pauses and delay, even when idle.
+    held_s: Sequence[float]  # How long it keeps a batch, waiting or running...
+    steps_s: Sequence[float]  # ...and what a typical step costs it, which tells slowness from a queue.
+    links_s: float  # The rest of a trip.
 
 
 class Limping:
     """Of one generation of one ring."""
 
-    def __init__(self) -> None:
-        self.timings: Timings | None = None
-        self.slow_stage: int | None = None  # The latest to have been found slow.
-        self._past: Timings | None = None
-        self._statuses = 0
-        self._links_s: deque[float] = deque(maxlen=_RECENT_STATUSES)
-        self._busy: Sequence[bool] = ()
+    def __init__(self, plan: Plan) -> None:
+        steps_s = [spec.cost.of(TYPICAL_STEP_ROWS) for spec in plan.stages]
+        self._margin_s = max(*steps_s, MIN_MARGIN_S)
+        # A stage that was slower than the others when it joined may stay so.
+        self._scales = [min(steps_s) / step_s if step_s else 1 for step_s in steps_s]
+        self._recent: deque[RingStatus] = deque(maxlen=_RECENT_STATUSES)
         self._symptoms_s = 0.0  # Rises while there are any, and falls while there are none.
-        self._shunned_until_s = -math.inf
-        self._has_relapsed = False
+        self._well_s = 0.0
+        self._proof_s: dict[int, float] = {}  # By stage: how long it has been slow with no excuse.
 
-    def loses_streams(self, now_s: float) -> bool:
-        return now_s < self._shunned_until_s
+    @property
+    def loses_streams(self) -> bool:
+        return self._symptoms_s >= LOSES_STREAMS_S
 
-    def loses_place(self, now_s: float) -> bool:
-        return self._symptoms_s >= LOSES_PLACE_S or (self._has_relapsed and self.loses_streams(now_s))
+    @property
+    def culprit(self) -> int | None:
+        """The stage that should lose its place."""
+        proven = (stage for stage, proof_s in self._proof_s.items() if proof_s >= LOSES_PLACE_S)
+        return next(proven, None) if self.loses_streams else None
 
-    def on_status(self, status: RingStatus, plan: Plan) -> None:
+    def on_status(self, status: RingStatus) -> None:
         """Call when it tells of a new batch."""
-        if len(status.loads) != len(plan.stages):
-            return
-        latest = _timings(status, plan)
-        self._statuses += 1
-        if self._statuses <= _FIRST_STATUSES:
-            return
-        self._links_s.append(latest.links_s)
-        self.timings = (self.timings or latest).towards(latest, _BLEND)._replace(links_s=min(self._links_s))
-        self._busy = [load.busy_share > _BUSY_SHARE for load in status.loads]
-        if self._statuses <= _SETTLING_STATUSES or self._past is None:
-            self._past = self.timings
-        else:
-            self._past = self._past.towards(self.timings, _PAST_BLEND)
+        if len(status.loads) == len(self._scales):
+            self._recent.append(status)
 
-    def judge(
-        self, twin: Timings | None, lags_twin: bool, last_is_late: bool, elapsed_s: float, now_s: float
-    ) -> None:
-        """`twin` is given if it takes the same route. `lags_twin` is a symptom that the caller has seen."""
-        if self.timings is None or (usual := twin or self._past) is None:
-            return
-        slow_links = self.timings.links_s > SLOW_LINKS_RATIO * usual.links_s + SLOW_LINKS_S
-        slow_stage = self._find_slow_stage(self.timings, usual)
-        if slow_stage == len(usual.stages) - 1 and not last_is_late:
-            slow_stage = None  # A sampled row pays for the output matrix, so its cost swings with the mix.
-        if not (slow_links or lags_twin or slow_stage is not None):
-            self.excuse(elapsed_s)
-            return
-        self._symptoms_s = min(self._symptoms_s + elapsed_s, LOSES_PLACE_S + LOSES_STREAMS_S)
-        if self._symptoms_s >= LOSES_STREAMS_S:
-            if not self.loses_streams(now_s):
-                again = slow_stage is not None and slow_stage == self.slow_stage
-                self._has_relapsed = again and now_s - self._shunned_until_s < RELAPSE_S
-                self.slow_stage = None
-            self.slow_stage = self.slow_stage if slow_stage is None else slow_stage
-            self._shunned_until_s = now_s + SHUNNED_S
+    def on_stall(self) -> None:
+        """What its batches showed before is no longer news."""
+        self._recent.clear()
 
-    def excuse(self, elapsed_s: float) -> None:
-        self._symptoms_s = max(self._symptoms_s - elapsed_s, 0)
+    def timings(self, echoes_s: Sequence[float]) -> Timings:
+        recent, scales = self._recent, list(enumerate(self._scales))
+        if len(recent) < _RECENT_STATUSES // 2:
+            return Timings(echoes_s, (), (), 0)
+        return Timings(
+            echoes_s,
+            [scale * fmean([each.loads[stage].held_s for each in recent]) for stage, scale in scales],
+            [scale * recent[-1].loads[stage].cost.of(TYPICAL_STEP_ROWS) for stage, scale in scales],
+            median([each.latest_trip_s - sum([load.held_s for load in each.loads]) for each in recent]),
+        )
 
-    def _find_slow_stage(self, ours: Timings, usual: Timings) -> int | None:
-        """Long contexts and crowded processors slow every stage, so it must stand out from the others."""
-        ratios = [now / before for now, before in zip(ours.stages, usual.stages, strict=True)]
-        worst = ratios.index(max(ratios))
-        others = sorted(ratios)[:-1]
-        stands_out = bool(others) and ratios[worst] > SLOW_STAGE_RATIO * max(others[len(others) // 2], 1)
-        return worst if stands_out and self._busy[worst] and self._statuses > _REFILLING_STATUSES else None
+    def judge(self, ours: Timings, twin: Timings | None, is_relieved: bool, elapsed_s: float) -> None:
+        """`is_relieved` says that the ring's load cannot be what slows it."""
+        stage = self._slow_stage(ours, twin)
+        slow_links = twin and twin.links_s and ours.links_s > SLOW_LINKS_RATIO * twin.links_s + self._margin_s
+        change_s = elapsed_s if stage is not None or slow_links else -elapsed_s
+        self._symptoms_s = min(max(self._symptoms_s + change_s, 0), 1.5 * LOSES_STREAMS_S)
+        self._well_s = 0 if self.loses_streams else self._well_s + elapsed_s
+        if self._well_s > FORGIVEN_AFTER_S:
+            self._proof_s.clear()
+        elif self.loses_streams and is_relieved and stage is not None:
+            self._proof_s[stage] = self._proof_s.get(stage, 0) + elapsed_s
+
+    def _slow_stage(self, ours: Timings, twin: Timings | None) -> int | None:
+        echoes_s, held_s, steps_s, _ = twin or (None, None, None, None)
+        if (late := _standing_out(ours.echoes_s, echoes_s, self._margin_s)) is not None:
+            return late
+        if not (self._recent and self._recent[-1].sequences):
+            return None  # An idle stage's timings are those of its last work.
+        slow = _standing_out(ours.held_s, held_s)
+        # Only the last stage pays for the output matrix, so only its twin can say what that should cost.
+        has_witness = twin is not None or slow != len(self._scales) - 1
+        return slow if has_witness and slow == _standing_out(ours.steps_s, steps_s) else None
 
 
-def _timings(status: RingStatus, plan: Plan) -> Timings:
-    pairs = zip(status.loads, plan.stages, strict=True)
-    costs_s = ((load.cost.of(TYPICAL_STEP_ROWS), spec.cost.of(TYPICAL_STEP_ROWS)) for load, spec in pairs)
-    stages = (max(cost_s / expected_s, 1) if expected_s else 1 for cost_s, expected_s in costs_s)
-    return Timings(max(status.latest_trip_s - sum(load.held_s for load in status.loads), 0), tuple(stages))
+def _standing_out(
+    ours_s: Sequence[float], twins_s: Sequence[float] | None, margin_s: float = 0
+) -> int | None:
+    """The stage whose time is far above its twin's, and above that of every other stage."""
+    if not ours_s or (twins_s is not None and len(twins_s) != len(ours_s)):
+        return None
+    *others, worst = sorted(range(len(ours_s)), key=ours_s.__getitem__)
+    witnesses_s = [ours_s[stage] for stage in others] + ([twins_s[worst]] if twins_s else [])
+    ratio = SLOW_RATIO if twins_s else SLOW_RATIO_ALONE
+    return worst if witnesses_s and ours_s[worst] > ratio * max(witnesses_s) + margin_s else None

@@ -84,7 +84,7 @@ class Placements:
         first, second = record.placements
         if leader is second:
             return self.withdraw(first)
-        if second.purpose == "recover" and not self._rings[first.ring].is_being_left(now_s):
+        if second.purpose == "recover" and not self._rings[first.ring].is_being_left:
             return self.withdraw(second)  # A false alarm.
         if not second.has_answered:
             return []

@@ -1,6 +1,7 @@
 """Which workers a gateway can hear, and how late their answers to its pings come. No I/O."""
 
 import math
+from collections import defaultdict, deque
 from collections.abc import Iterable
 
 from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
@@ -8,7 +9,7 @@ from relay.control.plan import Peer
 
 PING_EVERY_S = 0.23  # Out of step with anything that happens once a second.
 PING_LOST_S = 2.0
-_BLEND = 0.2
+_RECENT_ECHOES = 8
 
 
 class _Contact:
@@ -16,7 +17,7 @@ class _Contact:
         self.timer = HeartbeatTimer(now_s, FIRST_CONTACT_S)
         self.pinged_s = -math.inf
         self.awaits_echo = False
-        self.round_trip_s = 0.0
+        self.echoes_s: deque[float] = deque(maxlen=_RECENT_ECHOES)  # How long each took.
 
 
 class Reachability:
@@ -37,10 +38,21 @@ class Reachability:
     def timer(self, worker: Peer) -> HeartbeatTimer:
         return self._contacts[worker].timer
 
-    def lateness_s(self, worker: Peer) -> float:
-        """How much longer its echoes have lately taken than the quickest from its city."""
-        contact = self._contacts.get(worker)
-        return max(contact.round_trip_s - self._least_s.get(worker.site, 0), 0) if contact else 0
+    def lateness_s(self) -> dict[Peer, float]:
+        """How much longer each worker's echoes take than those of the quickest in its city.
+
+        If it is alone there, it is held to the quickest that the city has ever given. Its second slowest
+        echo counts: one that is late may have met an outage, but a worker that keeps pausing has several.
+        """
+        by_site: dict[str, dict[Peer, float]] = defaultdict(dict)
+        for peer, contact in self._contacts.items():
+            if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S:
+                by_site[peer.site][peer] = sorted(contact.echoes_s)[-2]
+        lateness_s: dict[Peer, float] = {}
+        for site, echoes_s in by_site.items():
+            usual_s = min(echoes_s.values()) if len(echoes_s) > 1 else self._least_s[site]
+            lateness_s |= {peer: echo_s - usual_s for peer, echo_s in echoes_s.items()}
+        return lateness_s
 
     def watch(self, workers: Iterable[Peer], now_s: float) -> None:
         self._contacts = {peer: self._contacts.get(peer) or _Contact(now_s) for peer in workers}
@@ -52,7 +64,7 @@ class Reachability:
     def on_echo(self, worker: Peer, sent_s: float, now_s: float) -> None:
         if (contact := self._contacts.get(worker)) and sent_s == contact.pinged_s:
             round_trip_s, contact.awaits_echo = now_s - sent_s, False
-            contact.round_trip_s += _BLEND * (round_trip_s - contact.round_trip_s)
+            contact.echoes_s.append(round_trip_s)
             self._least_s[worker.site] = min(round_trip_s, self._least_s.get(worker.site, math.inf))
 
     def tick(self, now_s: float) -> None:
@@ -64,7 +76,5 @@ class Reachability:
         contact = self._contacts[worker]
         if now_s - contact.pinged_s < (PING_LOST_S if contact.awaits_echo else PING_EVERY_S):
             return False
-        if contact.awaits_echo:
-            contact.round_trip_s += _BLEND * (PING_LOST_S - contact.round_trip_s)
         contact.pinged_s, contact.awaits_echo = now_s, True
         return True

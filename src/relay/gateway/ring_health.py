@@ -34,12 +34,11 @@ class RingHealth:
         self.plan, self.first_stage = plan, plan.stages[0].worker
         self.status: RingStatus | None = None
         self.placements: dict[int, Placement] = {}  # By ticket.
-        self.limping = Limping()
+        self.limping = Limping(plan)
         # Whether its stages still have the rows of the streams that we placed there.
         self.holds_pages = before is not None and _inherits_pages(plan, before.plan)
         self.answered_s = now_s  # When we last had word of a batch coming back.
-        self.stalled_s = -math.inf  # When it was last stalled.
-        self.stopped_s = -math.inf  # When it was last quiet for so long that stages suspect each other.
+        self._stalled_s = -math.inf  # When it was last stalled.
         self._closed_s = math.inf  # When its first batch came back.
         self._timer, self._suspect_after_s = timer, suspect_after_s
         self._status_age = HeartbeatTimer(now_s)
@@ -50,6 +49,11 @@ class RingHealth:
     @property
     def route(self) -> list[str]:
         return [spec.worker.site for spec in self.plan.stages]
+
+    @property
+    def sequences(self) -> int:
+        """Of all gateways."""
+        return self.status.sequences if self.status else 0
 
     @property
     def silent(self) -> bool:
@@ -111,8 +115,9 @@ class RingHealth:
     def is_stalled(self, now_s: float) -> bool:
         return not self.forming and self.quiet_s(now_s) > self.patience_s
 
-    def is_being_left(self, now_s: float) -> bool:
-        return self.plan.draining or self.limping.loses_streams(now_s)
+    @property
+    def is_being_left(self) -> bool:
+        return self.plan.draining or self.limping.loses_streams
 
     def is_sound(self, now_s: float) -> bool:
         return self.working and not any(self.drawbacks(now_s))
@@ -122,8 +127,8 @@ class RingHealth:
 
     def drawbacks(self, now_s: float) -> tuple[bool, ...]:
         """Sorts the best ring for a stream first."""
-        shaky = now_s - self.stalled_s < SHAKY_S
-        return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams(now_s), shaky
+        shaky = now_s - self._stalled_s < SHAKY_S
+        return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams, shaky
 
     def tick(self, now_s: float) -> None:
         self._status_age.tick(now_s)
@@ -131,16 +136,15 @@ class RingHealth:
         if self.working:
             self._down.hear(now_s)
         if self.is_stalled(now_s):
-            self.stalled_s = now_s
-            if self.quiet_s(now_s) > self._suspect_after_s:
-                self.stopped_s = now_s
+            self._stalled_s = now_s
+            self.limping.on_stall()
 
     def on_status(self, status: RingStatus, now_s: float) -> None:
         if status.generation != self.plan.generation:
             return
         if status.answered > (self.status.answered if self.status else 0):
             self.answered_s, self._closed_s = now_s, min(self._closed_s, now_s)
-            self.limping.on_status(status, self.plan)
+            self.limping.on_status(status)
         self.status, self._unreported = status, []
         self._status_age.hear(now_s)
         self.holds_pages |= status.closed and not self._unanswered

@@ -212,7 +212,7 @@ class Rings:
         shunned: list[int] = []
         while True:
             now_s = time.monotonic()
-            if shunned != (shunned := self._dispatcher.health.limping_rings(now_s)):
+            if shunned != (shunned := self._dispatcher.health.limping_rings):
                 log.warning("rings that are limping", rings=shunned)
             self._links.beat(now_s)
             self._perform(self._dispatcher.tick(now_s))

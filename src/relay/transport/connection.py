@@ -69,6 +69,10 @@ class Connection(asyncio.Protocol):
         return self._shell.link.figures if self._shell else None
 
     @property
+    def has_used_datagrams(self) -> bool:
+        return self._shell is not None and self._shell.link.figures.data_packets > 0
+
+    @property
     def holder(self) -> Holder:
         """To whom the peer's certificate was issued."""
         return holder_of(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))

@@ -9,8 +9,8 @@ import structlog
 
 from relay.control import wire
 from relay.control.fingerprint import differences
-from relay.control.heartbeat import DEAD_LINK_S, HeartbeatTimer
-from relay.control.links import BEAT
+from relay.control.heartbeat import HeartbeatTimer
+from relay.control.links import BEAT, is_dead
 from relay.control.plan import Peer
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
@@ -93,7 +93,8 @@ class Callers:
 
     def beat(self, now_s: float) -> None:
         for caller in self._by_number.values():
-            if caller.timer.tick(now_s) > DEAD_LINK_S or caller.hello.peer.name in self._removed():
+            silent_s = caller.timer.tick(now_s)
+            if is_dead(caller.connection, silent_s) or caller.hello.peer.name in self._removed():
                 caller.connection.abort()
             else:
                 caller.connection.send(BEAT)
