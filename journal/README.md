@@ -1,73 +1,142 @@
 # The journal
 
-One entry for each design decision: the problem, the options with their numbers, and why one won. Entries keep their wrong guesses,
-and tell of the code as it was. Older ones say *head* and *tail* for the first and last stage, *guess* for a draft token, *guess head* for a
-drafter, *attempt* for a sequence and *cell* for a KV cache slot. Current results are in [the documents](../docs/benchmarks.md).
+There is one entry for each design decision. It states the problem and the choice, and then gives every option that was
+tried, with its numbers and our wrong guesses. An entry tells of the code as it was when it was written, and says at the
+top if a later one has overtaken it. Current results are in [the benchmarks](../docs/benchmarks.md), and [the
+architecture](../docs/architecture.md) is the best introduction.
+
+## Read these five first
+
+1. [The window protocol](window-protocol.md): how drafts stay in flight across four cities, and how a reject rolls back
+   four KV caches with no extra trip.
+2. [One draft budget](draft-budget.md): how the ring decides how much to speculate, with no depth to tune.
+3. [Exact arithmetic](exact-arithmetic.md): why the tokens are the same whatever the batch, split or processor. All
+   recovery rests on this.
+4. [A lost packet costs no round trip](lossy-links.md): why we left TCP, and what QUIC and SRT did instead.
+5. [Twin rings](twins.md): failover by racing two rings, with no need to find out what broke.
+
+## The setup behind the figures
+
+A *ring* is one copy of the model, split by layers into *stages*. A *trip* is once round it. A *row* is one token's
+position passing through the layers, whether it is prompt, output or draft. A drafter's *hit rate* is how often its
+first choice is the model's token. Unless an entry says otherwise, its figures use these:
+
+| | |
+|---|---|
+| the toy | The 8-layer, 2.1M-weight code model that ships with Relay, at two layers a stage. Each step is padded to a *modelled cost* of 5 ms plus 40 µs a row, about that of a quarter of a 70B model on an accelerator. |
+| `harbourline` | The default network: Sydney, Melbourne, Perth and Brisbane, with hops of 20, 50, 60 and 30 ms at 1 Gbit/s. A trip takes about 200 ms, so plain decoding makes about 5 tokens a second. |
+| `lan`, `near`, `far`, `thin`, `busy`, `saturated` | Variations: hops of 1, 20 or 60 ms; links of 32 Mbit/s; and rows that cost three or ten times as much. [Measuring](../docs/measuring.md#profiles) has the details. |
+| `steady` | The headline workload: 300 requests that arrive over 20 s, each for about 500 tokens of fresh code at a temperature of 0.9 to 1. |
+| `repetitive`, `storm`, `starve` | Text that loops; tables of digits whose n-gram matches soon fail; and easy requests mixed with hard ones. |
+| "2.7 times off" | The median request's tokens a second, divided by that of the same cluster with speculation off. |
+| virtual time | The production scheduler and protocol on a simulated clock and network. Runs are deterministic, and Python's own time is left out, so real processes are a few percent slower. |
+| a load of 30 | The machine's load average, on 32 cores. Figures from a busy machine are marked, and show only large effects. |
+
+`python -m experiments.journal_plots` draws the plots in [`plots/`](plots) from the tables beside them.
 
 ## The protocol
 
-- [The window protocol](window-protocol.md). Rows are numbered in the order sent and name their parents; the next window is the rollback, so a reject costs no repair trip.
-- [Who owns the committed prefix](committed-prefix.md). The gateway, and behind it the client, owns the committed tokens. Nothing on the token path is replicated.
-- [The prefix cache](prefix-cache.md). The first stage assumes that the others hold what it holds. A miss is a gap like any other.
-- [What we took from published work](published-work.md). What peers' failures taught us before we began.
+- [The window protocol](window-protocol.md). Rows are numbered in the order sent and name their parents. The corrected
+  token carries the rollback, so a reject costs no repair trip.
+- [Who owns the committed tokens](committed-prefix.md). The gateway does, and behind it the client. Nothing on a token's
+  path is replicated.
+- [A prefix cache spread over four machines](prefix-cache.md). The first stage assumes that the others hold what it
+  holds, and a miss is handled as a lost message is.
+- [What we took from published work](published-work.md). Twelve lessons from other systems, and three ideas that we
+  left.
 
 ## Speculative decoding
 
-- [One budget, and its price](draft-budget.md). One budget for all requests: a draft is sent if its expected gain reaches a price set by the ring's load.
-- [Branching on second choices](draft-trees.md). Draft a tree, not a chain. It was the largest single gain.
-- [A step in three parts, with one draft tree](one-step.md). A step is decided, run and recorded apart, with one draft tree.
-- [Where the last tenth could come from](step-timing.md). Scheduling has about 2% left to give. The ring is bound by rows and by the hit rate.
-- [An early correction from a middle stage](early-correction.md). A middle stage that corrects the first one early gains at most 2%, so it is not in.
-- [The head's own time](first-stage-cpu.md). Draft trees live in arrays, and compiled code works on them.
+- [One draft budget, and its price](draft-budget.md). A draft is sent if its expected gain exceeds the delay that it
+  causes other streams: 2.69 times off, against 1.50 for a fixed depth.
+- [Draft a tree, not a chain](draft-trees.md). Up to four choices after each row gain 6 to 8% on a full ring, and 36%
+  with 30 streams.
+- [Should a middle stage correct drafts early?](early-correction.md) No. It gains 2% at best, because the first stage's
+  second choice mends as many misses.
+- [The first stage ran out of CPU time](first-stage-cpu.md). Draft trees and the drafter moved into compiled code, which
+  brought real processes within 5% of virtual time.
+- [A step in three parts](one-step.md). A step is decided, run and recorded separately, with one record of the drafts in
+  flight.
+- [Where the last tenth could come from](step-timing.md). Five scheduling ideas gained at most 3% each. The ring is
+  bound by compute and by the drafter's hit rate.
+- [How the speed-up grew](speed-history.md). Each version's benchmarks, and the 42 cases in which speculation was never
+  slower than off.
 
 ## Drafters
 
-- [A cheaper drafter](cheaper-drafter.md). One drafter at half the cost, right a little less often. The trade is nearly flat.
-- [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a client of a running cluster.
-- [A draft model that keeps no step with the ring](draft-model.md). A small sibling drafts from a cache of paths that it fills on demand, so it costs nothing while it does not pay.
-- [Drafts with no training: several followers, under the noise](followers.md). With no training, score every token that has followed this one, under the request's noise.
-- [Hindsight](residual-correction.md). Correct each draft by the errors made in like places earlier in the request.
-- [The guess heads](first-drafters.md). The first pair of drafters, since replaced: read the first stage's output, and share the sampling noise.
-- [The early head's real time](first-stage-cpu.md). The first drafter's pass became a few compiled calls.
+- [The first drafters](first-drafters.md). A small attention network on the first stage's output, sharing the sampling
+  noise, is right 0.79 of the time. Since replaced.
+- [Residual correction](residual-correction.md). The drafter adds the errors that it made at similar places earlier in
+  the request, for 0.017 more hits.
+- [A cheaper drafter](cheaper-drafter.md). One drafter at half the cost, right a little less often. The trade is nearly
+  flat.
+- [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a
+  client of a running cluster.
+- [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
+  drafting does not pay.
+- [Drafts with no training](followers.md). Rank every token that has followed this one earlier in the text, and send the
+  best four.
 
 ## Arithmetic and models
 
-- [Exact arithmetic](exact-arithmetic.md). Our own kernels, in which each output is one fixed sequence of operations, whatever the batch.
-- [Quantized kernels that give the same bits everywhere](quantized-kernels.md). Keep weights as stored, and round each 32 inputs to int8, so that every processor gives the same bits.
-- [Attention over 32,000 tokens, on all threads, with the same bits](long-attention.md). Cut attention at fixed positions, so that threads share one stream without changing its bits.
-- [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and says by how much a model does not fit.
+- [Exact arithmetic](exact-arithmetic.md). Our own kernels are batch-invariant: each output is one fixed sequence of
+  operations.
+- [Quantized kernels that give the same bits everywhere](quantized-kernels.md). Weights stay as stored and inputs are
+  rounded to int8, so dot products are exact on every processor.
+- [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
+  one stream without changing its bits.
+- [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and
+  says by how much a model does not fit.
 
 ## The network
 
-- [A lost packet costs no round trip](lossy-links.md). Datagrams with parity that follows the loss, so that a lost packet costs no round trip.
-- [The link emulator](link-emulator.md). A relay of our own emulates the cities without root, and real packets check it.
+- [A lost packet costs no round trip](lossy-links.md). UDP with Reed-Solomon parity keeps full speed at 1% loss, where
+  TCP kept a quarter.
+- [The link emulator](link-emulator.md). A proxy of our own emulates the cities without root, and real packets check it.
 
 ## Failures
 
-- [Twin rings](twins.md). The second machines form a ring that also serves, and a stalled stream races on both.
-- [Whom to blame, and when](blame.md). One rule for outages: the planner sees for itself, and blames nobody until the network has settled.
-- [Wrong tokens and endless stalls that two audits missed](safety.md). Each class of wrong token or endless stall has one guard, where all of its kind must pass.
-- [Getting streams back after a stage is lost](kv-recovery.md). Stages keep their rows' outputs, so that after a failover only the new stage recomputes.
-- [Noticing that a stage is gone](failure-detection.md). Heartbeats on the ring find a dead stage; leases are only the backstop.
-- [Where the first stream's three seconds go](warm-links.md). Open links before they are needed, since connecting took most of a failover's first seconds.
+- [Rebuilding the KV cache after a stage is lost](kv-recovery.md). Saved outputs spare the other stages' work but no
+  time. Mirrored pages cut the stall from 12 s to under 2.
+- [Noticing that a stage is gone](failure-detection.md). Heartbeats along the ring find a dead stage in 0.8 s, and
+  etcd's leases are only the backstop.
+- [Opening links before a failover needs them](warm-links.md). TCP's slow start was a third of a failover, so stages
+  keep warm links to spares.
+- [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream races on both.
+- [Whom to blame, and when](blame.md). The planner checks suspicions against what its own gateway hears, and blames
+  nobody until an outage has settled.
+- [Wrong tokens and endless stalls that two audits missed](safety.md). Each class of fault now has one guard, at a point
+  that all of its kind must pass.
 
 ## The cluster
 
-- [Why etcd, and why every call goes to all of its members](why-etcd.md). etcd holds membership and plans, off the token path, and every call goes to all of its members.
-- [A member of etcd that never trusts its disk, unless it must](embedded-etcd.md). A member of etcd throws its disk away at every start, if the others can do without it.
-- [Workers do not talk to etcd](guarding-etcd.md). No node's certificate opens etcd. A registrar checks each call.
-- [One command a machine](joining.md). One command a machine, with a token that pins the cluster's authority.
-- [Planning: whom to believe, and whom to seat](planning.md). The planner remembers only what it has seen, never what it decided.
-- [Routing: load first, then prefix](routing.md). Route by load first, and then to where the prefix went before.
+- [Why etcd](why-etcd.md). etcd holds membership and plans, off the token's path, and every call goes to all of its
+  members at once.
+- [Embedding etcd](embedded-etcd.md). A member throws its disk away at every start if the others can do without it, so
+  an old disk cannot vote.
+- [Workers do not talk to etcd](guarding-etcd.md). etcd's own roles could not confine a worker, so a proxy checks each
+  call.
+- [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
+- [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
+  suspicion replaces a stage.
+- [Routing](routing.md). Choose among the less loaded rings, and prefer the one that has the prompt's prefix cached.
+- [Eight rings on 44 machines](eight-rings.md). 2,400 streams ran at 0.99 of one ring's speed, and survived the loss of
+  a city.
 
 ## The API
 
-- [Five dialects, one request path](one-request-path.md). Chat is the one real path. The other dialects rewrite their bodies.
-- [Structured output in a pipelined ring](grammars.md). The last stage applies the grammar. The first follows it only to draft better.
-- [One caller must not stop the others](hostile-callers.md). The event loop never looks inside a body, and every byte held is counted to a tenant.
-- [Text from tokens, so that any gateway can resume a stream](text-from-tokens.md). Text is a function of the tokens, however they were grouped, so any gateway can resume a stream.
+- [Five dialects, one request path](one-request-path.md). The Responses and Messages APIs are rewritten as chats, and
+  one incremental parser reads tool calls.
+- [Structured output in a pipelined ring](grammars.md). The last stage applies the grammar. The first follows it only to
+  draft better.
+- [One caller must not stop the others](hostile-callers.md). Helper processes parse every request, and every byte that
+  the gateway holds is counted to a tenant.
+- [Text from tokens](text-from-tokens.md). Text is a function of the tokens, however they were grouped, so any gateway
+  can resume a stream.
 
 ## Testing
 
-- [The seeded simulator, and what it found](seeded-simulator.md). Run the real state machines on a fake clock and network, from a seed.
-- [Checking from outside](checking-from-outside.md). Judge real processes only by what a client sees, with one record for speed and for faults.
+- [The seeded simulator](seeded-simulator.md). The production state machines run on a fake clock and network. It found a
+  wrong token in one seed of 5,000.
+- [Checking real processes from outside](checking-from-outside.md). Benchmarks and fault runs judge only what a client
+  sees, with the same checks.

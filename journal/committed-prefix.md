@@ -1,32 +1,38 @@
-# Who owns the committed prefix
+# Who owns the committed tokens
 
-*The choice.* The gateway, and behind it the client, owns the committed tokens. Nothing on the token path is replicated.
+**The problem.** A token that a client has seen is *committed*: it may never change. Any process may die, so something
+that survives must know exactly which tokens of each stream are committed.
 
-**The problem.** A token that a client has seen is final. Any process may die, so something that survives
-must know exactly which tokens those are. This was settled by argument, and then tested; only the chosen design was built.
+**The choice.** The gateway (the HTTP front end) keeps each request's prompt, settings, seed and committed tokens. The
+client's own copy is the backup for the gateway's. Nothing on a token's path is replicated. We settled this by argument
+and built only the winner.
 
-| owner | why not, or why |
+| owner | for and against |
 |---|---|
-| The head | It is a stage, and dies like one. It also commits before the client has seen anything. |
-| etcd, or a replicated log | A write for each verdict is about 1,500 a second for one ring, each a WAN round trip on the token's path. And the log would still not know what the client had received. |
-| **The gateway, and behind it the client** | Output is a function of prompt, settings and seed. So the tokens so far are a complete checkpoint, and whoever holds them can have the rest recomputed. |
+| The first stage | It dies like any other stage. It also commits a token before the client has seen it. |
+| etcd, or another replicated log | One write for each verifier's answer is about 1,500 writes a second for one ring, and each puts a WAN round trip on the token's path. The log would still not know what the client had received. |
+| **The gateway, and behind it the client** | The output is a function of the prompt, the settings and the seed. So the tokens so far are a complete checkpoint, and whoever holds them can have everything else recomputed. |
 
-So there is one remedy for everything. A new generation, a lost link to a head, a ring that stays down: the
-gateway places the record again under a new ticket, and ignores the old one. When the gateway itself dies,
-the client does the same with `resume`. Tokens carry their absolute offset, so a repeat is dropped. A token
-that was verified but lost on the way is simply verified again, and comes out the same.
+This gives one remedy for every failure. Whether a stage was replaced, the link to the first stage broke, or a ring
+stays down, the gateway submits the request again with its committed tokens, under a new id, and ignores answers to the
+old id. When the gateway itself dies, the client does the same on another gateway, with the `resume` field. Tokens carry
+their offset in the output, so a repeat is dropped. A token that was verified but lost on its way is verified again, and
+comes out the same.
 
-**What it costs.** A head ends all of a gateway's attempts when their connection breaks, even for a blip.
-We could have had the two reconcile, but placing again finds every page in the prefix cache, so it takes
-a trip or two, and it is the path that every fault already exercises.
+**What it costs.** When its connection to a gateway breaks, even for a moment, the first stage ends all of that
+gateway's sequences. The two could reconcile their lists instead. But a resubmitted request finds all its pages in the
+prefix cache, so it loses only a trip or two, and every other fault already exercises that path.
 
-**What it leans on.** Exact arithmetic. Were a recomputed row to differ in one bit, a resumed stream could
-differ from the unbroken one, with nothing to show it. Hence the fingerprint that every node must match.
+**What it depends on.** [Batch-invariant arithmetic](exact-arithmetic.md). If a recomputed row differed in one bit, a
+resumed stream could differ from the unbroken one, with nothing to show it. That is why every node must have the same
+fingerprint of weights and kernels.
 
-**What we got wrong.**
-- We first let streams that were back decode at full pace while others still waited to be prefilled. On
-  starved cores (load 66 on 32) the last of 300 streams then resumed after 48 s, as the resume rate fell from
-  16 a second to 4. While any stalled stream waits, newest tokens now get at most a tenth of a step.
-- A new request got a 503 in the moment between a new plan and its first batch coming round. It now waits for that ring.
+## What we got wrong
 
-The simulator's planted "resume off by one" shows that the checks would catch a mistake here.
+- After a failover, we let streams that were back decode at full speed while others still waited for their prefill. On
+  starved cores (a load of 66 on 32), streams resumed at 4 a second instead of 16, and the last of 300 took 48 s. We
+  then limited decoding to a tenth of each step for as long as any stalled stream was waiting.
+- A new request got a 503 if it came between a ring's repair and the return of its first batch. It now waits for that
+  ring.
+
+To see that the checks would catch a mistake here, the simulator's tests plant one: a resume that is off by one token.

@@ -1,104 +1,145 @@
-# One budget, and its price
+# One draft budget for all requests, and its price
 
-*The choice: one budget for all requests, in which a draft goes if its expected gain reaches a price derived from the ring's load. It
-stands. Since then the price has been refined, and the last stage's drafter and the stopping of doomed rows have gone: see
-[where the last tenth could come from](step-timing.md). Here a "guess" is a draft token, "the head" the first stage, and a "guess head" a drafter.*
+*Later changes: the price has been [refined](step-timing.md#what-we-kept), the last stage's drafter [is
+gone](cheaper-drafter.md), and doubted rows are [no longer taken back](one-step.md). The design stands.*
 
-**The problem.** The first version gave each request a depth that followed its accept depth, and made 1.50 times
-speculation off on `steady`. A depth knows nothing of *this* guess, nor of what a row costs everyone else, and no
-fixed setting keeps the 0.95 floor on `lan` and `saturated`.
+**The problem.** How many draft tokens should each request have in flight? Our first version gave each request a depth
+that followed how deep its drafts had lately been accepted, and reached 1.50 times the speed of speculation off. A depth
+knows nothing about whether *this* draft is likely, nor about how much one more row slows every other stream. No fixed
+setting could keep our promise that speculation is never below 0.95 of off, both on a fast network and on a ring with no
+compute to spare.
 
-Figures here are the median over speculation off, in virtual time (`experiments/traced`), on workloads made by
-`relay bench` from other code than the measured ones. Each is one deterministic run, and differences under 1% are noise.
-Most date from the first, quickly trained heads (hit rate 0.70), and those of "shipped heads" from before [hindsight](residual-correction.md), so compare within a table.
+**The choice.** All requests' candidate drafts compete in one budget. A candidate's *expected gain* is the number of
+tokens that sending it should win. The *price* is the number of tokens that one more row costs all other streams by
+delaying them, and it is computed from the ring's measured load. In each step, candidates are sent best first while
+their gain reaches the price. So predictable text runs far ahead, and a full ring stops drafting by itself. This gave
+2.69 times off, where a fixed depth of 8 gave 1.50.
+
+Unless they say otherwise, figures are the median stream's speed over speculation off, in [virtual
+time](README.md#the-setup-behind-the-figures), on workloads made from other code than the published ones. Each is one
+deterministic run, and differences under 1% are noise. Most used quickly trained drafters with a hit rate of 0.70.
+"Trained" means [the first drafters](first-drafters.md) that we shipped, before residual correction. So compare only
+within a table.
 
 ## What to send
 
-| policy, `steady` on `harbourline` | quick heads | shipped heads |
+| policy, for `steady` on `harbourline` | quick drafters | trained |
 |---|---|---|
-| depth follows accept depth, blending 0.3 of each reject | 1.37 | |
-| the same, blending 0.08 (the first version, `9dc64cc`) | 1.54 | |
-| fixed 8 | 1.53 | 1.50 |
-| priced, from n-grams alone | | 1.35 |
-| priced, with the late head | | 1.79 |
-| priced, with the early head and no late one | | 2.69 |
-| priced, with both | 2.43 | 2.69 |
+| A depth that moves 0.3 of the way to the accepted depth at each reject | 1.37 | |
+| The same, moving 0.08 of the way (the first version, `9dc64cc`) | 1.54 | |
+| A fixed depth of 8 | 1.53 | 1.50 |
+| The budget, with n-gram drafts alone | | 1.35 |
+| The budget, with the last stage's drafter | | 1.79 |
+| The budget, with the first stage's drafter | | 2.69 |
+| The budget, with both | 2.43 | 2.69 |
 
-A depth that reacts quickly is worse than a fixed one: rejects at depth zero are common, so it keeps collapsing.
-The late head is worth nothing on a full ring once there is an early one, so it is asked only when rows are cheap or the early head is idle.
+A depth that adapts quickly is worse than a fixed one: rejects of the very first draft are common, so it keeps
+collapsing. And on a full ring the last stage's drafter adds nothing to the first stage's, which is why it was later
+removed.
 
-A guess's chance comes from the head that made it, or from a table of match length and heat, and is corrected by how that
-source has fared for this request (`ring/guessing/odds.py`). Its worth is its chance of surviving, with two adjustments:
+A draft's probability comes from the drafter, or for an n-gram draft from a table by match length and temperature. It is
+then corrected by how that source has fared in this request (`speculation/tree/acceptance.py`). The expected gain is the
+probability that the draft and all its ancestors are right, with two adjustments:
 
-- **Late guesses are worth less**, because the parent's verdict would soon bring the token anyway. Without this, 2.37 at 3.8 rows
-  a token; with it, 2.42 at 3.2.
-- **Slow streams are favoured**, by up to twice. On `starve` over `lan` that took the slowest 1% from 1.02 to 1.10, and cost no one anything.
+- **A draft that leaves long after its parent gains less,** because the parent's verification will soon bring that token
+  anyway. Without this discount we got 2.37, running 3.8 rows for each committed token. With it, 2.42 at 3.2 rows.
+- **A slow stream's drafts count for more,** by up to twice ([now eight times](one-step.md#one-tenants-easy-streams)).
+  With easy and hard requests mixed on 1 ms hops (`starve` on `lan`), that raised the slowest 1% from 1.02 to 1.10, and
+  slowed nobody.
 
 ## The price
 
-We meant to find it with a feedback loop on the queue, but the signal is a trip late. It can be derived instead. Steps run back to back, so each lasts
-`step / (1 - load)`, and one more row a second costs all streams together
+We had meant to find the price with a feedback loop on the queue's length, but that signal arrives a trip late. It can
+be derived instead.
 
-    price = tokens a second × row time × (share of a trip spent in stages) / (1 - load)
+Let `load` be the share of the bottleneck's time that goes on rows, and not on a step's fixed cost. Steps run back to
+back, so each lasts `fixed cost / (1 - load)`. One more row a second adds `row time` to the load, and so lengthens every
+step by `row time / (1 - load)` of itself. Only the part of a trip that is spent in stages grows; the part on the wire
+does not. All streams together therefore lose
 
-Every term is measured, and the row time is that of the slowest stage or link. The median price came out at about 0.08 on
-`harbourline`, 0.4 on `lan`, 0.3 on `busy` and `thin`, and 1 on `saturated`, where nothing is guessed and no head runs. The
-optimum is flat: scaling it by 0.6, 1 and 1.5 gave 2.34, 2.39 and 2.38.
+    price = (all streams' tokens a second) × row time × (share of a trip spent in stages) / (1 - load)
 
-**A rebate for right guesses lost.** A right guess takes a row that its token needed anyway, so we tried charging only wrong ones:
-`price / (1 + price)`, at a higher scale (`67acfe0`). It looked better on every cell of the first sweep, and we landed it. A sweep of the fullest rings took it out again:
+tokens for each extra row. Every term is measured while serving, and the row time is that of the slowest stage or link.
 
-| median, slowest 1% | `steady` | `steady` on `lan` | `storm` on `saturated` | 600 of `steady` on `lan` |
+The median price came out at about 0.08 on `harbourline`, so a draft there needs roughly an 8% chance. It was 0.4 on
+`lan`, 0.3 on `busy` and `thin`, and 1 on `saturated`, where no draft can pay and the drafter is not even run. The
+result is not sensitive to it: scaling the price by 0.6, 1 and 1.5 gave 2.34, 2.39 and 2.38.
+
+### A rebate for right drafts lost
+
+A right draft uses a row that its token would have needed anyway. So we tried charging only for wrong ones, by using
+`price / (1 + price)` as the threshold at a higher scale (`67acfe0`). It looked better in every case of the first sweep,
+and we merged it. A sweep of the fullest rings made us take it out again. Each pair is the median stream and the slowest
+1%:
+
+| | `steady` | `steady` on `lan` | `storm` on `saturated` | 600 streams of `steady` on `lan` |
 |---|---|---|---|---|
-| **scale 1.4, no rebate** | 2.72, 2.17 | 1.21, 1.11 | 1.02, 1.01 | 0.99, 0.98 |
-| scale 2, half the rebate | 2.73, 2.18 | 1.20, 1.12 | 1.04, 1.02 | 1.03, 0.97 |
-| scale 2, all of it | 2.73, 2.17 | 1.24, 1.13 | 1.16, **0.95** | 1.00, **0.93** |
+| **Price times 1.4, no rebate** | 2.72, 2.17 | 1.21, 1.11 | 1.02, 1.01 | 0.99, 0.98 |
+| Times 2, half the rebate | 2.73, 2.18 | 1.20, 1.12 | 1.04, 1.02 | 1.03, 0.97 |
+| Times 2, the full rebate | 2.73, 2.17 | 1.24, 1.13 | 1.16, **0.95** | 1.00, **0.93** |
 
-The row is free over the whole run, but not to the hard stream that waits behind it now.
+The rebate helps the median and pushes the slowest streams to the 0.95 floor and through it. A right draft's row is free
+over the whole run, but it is not free to the hard-to-predict stream that waits behind it now.
 
-## Guesses and prompts
+## Drafts against prompts
 
-We expected a large gain from letting guesses ride beside prompts, since streams ran at 7 to 10 tokens a second while prompts
-were arriving and 15 afterwards. It gave nothing (2.39 to 2.43 over every setting tried): the head is simply full. What matters is the first
-token. Waiting prompts add to the price, and at first stopped all guessing at 0.2 s; at 0.5 s, `storm` on `thin` broke the bound (p99 1.18 s against off's 0.80).
+Streams ran at 7 to 10 tokens a second while prompts were still arriving, and at 15 afterwards. So we expected a large
+gain from giving drafts more room beside prefill. We got none (2.39 to 2.43 over every setting), because the first stage
+is simply full.
 
-Two mistakes of ours broke the floor, or nearly:
-- The step's bound was a multiple of the *largest* fixed cost, which the early head inflates. So with speculation on, a saturated ring
-  took bigger steps though it guessed nothing, and its slowest 1% was 0.963. With the median stage's cost, 0.998.
-- We let the early head remember prompts through any queue, as that costs only 4% of a stage. On `busy`, near capacity, that and its feedback took the first token's p99
-  on `starve` from 3.2 to 5.1 s. It now stops remembering at a price of 0.9.
+What the setting does decide is the time to the first token. We promise that its p99 is within 1.25 times, or 250 ms, of
+speculation off's. So waiting prompts add to the price, and at first all drafting stopped once 0.2 s of prefill was
+waiting. At 0.5 s, `storm` on `thin` broke the promise (1.18 s against off's 0.80). Four more cases broke a promise, or
+nearly did:
 
-On `thin`, a fresh ring then broke the bound in another way (`storm`, 30 streams: 1.10 s against off's 0.81). The head filled the first trips
-with guesses before any link had been measured, and prompts queued behind them. Now no guess leaves until rows have been round once,
-and a queue adds to the price as waiting prompts do: 0.88 s. Near a link's capacity the first token's p99 still swings by 20%
-from run to run, with speculation on or off, since a 5% error in the link's cost decides whether the backlog grows. Sending 8% faster while there is no queue did not steady it.
+1. **A saturated ring took larger steps with speculation on, though it sent no drafts.** A step's size was a multiple of
+   the *largest* stage's fixed cost, and the drafter inflates the first stage's. The slowest 1% was 0.963 of off. Using
+   the median stage's cost gave 0.998.
+2. **The drafter kept reading prompts into its own KV cache however long the queue was,** since that costs only 4% of a
+   stage. Near capacity (`starve` on `busy`), that and its feedback raised the first token's p99 from 3.2 to 5.1 s. It
+   now stops at a price of 0.9.
+3. **A new ring flooded a thin link before it had measured it,** and prompts queued behind the drafts (30 streams of
+   `storm` on `thin`: 1.10 s against off's 0.81). We held drafts back until rows had been round once, and made a link's
+   queue add to the price. That gave 0.88 s.
+4. **Long prompts shared every step with drafts,** because the price fell as their own rows left the queue. With 60 ms
+   hops (`far`), real processes came within 20 ms of the limit (0.87 s against 0.64). The price now also counts how long
+   the oldest prompt has waited.
 
-On `far`, real processes came within 20 ms of the bound (0.87 s against 0.64). The worst cases were long prompts, which shared every
-step with guesses because the price fell as their own rows left. The price now counts how long the oldest prompt has waited too:
+For that last change, each pair below is how much later than with speculation off the eight slowest first tokens came,
+and the median stream's speed-up:
 
-| the eight longest waits, over off's; and the median | `steady` | `repetitive` | `starve` on `far` |
-|---|---|---|---|
-| rows waiting, all guessing stops at 0.2 s | +68 ms; 2.82 | +174 ms; 30.5 | +147 ms; 3.23 |
-| the same, at 0.13 s | +38 ms; 2.80 | +96 ms; 30.0 | +126 ms; 3.23 |
-| rows and the time waited, at 0.2 s | +30 ms; 2.78 | +31 ms; 28.5 | +61 ms; 3.21 |
-| **the same, at 0.3 s** | +44 ms; 2.79 | +59 ms; 29.5 | +83 ms; 3.23 |
+| the price counts | all drafting stops at | `steady` | `repetitive` | `starve` on `far` |
+|---|---|---|---|---|
+| rows waiting | 0.2 s | +68 ms; 2.82 | +174 ms; 30.5 | +147 ms; 3.23 |
+| rows waiting | 0.13 s | +38 ms; 2.80 | +96 ms; 30.0 | +126 ms; 3.23 |
+| rows waiting, and time waited | 0.2 s | +30 ms; 2.78 | +31 ms; 28.5 | +61 ms; 3.21 |
+| **rows waiting, and time waited** | **0.3 s** | +44 ms; 2.79 | +59 ms; 29.5 | +83 ms; 3.23 |
 
-We gave up 1 to 3% of the median for that slack.
+We gave up 1 to 3% of the median for that margin. Near a link's capacity the first token's p99 still swings by 20% from
+run to run, with speculation on or off, because a 5% error in the link's estimated cost decides whether the queue grows.
+Sending 8% faster while there was no queue did not steady it.
 
-## Smaller choices
+## Smaller settings
 
-| | tried | chosen |
+None of these moves `steady` by more than 1 or 2%. They matter at the edges, on very predictable text or for one stream.
+
+| setting | values tried, and their speed-ups | chosen |
 |---|---|---|
-| Sending an n-gram guess before the early head has looked (`haste`) | Quick heads: 0.6: 2.36; 0.25: 2.39; 0.1: 2.40; 0: 2.42. Shipped: 0.1: 2.70; 0.02: 2.68 | 0.1. Theory said 0.25. |
-| How fast a late guess loses its worth (`lateness`) | 0.25: 2.66; 1: 2.68; 2: 2.69 | 2 |
-| Guesses beside a full step of prompts, on `repetitive` | 0.3 of a step: 27.9; 0.6: 30.6. No change elsewhere. | 0.6 |
-| What a look by the early head must gain, over its cost | `storm`: 2.5: 3.9; 1: 4.7; 0.3: 5.3; 0.1: 5.3. `steady` moves by 1%. | 0.3: averting a reject saves a trip, not a token |
-| Longer steps | Rows for 3.2 times the fixed cost, not 2.4: off loses 3% on `lan`, and `storm` 3% | 2.4 |
-| The least price, for a lone stream (shipped heads) | 0.01: 3.7; 0.004: 4.7; 0.002: 5.0; 0.001: 5.2, at 48 rows a token | 0.002, at 42 rows a token |
-| Holding a batch for the early head to stop doomed rows, on `thin` | `steady` 2.16 either way; `repetitive`'s first-token p99 6.7 s against 7.2 | Only when the bottleneck is past the head. Otherwise the batch leaves first. |
+| `haste`: the gain, in tokens, credited to an n-gram draft for leaving a step before the drafter has run | Quick drafters: 0.6 gave 2.36, 0.25 gave 2.39, 0.1 gave 2.40 and 0 gave 2.42. Trained: 0.1 gave 2.70, and 0.02 gave 2.68. | 0.1 at the time. Theory said 0.25. |
+| `lateness`: how fast a late draft loses its gain | 0.25 gave 2.66, 1 gave 2.68 and 2 gave 2.69. | 2 |
+| How much drafts may lengthen a step that prompts have filled | On `repetitive`, 0.3 of a step gave 27.9 and 0.6 gave 30.6. No change elsewhere. | 0.6 |
+| What running the drafter on a row must gain, as a multiple of its cost | On `storm`, 2.5 gave 3.9, 1 gave 4.7, and 0.3 and 0.1 both gave 5.3. | 0.3, since averting a reject saves a whole trip and not one token |
+| A step's rows, as a multiple of its fixed cost | At 3.2 and not 2.4, speculation off loses 3% on `lan`, and `storm` loses 3%. | 2.4 |
+| The lowest price, which only a nearly idle ring reaches | For one stream with trained drafters, 0.01 gave 3.7, 0.004 gave 4.7, 0.002 gave 5.0 and 0.001 gave 5.2, at 48 rows a token. | 0.002, at 42 rows a token |
+| Holding a batch until the drafter has run, to take back rows that it then doubts | On `thin`, `steady` gave 2.16 either way, and `repetitive`'s first-token p99 was 6.7 s against 7.2. | Only when the bottleneck was past the first stage. Since removed. |
 
-Stopping rows brought a bug that we found by reading: a stopped row stayed among those that guesses grow from, though its cell had gone to another.
+Taking rows back brought a bug that we found by reading the code: drafts could still grow from a removed row, whose slot
+had gone to another.
 
-**The bound.** With [hindsight](residual-correction.md) in the heads this reaches 2.79 in virtual time. Mending misses at random
-(`experiments/traced/synthetic.py`) shows that 3.0 needs a hit rate of 0.82, against their 0.78 on the same text. An early head of half the cost and the same
-hit rate would add 9%, and a free one 18%; each setting above moves the median by 1 or 2%. [Real processes](first-stage-cpu.md) reach 2.72.
+## What bounds it
+
+With [residual correction](residual-correction.md) in the drafter, the budget reached 2.79 in virtual time, and [real
+processes](first-stage-cpu.md) 2.72. The rest depends on the drafter. Turning some of its misses into hits at random
+(`experiments/traced/synthetic.py`) showed that 3.0 needs a hit rate of 0.82, against its 0.78 on the same text. A
+drafter of half the cost and the same hit rate would add 9%, and a free one 18%. That led to [a cheaper
+drafter](cheaper-drafter.md).

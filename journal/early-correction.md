@@ -1,56 +1,79 @@
-# An early correction from a middle stage
+# Should a middle stage correct drafts early?
 
-*The choice.* A middle stage that corrects the first one early gains at most 2%, so it is not in.
+**The problem.** The first stage learns that a draft was wrong a whole trip later, about 220 ms at 300 streams. Stages
+in the middle of the ring have already run more of the model, so a small drafter there should be better informed.
+Melbourne has run four of the toy's eight layers, and is 40 ms away there and back. Perth has run six, but its way back
+takes 60 ms, so its answer would come only some 40 ms before the last stage's. Could either tell the first stage in time
+to start the right branch?
 
-**The problem.** The head learns of a wrong guess a whole trip later, about 220 ms at 300 streams. Melbourne
-has run four layers, and is 40 ms away there and back. Perth has run six, but its way back is 60 ms, so its
-word comes only some 40 ms before the tail's. Could either tell the head in time to start the right branch?
+**The choice.** No. We built it, and it gains 2% if its weights are free, and nothing once they are paid for. The first
+stage's own second choice, which [is already in flight](draft-trees.md), mends as many misses. The code is in
+`experiments/correction/`, and runs only at commit 7713070.
 
-**What we built** (`experiments/correction/`, which runs only at commit 7713070). The middle stage hands its batch on, runs a small head over the
-same rows, pays its modelled share (0.44 of a layer), and sends four choices for each row straight to the head.
-The head pools them with the early head's, by a product of powers fitted on 20 requests. The budget then opens the
-branches that are now worth the price, and stops feeding those that are not. No epoch changes, and nothing is
-cancelled. The budget discounts a guess that leaves long after its parent, so we also tried forgiving part of that delay.
+## What we built
 
-The middle heads are real: 110,000 weights each, distilled by the usual recipe for 11 minutes on two cores
-of a busy machine. They get the n-gram hint, but no feedback from the tail.
+The middle stage hands its batch on, and then runs a small drafter over the same rows, at a modelled cost of 0.44 of a
+layer. It sends its four best tokens for each row straight to the first stage. The first stage combines them with its
+own drafter's probabilities, as a product of powers that we fitted on 20 requests. [The draft budget](draft-budget.md)
+then opens the branches that have become likely enough, and stops extending those that have not. Nothing is cancelled or
+rolled back.
 
-| on `steady` | first choice right | pooled with the early head | right where the early head is wrong |
+The middle drafters are real: 110,000 weights each, distilled for 11 minutes on two cores of a busy machine. They see
+the n-gram index's suggestion, but get no feedback from the last stage.
+
+| drafter, on `steady` | its first choice is right | combined with the first stage's | it is right where the first stage's is wrong |
 |---|---|---|---|
-| the early head, after layer 2 | 0.756 | | its own second choice: 0.48 |
-| after layer 4 | 0.731 | 0.770 | 0.29 |
-| after layer 6 | 0.808 | 0.820 | 0.48 |
+| The first stage's, after layer 2 | 0.756 | | 0.48, for its own second choice |
+| After layer 4 | 0.731 | 0.770 | 0.29 |
+| After layer 6 | 0.808 | 0.820 | 0.48 |
 
-That table is most of the answer. Even six layers in, a head mends no more misses than the early head's second
-choice does, and [that is already in flight](draft-trees.md).
+The last column is most of the answer. Even six layers in, a drafter mends no more misses than a second choice that is
+known before the row leaves the first city.
 
-**Measured.** The production ring in virtual time, on a recorded `steady` with the shipped heads, at commit
-7713070; one run each. Median tokens a second:
+An earlier probe had said the same. Its drafters had 1,500 training steps and no n-gram suggestion or feedback, and
+drafted held-out tokens on which the first stage's drafter scored 0.758, and its second choice 0.47 of the misses.
+Longer training would raise these figures.
+
+| after layer | cost, in layers | hit rate | right where the first stage's is wrong | differs where the first stage's is right | when they differ: this one is right, the first stage's is |
+|---|---|---|---|---|---|
+| 4, an MLP | 0.26 | 0.528 | 0.22 | 0.37 | 0.12, 0.62 |
+| 4, with attention | 0.43 | 0.727 | 0.30 | 0.14 | 0.29, 0.41 |
+| 6, an MLP | 0.26 | 0.756 | 0.42 | 0.14 | 0.36, 0.37 |
+| 6, with attention | 0.43 | 0.808 | 0.47 | 0.09 | 0.48, 0.27 |
+
+## On a ring
+
+This is the median stream's tokens a second, in [virtual time](README.md#the-setup-behind-the-figures), on a recording
+of `steady` with [the first drafters](first-drafters.md). There is one deterministic run of each.
 
     python -m experiments.correction.fit l4.safetensors 4 16,112 11 2
     python -m experiments.correction results/traces harbourline,harbourline:30,harbourline:1,thin,lan l4.safetensors:0.7
 
-| | `harbourline`, 300 | 30 streams | lone | lone, price floor 0.001 | `thin` | `lan` |
+| | 300 streams | 30 streams | one stream | one, with the lowest price at 0.001 | 300 on `thin` | 300 on `lan` |
 |---|---|---|---|---|---|---|
-| no correction | 14.33 | 22.6 | 20.4 | 28.4 | 9.69 | 26.5 |
-| after layer 4, weights free | 14.61 | 23.0 | 20.2 | 28.8 | 9.70 | 26.5 |
-| after layer 6, weights free | 14.38 | 22.6 | 18.2 | 28.0 | 9.59 | 26.6 |
-| after layer 4, weights paid for* | 14.34 | | | | | |
-| that, and 0.05 more often right* | 14.84 | 23.5 | 20.4 | 28.6 | 9.53 | 26.3 |
+| No correction | 14.33 | 22.6 | 20.4 | 28.4 | 9.69 | 26.5 |
+| After layer 4, weights free | 14.61 | 23.0 | 20.2 | 28.8 | 9.70 | 26.5 |
+| After layer 6, weights free | 14.38 | 22.6 | 18.2 | 28.0 | 9.59 | 26.6 |
+| After layer 4, weights paid for* | 14.34 | | | | | |
+| The same, and right 0.05 more often* | 14.84 | 23.5 | 20.4 | 28.6 | 9.53 | 26.3 |
 
-\* Synthetic. All heads share 15% of the model's weights, and the shipped ones use 14.8%, so a middle head takes a
-third of the allowance from them. We charged that as 0.01 off the early head's hit rate; in short trainings,
-50,000 to 100,000 weights were worth 0.005 to 0.02. The early head has also trained far longer, so the last row
-gives the middle head 0.05 for nothing, by mending its misses at random. That is generous: real heads miss together.
+\* These two rows are synthetic. By our rules all drafters together may hold 15% as many weights as the model, and ours
+already held 14.8%, so a middle drafter takes a third of the allowance from the others. We charged that as 0.01 off the
+first stage's hit rate; in short trainings, 50,000 to 100,000 weights had been worth 0.005 to 0.02. The first stage's
+drafter had also trained far longer, so the last row turns 0.05 of the middle one's drafts from misses into hits, at
+random. That is generous, since real drafters tend to miss the same tokens.
 
-Forgiving none of the delay gave 14.65 after layer 4, so that setting hardly matters on a full ring. On `thin`
-and `lan` the price is mostly too high for the middle head to run at all.
+The budget discounts a draft that leaves long after its parent, and these runs forgave part of that delay. Forgiving
+none gave 14.65 after layer 4, so the setting hardly matters on a full ring. On `thin` and `lan`, rows are mostly too
+expensive for the middle drafter to run at all.
 
-**What misled us.** Rejects fall steeply: from 69 a request to 37 after layer 6. Speed does not follow, because a
-branch that leaves 40 ms before the verdict turns a reject into an accept and saves only those 40 ms. With the
-first, weaker early head (0.695), layer 4 gained 6%. Training the early head for longer took most of that away.
+## What misled us
 
-**Verdict: not adopted.** It gains 2% with free weights, nothing once they are paid for, and under 4% on generous
-assumptions. For that it needs a third head, a new message, and a link from a middle stage to the head that can
-fail. Adding 0.03 to the early head's hit rate gains 5%. It would deserve another look on a ring whose first stage
-holds too few layers to guess well, and whose second is near.
+Rejects fall steeply, from 69 a request to 37 with a drafter after layer 6. Speed does not follow. A branch that leaves
+40 ms before the verifier's answer turns a reject into an accept, but saves only those 40 ms. Also, with our first and
+weaker drafter on the first stage (0.695), a correction after layer 4 gained 6%. Training that drafter for longer took
+most of the gain away.
+
+So even on generous assumptions the gain is under 4%, and for that we would need another drafter, a new message, and one
+more link that can fail. Adding 0.03 to the first stage's hit rate gains 5%. The idea would deserve another look on a
+ring whose first stage holds too few layers to draft well, and whose second stage is near.

@@ -1,84 +1,100 @@
-# The head's own time
+# The first stage ran out of CPU time
 
-*The choice: keep the draft trees in arrays, and work on them in compiled code. It stands, but the dictionary beside them has gone:
-see [a step in three parts](one-step.md). Here "the head" is the first stage, a "guess" a draft token, and an "attempt" a sequence.*
+*Later changes: the Python dictionary that was kept beside the compiled trees [is gone](one-step.md), and the drafter
+timed here has been [replaced](cheaper-drafter.md). Its scripts run at commit 9fe4d89.*
 
-**The problem.** In virtual time the budget made 2.44 times speculation off on `steady`. Real processes made about
-2.0 (10.2 tokens a second; 9.5 to 10.5 over three runs on 32 quiet cores, with the quick heads). The stages' own meters said why:
-three of them ran at their modelled 5 ms and 40 µs a row, and the head did not. Its one Python thread was never idle.
+**The problem.** In [virtual time](README.md#the-setup-behind-the-figures), where Python costs nothing, 300 streams of
+`steady` ran 2.44 times as fast as with speculation off. Real processes reached about 2.0 (10.2 tokens a second; 9.5 to
+10.5 over three runs on 32 quiet cores). Three stages ran at their modelled cost, which is 5 ms a step and 40 µs a row.
+The first stage did not. It also schedules and drafts, and its one Python thread was never idle.
 
-Of a second of that thread, on a machine with other work: kernels 0.32, choosing guesses 0.29, verdicts 0.11, reading the early
-head's answers 0.10, cutting and admitting windows 0.15. The cost goes by the window, not by the row, and a step has over a hundred.
+**The choice.** Keep all draft trees in arrays, and work on them in a few compiled (Numba) calls a step. Do the same for
+the drafter's forward pass. Tuning and these two changes took the median stream to about 14 tokens a second, within 2 to
+5% of virtual time.
+
+## Tuning came first
+
+Of each second of that thread, on a machine with other work, 0.32 went on kernels, 0.29 on choosing drafts, 0.11 on the
+verifier's answers, 0.10 on reading the drafter's output, and 0.15 on building and admitting each sequence's rows. The
+cost grew with the number of sequences in a step, which is over a hundred, and not with the number of rows.
 
 | tried | result |
 |---|---|
-| Run the early head while the layers' step waits out its modelled time, rather than after; collect garbage less often; five threads for four | **10.2 to 10.9** tokens a second (10.83 to 11.00; three runs each, alternately). Kept. The guesses are still not used until both modelled times have passed. |
-| Look for guesses only after the latest window | Looking fell from 0.19 to 0.14 of the thread, and rows rose from 5,500 to about 7,400 a second. No loss in virtual time at 300 streams. Kept. |
-| Skip trees that have stopped growing | No change. We had guessed that the many small trees were the cost. It was the few looping streams, 192 deep and walked at every step. |
+| Run the drafter while the step waits out its modelled time, not afterwards. Collect garbage less often. Use five threads and not four. | From **10.2 to 10.9** tokens a second (10.83 to 11.00; three runs each, alternately). Kept. The drafts are still not used until both modelled times have passed. |
+| Look for new drafts only below each sequence's latest rows | Looking fell from 0.19 of the thread to 0.14, and rows rose from 5,500 a second to about 7,400. There was no loss in virtual time. Kept, until the rewrite below. |
+| Skip trees that have stopped growing | No change. We had guessed that the many small trees were the cost. It was the few streams of looping text, whose trees were 192 deep and were walked at every step. |
 | Eight kernel threads | No gain that we could see. |
 | Huge pages for Python's heap, through glibc's allocator | Worse: 4,300 rows a second against 5,000. |
-| Compile the ring's modules with mypyc | It built in a minute, and then the head served nothing. We did not find out why. It would also have needed a C compiler to install. |
+| Compile the ring's modules with mypyc | It built in a minute, and then the first stage served nothing. We did not find out why. It would also have needed a C compiler to install. |
 
-All but the first are single runs on a shared machine, so they show only large effects.
+All but the first are single runs on a shared machine, so they show only large effects. Tuning ended at 12.1 tokens a
+second, with the first stage at 60 to 78 µs a row.
 
-That left `steady` at 12.1 tokens a second, and the head at 60 to 78 µs a row. Tuning had run out, so we changed the design.
+## Draft trees in arrays
 
-## Trees in arrays
+Every draft had been a Python object that was made, valued, walked and ranked one at a time. We moved the probabilities,
+the trees and the n-gram index into arrays (now `speculation/tree/`), so that a step makes four compiled calls over all
+sequences together. Only what exactness depends on stayed in Python: a dictionary from a parent and a token to a KV
+cache slot.
 
-The cost went by the window because every guess was a Python object that was made, valued, walked and ranked one at a time.
-Now the `Attempt` keeps only what exactness rests on: a dictionary from parent and token to cell. All opinion (chances, survival,
-the n-gram index) lives in arrays in `ring/guessing/`, and a step makes four compiled calls over all attempts together.
+Walking *every* tree at every step then took 0.6 ms. So we could delete the bookkeeping of which trees had changed, and
+the rule that only the latest rows may grow. We checked the rewrite in virtual time, where old and new agreed within 3%
+in eight cases.
 
-Walking *every* tree at every step then took 0.6 ms, so the bookkeeping of which trees had changed, and the rule that only the latest window may
-grow, both went. In virtual time the old and the new agree within 3% on eight cells, which is how we checked the rewrite.
-
-| `steady`, median stream; 32 quiet cores, three runs each | tokens a second | the head's measured step, ms + µs a row |
+| `steady`, 32 quiet cores, three runs each | median tokens a second | the first stage's measured step, ms + µs a row |
 |---|---|---|
-| Python trees (`bf9a2dd`) | 11.9, 12.1, 12.3 | 6.0+78, 8.7+60, 6.3+78 |
-| with [a compiled early head](first-stage-cpu.md) (`eb33509`) | 12.3, 12.6, 12.7 | 6.4+61, 5.8+76, 6.6+64 |
-| the same, with eight threads for five | 12.1, 12.2, 12.9 | |
-| **with compiled trees too** (`a1b1a40`) | **13.5, 14.0, 14.0** | 7.8+46, 7.9+43, 4.3+58 |
-| the same, with eight threads | 13.8, 14.0, 14.1 | 5.0+64, 5.9+42, 5.9+40 |
-| in virtual time, where Python is free | 14.3 | 5+40 |
+| Trees in Python (`bf9a2dd`) | 11.9, 12.1, 12.3 | 6.0+78, 8.7+60, 6.3+78 |
+| With the drafter compiled (`eb33509`) | 12.3, 12.6, 12.7 | 6.4+61, 5.8+76, 6.6+64 |
+| The same, with eight threads and not five | 12.1, 12.2, 12.9 | |
+| **With the trees compiled too** (`a1b1a40`) | **13.5, 14.0, 14.0** | 7.8+46, 7.9+43, 4.3+58 |
+| The same, with eight threads | 13.8, 14.0, 14.1 | 5.0+64, 5.9+42, 5.9+40 |
+| In virtual time | 14.3 | 5+40 |
 
-The first three rows alternated, and so did the next two. `a1b1a40` also priced rows a little differently, which is worth 1% in virtual time.
-On `repetitive` the head was at its modelled cost already, and nothing changed.
+The trees were the larger gain, and more threads helped neither version. The first three rows ran alternately, and so
+did the next two. `a1b1a40` also priced rows a little differently, which is worth 1% in virtual time. On very
+predictable text (`repetitive`) the first stage was at its modelled cost already, and nothing changed.
 
-**What it cost.** 15 s more of compiling in `make setup`, and code that is stiffer to change: Numba has no `None` and few containers, and
-it mistyped two assignment expressions. A kernel called with a new type would stall every stream while it compiled, so a test checks that none is.
+**What it cost.** `make setup` compiles for 15 s longer, and the code is stiffer to change: Numba has no `None` and few
+containers, and it mistyped two assignment expressions. A kernel that met a new argument type would stall every stream
+while it compiled, so a test checks that none does.
 
-**Wrong guesses.** We expected to need more: splitting a step so that kernels overlap Python, or sending a batch before the early head has looked.
-With the head within 2 to 5% of virtual time, neither was built. And on a machine with other work the rewrite seemed to gain nothing (11.8 tokens a
-second at a load of 31), because the kernels' threads were starved. Only the quiet machine showed it.
+## The drafter's forward pass
 
-**Where it stands.** [Hindsight](residual-correction.md) and looking at more rows then raised virtual time to 14.8, but the same quiet machine still gave 13.7 to 13.9
-(another gave 14.2 to 14.4). So the head has nothing to spare at 300 streams, and probably spends the better guesses' gain on making them. On a slower
-processor the meter sees it, the price rises and guesses thin out; nothing breaks. What is left of its time is mostly kernels, of which [the shortlist](first-stage-cpu.md) is the next to cut.
-The larger bound on `steady` is again [the hit rate](draft-budget.md).
-# The early head's real time
+A pass was dozens of small NumPy calls, all holding the GIL, and its attention read 512 bytes for every token of
+context. We made three changes:
 
-*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+- A pass is a handful of compiled calls, which release the GIL and share their work between threads.
+- The drafter's KV cache is bfloat16, so there is half as much to read. Training rounds in the same places, and the
+  served probabilities are within 0.001 of the trained ones on average.
+- Attention does not read values whose weight is under 0.0001 of the largest. The rest are listed first so that they can
+  be prefetched; an earlier try without prefetching gained nothing. Cutting at 0.001 moved probabilities by about 0.002
+  more, and saved little.
 
-**The problem.** The first stage's process is short of real time ([the head's own time](first-stage-cpu.md)). A pass of the early head
-was dozens of small NumPy calls under the interpreter's lock, and its attention read 512 bytes for every cell of the context.
+These are microseconds a row, for 180 rows of 90 streams at a context of 1,500 (`experiments/guessers/real_time.py`).
+Each is the median of three runs on a nearly quiet machine. *After* also does [residual
+correction](residual-correction.md), which *before* did not.
 
-**What we did.**
-- A guess is now a handful of compiled calls that release the lock and share their work between threads.
-- The memory holds two bfloat16s in each float of its plane (`guess/plane.py`), so there is half as much to read. Training
-  rounds in the same places, and served chances are within 0.001 of trained ones on average.
-- Values whose weight is under 0.0001 of the largest are not read. They are listed first, so that the rest can be prefetched;
-  an earlier try without that gained nothing. A cut at 0.001 moved chances by about 0.002 more, and saved little.
-
-Microseconds a row, from `experiments/guessers/real_time.py`: 180 rows of 90 streams at a context of 1,500. Each is the median of three
-runs on a nearly quiet machine. *After* includes [hindsight](residual-correction.md), which *before* did not have.
-
-| | guess, 1 thread | guess, 5 threads | note | absorb | a call of one row, context 850 (one run) |
+| | drafting, 1 thread | drafting, 5 threads | adding a row to its KV cache | taking in feedback | a call for one row, at a context of 850 (one run) |
 |---|---|---|---|---|---|
 | before | 36.5 | 16.7 | 0.9 | 1.1 | 142 |
 | after | 33.4 | 11.1 | 0.7 | 1.2 | 123 |
 
-On a machine with more work than cores, all of these about double. That is where our earlier figure of 74 came from, and it had led
-us to expect more from halving the memory than a quiet machine shows.
+So the gain came mostly from threads, and little from reading less. Of 32 µs on one thread, the MLPs and attention took
+12, the correction 2, the output matrix 6, picking the top few tokens under the sampling noise 9, and calibrating their
+probabilities 0.5. Half of the time thus went on logits and noise for tokens that could not win, which is what [the next
+drafter](cheaper-drafter.md) cut.
 
-Of 32 µs on one thread, the MLPs and attention now take 12, hindsight 2, the output matrix 6, the shortlist 9 and the chances 0.5.
-So half of what is left goes by the vocabulary: it is spent on logits and noise for tokens that cannot win.
+## Wrong guesses
+
+- We expected to need more: splitting a step so that kernels overlap Python, or sending a batch before the drafter has
+  run. With real time so near to virtual time, we built neither then.
+- **A busy machine misled us twice.** At a load of 31 the compiled trees seemed to gain nothing (11.8 tokens a second),
+  because the kernels' threads were starved. And with more work than cores the drafter's times about double. Our earlier
+  figure of 74 µs came from there, and had made us expect more of halving its KV cache.
+
+## Where it ended
+
+Residual correction, and running the drafter on more rows, then raised virtual time to 14.8 tokens a second. The same
+quiet machine still gave 13.7 to 13.9, and another gave 14.2 to 14.4. So at 300 streams the first stage had nothing to
+spare, and probably spent the better drafts' gain on making them. On a slower processor nothing breaks: the first stage
+measures its own cost, [the price of a draft](draft-budget.md) rises, and fewer are sent.

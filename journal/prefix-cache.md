@@ -1,32 +1,47 @@
-# The prefix cache
+# A prefix cache spread over four machines
 
-*The choice.* The first stage assumes that the others hold what it holds. A miss is a gap like any other.
+**The problem.** A coding agent sends mostly the same prompt again and again. Prefilling 4,000 tokens takes 160 ms on
+every stage, and 2 MB on every link. Prefix caching is the usual cure, but here each of four stages has a cache of its
+own, and they evict and fail independently. Asking them all what they hold would itself cost a trip.
 
-**The problem.** A coding agent sends mostly the same prompt again. 4,000 tokens are 160 ms of every stage's
-time and 2 MB on every link. But four stages hold four caches, which fail and evict apart, and a page wrongly
-taken for another would give wrong tokens with no error.
+**The choice.** The first stage assumes that the others hold whatever it holds, and sends only the rows that follow. A
+stage that lacks the prefix reports a *gap*, just as it does for [a lost
+window](window-protocol.md#noticing-a-lost-window), and the first stage goes back. A repeated prompt of 4,000 tokens
+then gets its first token in one trip: 174 to 179 ms over 15 tries, against 479 to 486 ms cold and 480 to 488 ms for
+another tenant (`python -m experiments.repeated_prompt`, on a machine at a load of 23).
 
-**Keys.** A page is 16 rows. Its key hashes the tenant and every token up to its end. Only the head hashes, and
-only committed rows; keys ride on windows with their page number. So a key means the same on every stage, in
-every generation and on a standby, and one tenant cannot time another's prompts.
+## Keys
 
-**Who knows what is cached?** These were weighed, and only the last was built.
+A page of KV cache is 16 rows. As in vLLM, its key hashes every token up to its end; it also hashes the tenant, so that
+one tenant cannot time another's prompts. Only the first stage computes keys, and only for committed rows. They travel
+with the rows. So a key means the same on every stage, and still does after a failover. That matters, because a page
+mistaken for another would give wrong tokens with no error.
+
+## Who knows what is cached?
+
+We weighed four designs, and built only the last.
 
 | option | cost |
 |---|---|
-| The head decides every stage's evictions | One lost message, and its picture is wrong. A standby's lag has no place in it. |
-| Ask round the ring first | A whole extra trip before every first token: 2 trips, where the target is 1.3 |
-| Send all the rows, and let each stage skip what it has | No agreement needed, but 2 MB a hop: 16 ms each at 1 Gbit/s, and half a second on `thin` |
-| **Assume that the others hold what the head holds** | One trip on a hit. A stage that lacks it reports a gap with how much it has, and the head goes back to there. |
+| The first stage decides every stage's evictions | After one lost message its picture is wrong. It also cannot describe a mirror that lags behind. |
+| Ask round the ring first | An extra trip before every first token: 2 trips, where the target is 1.3. |
+| Send all the rows, and let each stage skip what it has | No agreement is needed, but 2 MB cross each hop: 16 ms at 1 Gbit/s, and half a second at 32 Mbit/s. |
+| **Assume that the others hold what the first stage holds** | One trip on a hit. On a miss, the stage says how much it has, and the first stage resends from there. |
 
-The last needs no new message, since a miss is a gap like any other. On going back, it becomes the third: stages that
-do hold the rows replay their saved outputs. The starting design had a rebuild ignore the prefix cache, for fear of
-missing again. It cannot miss for ever, because each gap names a smaller offset, and a stage pins its pages once it has seen the attempt.
+The last needs no new kind of message. After a miss it behaves like the third: each page keeps its rows' outputs, so a
+stage that does hold the resent rows [passes those on](kv-recovery.md) without running its layers.
 
-**Eviction.** Least recently used, a chain's deepest pages first. A cache sized for a million tokens would, once full of
-old prompts, break the 1.5 GB limit on a worker. So idle pages go as soon as the pool is 45% full, though live streams may use all of it.
+The starting design ignored the prefix cache when resending, for fear of missing again and again. That cannot happen.
+Each gap names a smaller offset than the last, and a stage pins a sequence's pages once it has seen the sequence.
 
-**What branching costs it.** A page can be sealed only when its rows sit at their positions. A long run with no reject after a second choice
-won is therefore not cached until the next rollback. That slows its recovery, and changes no token.
+## Eviction
 
-The time to a first token on a hit is in [benchmarks](../docs/benchmarks.md).
+The least recently used pages go first, and within one prefix the deepest. A cache sized for a million tokens would,
+once full of old prompts, break our limit of 1.5 GB for a worker. So unused pages are evicted as soon as the pool is 45%
+full, though live streams may use all of it.
+
+## What draft trees cost it
+
+A page can be cached only when its rows sit at their true positions. After a second-choice draft is accepted, rows sit
+further along than that until the next reject [compacts them](draft-trees.md). A long run without a reject is therefore
+not cached in the meantime. That slows its recovery after a failure, and changes no token.

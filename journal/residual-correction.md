@@ -1,70 +1,78 @@
-# Hindsight
+# Residual correction: a drafter that learns from its errors within a request
 
-*This tells of the two drafters of commit 9fe4d89, where its scripts run. [One cheaper drafter](cheaper-drafter.md) has replaced them.*
+*This was measured on [the first drafters](first-drafters.md), and its scripts run at commit 9fe4d89. [The present
+drafter](cheaper-drafter.md) keeps the idea.*
 
-**The problem.** The early head was right 0.758 of the time on fresh text, and we reckoned each 0.01 to be worth 2.5% of a full ring's
-speed. More weights were not to be had: the heads were at their limit, and half a layer more must buy 0.03. So we looked for
-*information* that the head was not using.
+**The problem.** The drafter's first choice was right 0.758 of the time on fresh text, and we reckoned that each 0.01
+more was worth 2.5% of a full ring's speed. It could not grow: it was at our limit of 15% of the model's weights, and
+half a layer more compute would have had to buy 0.03. So we looked for *information* that it was not using.
 
-**What we ship.** A ring tells the head, one trip later, exactly how wrong each of its guesses was. The head now keeps those
-errors, and adds to each new guess the errors that it made in like places earlier in the same request
-(`guess/hindsight.py`). It runs 0.04 of a layer more. Feedback doubles to 256 bytes a row, and the first stage's cache
-gains a plane. The late head's MLP went from 128 to 96 to pay for the weights.
+**The choice.** The drafter works by predicting the model's final hidden state. One trip later, the last stage sends
+back the true final state, so the drafter can know exactly how wrong each prediction was. It now keeps those errors. For
+each new draft it attends over the earlier ones in the same request, and adds the errors that it made in similar places
+to its prediction. No weight changes while serving. The hit rate rose to 0.775, and the median stream's speed by 2%.
+
+```
+first stage's output ──> drafter ──> predicted final state ──(+)──> output matrix ──> draft token
+                                        │            │        ^
+                           kept, as a key            query    │ the errors at similar keys, averaged
+                                        v            v        │
+true final state, a trip later ──> [ this request's earlier rows: key, and error = true - predicted ]
+```
+
+It runs 0.04 of a layer more. The feedback from the last stage doubled to 256 bytes a row, and the drafter's KV cache
+gained a second layer. To pay for the weights, the last stage's drafter had its MLP cut from 128 to 96. The code is now
+`backend/drafter/correction.py`.
 
 ## What was tried
 
-Each run began from the heads that we then shipped, and had one core of a busy machine and steps of 4,096 tokens. The score is
-*agreement*, the chance of drawing the model's token under the same noise, worked out exactly over 51,200 held-out tokens at
-temperatures of 0.88 to 1.02. Their prompts differ from those of the hit rates elsewhere, so compare within this file. The
-start was **0.7979**. There is one seed each, and all runs saw the same lessons, so differences of 0.0003 mean little.
-A short run from trained weights understates what must be learnt from nothing, such as a table or a second attention.
+Each run began from the drafter that we then shipped, and had one core of a busy machine and steps of 4,096 tokens. The
+score is *agreement*: the probability of drawing the model's token under the same sampling noise, computed exactly over
+51,200 held-out tokens at temperatures of 0.88 to 1.02. Those prompts are not the ones behind the hit rates in other
+entries, so compare only within this one. The starting score was **0.7979**. There is one seed each, and all runs saw
+the same data, so differences of 0.0003 mean little.
 
-| added | 500 steps | | added, with agreement as the loss | 1,200 steps |
-|---|---|---|---|---|
-| nothing | 0.7974 | | nothing | 0.7983 |
-| agreement as the loss, not total variation | 0.7981 | | a second attention (0.17 of a layer) | 0.7985 |
-| SOAP in place of Muon | 0.7973 | | a third MLP, of 96 (0.19) | 0.7995 |
-| 37,000 weights of token table; of bigram table | 0.7974; 0.7974 | | a look-up of earlier *final states* (0.04) | 0.8016 |
-| the two rows before, through gains | 0.7977 | | that with SOAP; with less cross-entropy | 0.8018; 0.8020 |
-| running means of the final states | 0.7979 | | that at three times the rate, Muon; SOAP | 0.8006; 0.8009 |
-| counts of tokens and of followers | 0.7983 | | a look-up of earlier **errors** (0.04), 1,000 steps | 0.8099 |
-| attention again, before or after; with no matrices | 0.7973, 0.7974; 0.7974 | | that, keyed by the features alone | **0.8104** |
-| final states as more values of the one attention | 0.7979 | | | |
+![Agreement with each addition to the drafter](plots/residual-correction.png)
 
-Looking up final states was the only change that moved, and errors were the next thought. Then, at 400 steps:
+The numbers are in [`residual-correction.csv`](plots/residual-correction.csv). The runs used a draft of
+`experiments/guessers/hindsights.py`, which keeps the main variants.
 
-| kind of hindsight | agreement | | with knobs | agreement |
-|---|---|---|---|---|
-| plain | 0.8095 | | sharpness and bar set by each guess, and recency | **0.8110** |
-| gradients through the stored guesses (and all that follow) | 0.8097 | | keys of 128 | 0.8110 |
-| keys of 32, not 64; the features themselves as keys | 0.8090; 0.8082 | | a matrix for queries | 0.8110 |
-| two heads of 32; of 64; four of 16 | 0.8096; 0.8101; 0.8091 | | weighing a key by its error's size | 0.8110 |
-| more inputs to the key | 0.8101 | | the delta rule; unnormalised, as in kernel LMS | 0.8111; 0.8112 |
-| an MLP of 32 afterwards (0.06 of a layer) | 0.8103 | | more inputs, the MLP, and final states too | 0.8118 |
-| the look-up of final states too | 0.8097 | | | |
-| three rows in ten never guessed after | 0.8078 | | | |
+**The usual remedies did nothing** (top left). Another optimiser, another loss, larger tables and more attention all
+stayed within 0.0006 of the start. A short run from trained weights does understate whatever must be learnt from
+nothing, such as a table or a second attention.
 
-`experiments/guessers/hindsights.py` keeps the main variants; the runs used a draft of it.
+**Looking up earlier final states was the first thing that moved** (top right), to 0.8016. The next thought was to look
+up, not the true state, but how far the drafter had been from it. That gave 0.8104 at the same cost.
+
+**The details hardly matter** (bottom). Wider keys, more heads and cleverer update rules all fall within about 0.002 of
+the plain version. We kept the simplest that reached 0.8110, in which each draft sets how sharply it attends and how
+good a match must be, and recent rows count for more. One variant is a warning: if three rows in ten have no stored
+error, the score drops to 0.8078.
 
 ## On a ring
 
-A ring does not guess after every row: it spares those whose n-gram is sure. With the real model and heads in virtual time
-(`experiments/guessers/on_a_ring.py`, the `steady` made for tuning, 300 streams on `harbourline`), 76% of the written rows ended with
-an error stored, 22% were never guessed after, and 2% lost their feedback. Recorded traces assume 100%, so they flatter a little.
+That warning applies, because a ring does not run the drafter on every row. It skips those whose n-gram match is already
+sure. With the real model and drafter in [virtual time](README.md#the-setup-behind-the-figures), 76% of the output rows
+ended with an error stored, 22% were never drafted from, and 2% lost their feedback
+(`experiments/guessers/on_a_ring.py`: 300 streams of a `steady` made for tuning, on `harbourline`). Our recorded traces
+assume 100%, so they flatter a little.
 
-| one run each | hit rate, held out | median stream, tokens a second | all streams | a lone stream (10 requests) |
+| one run each | hit rate, held out | median stream, tokens a second | all streams together | one stream alone (10 requests) |
 |---|---|---|---|---|
-| the heads before | 0.758 | 14.52 | 2,501 | 26.8 |
-| with hindsight, as shipped | 0.775 | 14.81 | 2,566 | 28.9 |
+| before | 0.758 | 14.52 | 2,501 | 26.8 |
+| with residual correction | 0.775 | 14.81 | 2,566 | 28.9 |
 
-That is 2%, where the hit rate alone promised 4%. The head costs more, a ring stores fewer errors, and the late head is a little worse; we have not told these apart.
-Of the 0.017, 0.012 came within minutes of adding hindsight, and the rest from half an hour more of training on 12 cores.
+That is 2%, where the hit rate alone promised 4%. The drafter costs more, a ring stores fewer errors, and the last
+stage's drafter became a little worse; we have not told these apart. Of the 0.017 gained, 0.012 came within minutes of
+adding the correction, and the rest from half an hour more of training on 12 cores.
 
 ## Wrong guesses, and what is left
 
 - We expected the gain to come from a better optimiser or larger tables. Neither moved the score.
-- We had concluded that feedback is worth little (0.007). That was true of the final state, but not of its difference from the guess.
-- There are no errors for the prompt. Guessing after its last 256 rows, only to learn from them, gave 0.773 against 0.770. It would add
-  about 5% to the first stage's work, and delay the first token, so the ring does not.
-- We have not measured what trained hindsight gives a real model. Added untrained to SmolLM2's heads, with random keys, it did harm (0.726
-  against 0.739). `relay distill` fits it to any model, and heads made without it still load.
+- We had concluded that feedback from the last stage is worth little (0.007). That was true of the final state, but not
+  of its difference from the prediction.
+- A prompt's rows have no errors, since nothing is drafted from them. Running the drafter on a prompt's last 256 rows,
+  only to learn from them, gave 0.773 against 0.770. It would add about 5% to the first stage's work and delay the first
+  token, so the ring does not do it.
+- We have not measured what a trained correction alone gives a real model. Added untrained to SmolLM2's drafter, with
+  random keys, it did harm (0.726 against 0.739).

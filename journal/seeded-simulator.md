@@ -1,36 +1,42 @@
 # The seeded simulator, and what it found
 
-*The choice.* Run the real state machines on a fake clock and network, from a seed.
+**The problem.** The faults that break a distributed protocol are coincidences, such as a late message that meets a
+rollback during a failover. A real cluster meets few of them in an hour, and cannot repeat one.
 
-## The problem
+**The choice.** Deterministic simulation, as in FoundationDB and TigerBeetle. Relay's protocol is written as state
+machines that do no I/O and take the time as an argument. `relay simulate` runs those production state machines, with
+real model layers, on a fake clock, network and etcd. One seed fixes the cluster, its requests and its faults, and takes
+about 1.5 s of one core on a busy machine. It found three bugs, one of which gave a wrong token. Real sockets and
+threads are beyond its reach, so [we also test from outside](checking-from-outside.md).
 
-The faults that break a protocol are coincidences, and real clusters meet few in an hour. The state machines take time
-as an argument, so `relay simulate` runs them, with real layers, on a fake clock, network and etcd. A seed takes about
-1.5 s of one core on a busy machine. Sockets, threads and the etcd client are beyond its reach: `relay chaos` covers those.
-
-At first its workers also had their own copy of what lies between those and a stage, which left out the check of a
-peer's plan and the pacing of the mirror. Both kinds of worker now run `worker/switchboard.py`; the 30 seeds that we compared
-ran exactly as before. The simulated gateway and links stay the simulator's own, since they hold little but I/O.
+At first the simulated workers had their own copy of the code between the sockets and a stage. That copy left out the
+check of a plan that comes from a peer, and the pacing of mirrored pages. We made both kinds of worker run the same code
+(`worker/dispatcher.py`), and the 30 seeds that we compared ran exactly as before.
 
 ## A clean run meant little at first
 
-The first 200 seeds passed. So did they with the epoch fence removed, or with the generation fence on verdicts.
+The first 200 seeds passed. To see whether that meant anything, we removed two safety checks in turn, and they *still*
+passed. One check drops messages from before a stage was replaced (an old *generation*). The other drops a sequence's
+rows from before its last rollback (an old *epoch*). Random faults almost never produced the case that either check
+exists for, so we made the faults more deliberate:
 
-- Repeating a frame on its own connection seldom crosses a generation. Old frames now **echo** for seconds, onto
-  whichever connection their sender has by then. That caught the missing generation fence in 5 seeds of 48.
-- Without the epoch fence, position checks still drop nearly every stale window, and the rest seldom reach a token. A
-  **watchdog** on each stage's output was not enough: 0 seeds of 48. It took an **ambush** as well, which replays
-  exactly the old window that would fit next: 3 of 48.
-- Heads with random weights would hardly ever be right, so most seeds use heads that have been told the answers.
-  Every tenth runs the toy with its real ones.
+- **Echoes.** A message that is repeated on its own connection seldom outlives its generation. Now old messages are
+  repeated for seconds, on whichever connection their sender has by then. That caught the missing check of generations
+  in 5 seeds of 48.
+- **Ambushes.** Without the check of epochs, nearly every stale message is still dropped for starting at the wrong
+  position, and the rest seldom change a token. Checking every stage's output, and not only the final tokens, caught it
+  in 0 seeds of 48. We also had to replay exactly the old message that would fit next. That caught it in 3 of 48.
+- **Drafters that are often right.** A drafter with random weights would hardly ever be accepted, so deep trees would go
+  untested. Most seeds use a drafter that has been told the answers. Every tenth runs the toy with its real one.
 
 ## What it found
 
-| bug | seen in | named test |
-|---|---|---|
-| **A wrong token.** After a late verdict, committed rows could share the tail's step with an earlier sample, and misalign the history that penalties read. | 1 seed of some 5,000 | `tests/ring/test_tail.py` |
-| New requests took a full ring's room ahead of a recovering stream, until it stalled out. | 1 of some 5,000 | `tests/simulator/test_stories.py` |
-| After a pause, a ring of one divided its queue by a trip of a microsecond, and held rows back for 20 hours. | 1 of some 4,000 | `tests/ring/test_pace.py` |
+| bug | seen in |
+|---|---|
+| **A wrong token.** After a late answer from the verifier, committed rows could share the last stage's step with an earlier sample of the same sequence. That misaligned the history that repetition penalties read. | 1 seed of some 5,000 |
+| New requests took a full ring's free room ahead of a stream that was recovering, until that stream timed out. | 1 of some 5,000 |
+| After a pause, a ring of one stage divided its queue by a trip time of a microsecond, and held rows back for 20 hours. | 1 of some 4,000 |
 
-All three lay far beyond the 200 seeds of the test suite. Run `relay simulate --seeds 0:10000` after changing the
-protocol or the scheduler. A seed's story changes with the code, which is why each bug leaves a test instead.
+All three lay far beyond the 200 seeds of the test suite. So run `relay simulate --seeds 0:10000` after changing the
+protocol or the scheduler. What a seed does changes with the code, which is why each bug has left a named test, and not
+a seed.

@@ -1,59 +1,84 @@
-# The window protocol
+# The window protocol: rolling back four KV caches without a repair trip
 
-*The choice.* Rows are numbered in the order sent and name their parents; the next window is the rollback, so a reject costs no repair trip.
+**The problem.** In speculative decoding on one machine, a draft is verified before the next one is made. Relay's
+verifier is three cities away from its drafter, so the first stage keeps sending draft tokens for a whole trip round the
+ring (about 200 ms) before it hears whether the earliest was right. Four KV caches must follow it through every reject.
+They must spend no trip on repair, and must never give a wrong token when a message is lost, late or repeated.
 
-**The problem.** The head sends rows for about a trip before it hears whether they were right. Four caches
-must follow it through every reject, with no trip spent on repair, and never give a wrong token when a
-window is lost, late or repeated.
+**The choice.** The first stage numbers each sequence's rows in the order in which it sends them, and that number is the
+row's KV cache *slot* on every stage. Each row also names its parent's slot, so the rows in flight may form a tree. One
+sequence's rows in one step are a *window*. A reject starts a new numbering, an *epoch*, and the first window of the new
+epoch says which slots to keep. So the rollback travels with the corrected token, and costs no trip of its own. [The
+architecture](../docs/architecture.md#windows-in-flight-a-reject-and-its-rollback) has a timeline of this.
 
-## What a window names
+## How a window addresses the KV cache
 
-| option | verdict |
+| option | outcome |
 |---|---|
-| Positions: a window is a run, and a rollback is a length. The starting design. | A second choice, or the head changing its mind, then needs a new epoch, which throws away the first choice. |
-| The head assigns every stage's physical slots, as vLLM's scheduler does. | Least work for the stages, but they could neither fence nor evict on their own. Not built. |
-| Rows with ids and parents, in a dictionary on each stage. | A repeat or a gap is then a set to compare, not a number. Not built. |
-| **Cells: rows are numbered in the order sent, and each says how far back its parent is.** | Chosen. A chain is the case where every cell is its position. A gap is still `start != length`. |
+| By position. A window is a run of positions, and a rollback is a length. This was the starting design. | A position can then hold only one draft. Sending a second choice, or a better draft, needs a new epoch, which throws the first choice away. |
+| By physical slot, with the first stage assigning every stage's memory, as vLLM's scheduler does for its workers. | The least work for later stages, but they could neither drop stale windows nor evict pages by themselves. Not built. |
+| By row id, with a dictionary of ids and parents on each stage. | To notice a repeated or missing window, a stage must compare sets and not two numbers. Not built. |
+| **By slot in the order sent, each row saying how many slots back its parent is.** | Chosen. A chain is the special case in which each slot equals its position. A window follows a gap exactly when it does not start at the cache's length. |
 
-The rollback is an epoch's first window. It says how many cells to keep, and which accepted cells to move
-up into the last of them. We built this before we knew that [branching](draft-trees.md) would pay, because the
-early head needed a way to overrule an n-gram without a new epoch. Branching then turned out to be the
-largest single gain we have.
+Here the committed text ends in `A`, and the model's true continuation is `b k X`:
 
-**The trap in it.** A cell number means something only within its epoch. A stage that missed an epoch would
-move the wrong rows and carry on, with no error. So cells move only when the new epoch is the very next one;
-otherwise the stage accepts only a cut to rows that it knows to be committed, and reports a gap. For the
-same reason a step never merges a rollback with earlier rows of its attempt.
+```
+epoch 0    slot     10    11    12    13    14
+           token    A     b     c     k     d        A - b - c
+           parent         10    11    11    13                \ k - d
 
-## Noticing a loss
+The verifier accepts b and k, and then samples X, which no draft has. That is a reject.
 
-A lost last window leaves no gap. The starting design waits for a verdict that is "long overdue", but no
-timeout suits both `lan` and a saturated ring. Links keep order, so we use that instead: batches are numbered,
-an idle head sends an empty one ten times a second, and the tail answers each. If a later batch is back and
-an attempt has had no verdict, its window was lost. Reordering, which only the simulator causes, costs a needless epoch and nothing else.
+epoch 1    slot     10    11    12    13
+           token    A     b     k     X              "keep 13 slots; the last comes from slot 13"
+```
 
-A gap report carries how many committed rows the stage does hold. That one number serves three cases: a
-lost frame, a prefix that one stage has evicted, and a replacement that holds nothing.
+We built this before we knew that [draft trees](draft-trees.md) would pay. The reason at the time was smaller: the
+drafter needed a way to overrule an n-gram draft that had already left, without a new epoch. Trees then turned out to be
+our largest single gain.
 
-Endings can be lost too, and would leak pages for ever. Twice a second the head sends the list of live
-attempts. That also lets a stage forget which have ended, so the fence against resurrection is bounded.
+**The trap in it.** A slot number means something only within its epoch. A stage that had missed a whole epoch would
+move the wrong rows and carry on with no error. So a stage moves slots only if the new epoch is the very next one.
+Otherwise it accepts only a cut back to rows that it knows to be committed, and failing that it reports a gap. For the
+same reason, a step never merges a rollback with earlier rows of the same sequence.
 
-## Convoys: our wrong guess
+## Noticing a lost window
 
-We bounded each step at 12 ms of rows, as the prototype advised, and thought that convoys were dealt with.
-Plain decoding then ran at **4.27** tokens a second (three runs, 4.26 to 4.30, 32 quiet cores, `steady`) against a limit of 5.56.
-The mean trip looked healthy, because most batches were nearly empty; most *streams* were in the few large ones.
-Stages only ever merge batches, so without something that splits them they coalesce, and 300 rows is under the bound.
+If a sequence's latest window is lost, no later one arrives to reveal the gap. The starting design waited until the
+verifier's answer, the *verdict*, was "long overdue". But no one timeout suits both 1 ms links and a saturated ring.
 
-The head now lets a step carry only a little more than its even share of the streams' newest tokens.
-In virtual time (`experiments/traced`), speculation off:
+Links keep their order, so we use order instead of time. Batches are numbered, the last stage answers every batch, and
+an idle first stage sends an empty one ten times a second. If a later batch has come back and a sequence still has no
+verdict, its window was lost. Reordering, which only the simulator causes, costs a needless epoch and nothing else.
 
-| tokens a step | median tokens a second |
+A stage that finds a gap reports how many committed rows it does hold, and the first stage goes back to there. That one
+number serves three cases: a lost message, a prefix that one stage has evicted, and a replacement stage that holds
+nothing.
+
+The message that a sequence has ended can be lost too, which would leak its pages for ever. So twice a second the first
+stage sends the list of live sequences. The list also bounds what a stage must remember in order to stop a late window
+from reopening a finished sequence.
+
+## A wrong guess: bounding the step does not prevent convoys
+
+A *convoy* forms when most streams end up in one large batch, which then occupies one stage while the other three are
+idle. We limited each step to 12 ms of rows, as a prototype had suggested, and thought that this dealt with it. Yet
+without speculation, 300 streams ran at **4.27** tokens a second each, where the links and the stages' fixed cost allow
+5.56 (three runs, 4.26 to 4.30, on 32 quiet cores).
+
+The mean trip time looked healthy, because most *batches* were nearly empty. Most *streams* were in the few large ones.
+Stages merge batches that are waiting and never split them, so batches coalesce, and all 300 streams' rows fit under the
+12 ms limit.
+
+The first stage now lets one step carry only a little more than its even share of the streams. In [virtual
+time](README.md#the-setup-behind-the-figures), with speculation off, almost any such limit recovers the loss:
+
+| streams' newest tokens allowed in a step | median tokens a second |
 |---|---|
-| no limit but the step's | 4.49 |
-| 1.1 times the even share, no slack | 5.25 |
-| 1.05 to 1.6 times, plus one | 5.31 to 5.32 |
+| no limit but the 12 ms | 4.49 |
+| 1.1 times the even share | 5.25 |
+| 1.05 to 1.6 times the even share, plus one | 5.31 to 5.32 |
 | 2.5 times, plus one | 5.28 |
 
-We use 1.4. It made no difference with speculation on (2.35 times off either way), so without this fix
-our speed-up would have looked like 2.78, by slowing the baseline.
+We use 1.4. With speculation on it made no difference (2.35 times the mended baseline either way). Without this fix,
+then, our speed-up would have read 2.78, only because the baseline was slow.

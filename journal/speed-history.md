@@ -1,0 +1,120 @@
+# How the speed-up grew, and never fell below speculation off
+
+*This is the record of earlier versions' benchmarks. [Benchmarks](../docs/benchmarks.md) has the current figures.*
+
+**The problem.** A speed-up is easy to flatter. The baseline can be slow, the text can be repetitive, and a design tuned
+for one network can lose on another. We promise that speculation is never below 0.95 of the speed without it.
+
+**The choice.** The headline is one hard case: the median of 300 streams of fresh code, against the same scheduler with
+speculation off. Each version ran alternately with the one before, with every output checked, and the floor was tested
+on a grid of networks and loads. The headline went from 1.5 to 2.7 times in the second version, and the floor held in
+all 42 cases.
+
+All runs here are real processes on 32 cores, with [the toy, and the named workloads and
+profiles](README.md#the-setup-behind-the-figures). Speeds are tokens a second.
+
+| version | what it changed | `steady`, over off |
+|---|---|---|
+| `9dc64cc` | A draft depth for each request, with drafts from n-grams and a drafter on the last stage | 1.50 |
+| `9fe4d89` | [A drafter on the first stage](first-drafters.md), [one draft budget](draft-budget.md), [draft trees](draft-trees.md), and [compiled scheduling](first-stage-cpu.md) | 2.72 |
+| `23befc1` | [A cheaper drafter](cheaper-drafter.md), and [datagram links](lossy-links.md) | 2.73 |
+
+## The first version, `9dc64cc`
+
+Three runs of each, with the three workloads side by side on the machine.
+
+| workload | off | on | on over off | target | first token p99, off and on, s |
+|---|---|---|---|---|---|
+| `steady` | 4.96, 5.01, 5.01 | 7.50, 7.55, 7.51 | 1.50 | 1.4, and 4.8 tokens a second off | 0.56, 0.57 |
+| `repetitive` | 4.97, 5.02, 5.02 | 63.7, 62.1, 63.7 | 12.7 | 8 | 0.48, 0.48 |
+| `storm` | 4.98, 5.01, 5.05 | 13.6, 13.4, 13.6 | 2.71 | 2.2 | 0.41, 0.40 |
+
+The spread between workloads is why `steady` is the headline: text that loops makes even this design look excellent. No
+worker passed 870 MB, and `relay up` was healthy in 5.9 to 7.0 s once its kernels were compiled.
+
+## The second version, `9fe4d89`
+
+These are `797efdd`, which runs as `9fe4d89` does, against `9dc64cc`. They ran alternately, three times each, on
+`harbourline`, on a machine that ran nothing else.
+
+| workload | version | median | slowest 1% | total | first token p99, s | median over off | target |
+|---|---|---|---|---|---|---|---|
+| `steady` | first, off | 5.05, 5.10, 5.11 | 4.96 | 1,126 | 0.54 | | |
+| | second, off | 5.09, 5.06, 5.11 | 4.94 | 1,122 | 0.55 | | no slower than the first |
+| | first | 7.61, 7.68, 7.73 | 6.10 | 1,465 | 0.56 | 1.51 | |
+| | **second** | 13.73, 13.88, 13.83 | 10.47 | 2,555 | 0.58 | **2.72** (2.70 to 2.73) | 2.2; the goal of 3 was **missed** |
+| `repetitive` | first | 65.5, 66.4, 65.8 | 22.5 | 3,483 | 0.43 | 13.0 | |
+| | **second** | 98.7, 100.5, 100.5 | 27.2 | 4,675 | 0.51 | **19.8** (19.4 to 19.8) | 18 |
+| `storm` | **second** | 29.9, 29.9, 29.5 | 12.5 | 2,826 | 0.44 | **5.85** (5.78 to 5.87) | 2.8 |
+| `starve` | **second**, easy requests | 218, 203, 219 | | | | **42.5** (39.7 to 42.8) | 20 |
+| | **second**, hot requests | 13.0, 13.1, 13.1 | 11.1 | 2,604 | 0.50 | **2.55** | 1.7 |
+
+Single figures are the median of the three runs, and `starve`'s last three are of both its kinds of request. `steady`
+with speculation on had the machine to itself, and everything else shared it with one other cluster. The other
+workloads' baseline is the single run of the next section. A tenth of `steady`'s outputs end in a loop, as do most of
+`repetitive`'s and of the easy requests. The largest worker held 1,048 MB, and `relay up` was healthy in 4 to 6 s.
+
+What stopped it short of 3 was the drafter, which was right 0.79 of the time on `steady` (0.755 for the median request).
+With Python's time left out, a similar workload gave 2.79 times, and 3.0 needed about 0.04 more, or [a drafter of half
+the cost](draft-budget.md#what-bounds-it). Real processes fell 4 to 7% short of virtual time, with speculation on or
+off.
+
+## Never slower than off
+
+The promise is that the median, the slowest 1% and total throughput are each at least 0.95 of off's, and that the first
+token's p99 is within 1.25 times off's, or 250 ms of it. **The second version kept it in all 42 cases.**
+
+![Speed over speculation off, for four workloads in ten cases](plots/never-slower.png)
+
+The gain shrinks as the ring has less delay to hide (`lan`) or less compute to spare (`saturated`, where it stops
+drafting), and grows as streams become fewer. A lone stream of `steady` ran at 30.72, which is 5.69 times off against a
+target of 2.6. [`never-slower.csv`](plots/never-slower.csv) has all the numbers, with total throughput and first-token
+times. Some of those times are long with speculation on or off, up to 79 s, on rings that cannot prefill prompts as fast
+as they arrive. The other two cases landed new requests on live streams:
+
+| on `harbourline` | off's median | median, slowest 1% and total, over off's | first token's p99, off and on |
+|---|---|---|---|
+| `burst`: bursts of short requests | 5.08 | 3.14, 2.07, 2.46 | 0.38, 0.47 s |
+| `long`: prompts of 6,000 tokens | 4.89 | 2.23, 1.78, 1.90 | 0.68, 0.71 s |
+
+Each case is one run with speculation off and one with it on, with four clusters sharing the machine, which costs
+speculation more than it costs off. The lone and 30-stream cases shared theirs with other work too, and `steady` on
+`harbourline` is from the table above. The host was short of CPU time during `saturated`.
+
+    relay bench --workload steady.jsonl.gz --profile lan --parallel 4      # and so on; --streams 600
+    relay bench --workload steady.jsonl.gz --streams 20 --concurrency 1    # a lone stream
+
+The same 40 cases held in virtual time, on generated workloads. Beyond them, the closest that we found was 600 streams
+of `steady` on `lan`, whose slowest 1% was 0.97 in virtual time. Near a thin link's capacity the first token's p99
+swings by 20% between runs, so a single pair could miss that bound by chance.
+
+## The second version's other figures
+
+These are single runs at `797efdd` or `9ecfcea`, on a machine with some other work. Its load average is in brackets.
+
+| case | result | target |
+|---|---|---|
+| `steady` held at 300 streams (`--streams 900 --concurrency 300`) | 13.38 against 5.23 off, or 2.56 times; the slowest 1% 1.89 times and the total 2.76 (12 to 35). The first 300 arrive at once, so the first token's p99 is 7.8 s, on or off. With its prefix cache full **the first stage held 1,692 MB**, and the others 1,110. | |
+| `steady` on real packets | 13.25 against 14.15 on our emulator, and a first-token p99 of 0.60 s against 0.55 (4 to 6). So the emulator flattered by 7%. | |
+| `steady` with `--standby` | 14.07, against 14.15 without (3). | within 5% |
+| `steady` with `--rings 2 --gateways 2 --streams 600` | 14.23, against one ring's 14.15 (5). | 0.9 of one ring |
+| Many workers on one machine (`relay up --rings N`) | 16 rings (64 workers) were serving 13 s after launch, and etcd took 249 requests a second idle and 178 under load. 33 rings at first failed to start (up to 68), because joining workers [swamped etcd](why-etcd.md#many-nodes-at-once). Once that was mended, 136 workers were serving 24 s after they were started (one try, 26 to 53). | as many as fit |
+
+## The third version, `23befc1`
+
+It ran alternately with `9fe4d89` on 32 quiet cores. There were only two runs of each with speculation on, and one with
+it off, which ran beside the first.
+
+| `steady` | off | on, beside off | on, alone | alone, over off | slowest 1% | total | first token p99, off and on, s |
+|---|---|---|---|---|---|---|---|
+| `9fe4d89` | 5.07 | 13.07 | 13.76 | 2.71 | 10.52 | 2,559 | 0.55, 0.58 |
+| `23befc1` | 5.01 | 13.07 | 13.67 | **2.73** | 10.56 | 2,504 | 0.58, 0.63 |
+
+So it was hardly faster, and off was 1% slower in that one pair. The new drafter costs half as much but is right less
+often, which left a gain of 4% in virtual time. Real processes lost that again, probably because links now encrypt each
+packet in Python. [Step timing](step-timing.md) has what else was tried.
+
+On another machine of 32 cores, `76b8b3c` and `9fe4d89` ran side by side three times, beside three light clusters (a
+load of about 20). They gave 14.44, 14.30 and 14.29 against 14.06, 14.03 and 14.04. In virtual time, on generated
+workloads and with a drafter slightly less trained than the one shipped, this version gave 2.88 times off at 300
+streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. Virtual time flattered the first of those by 5%.
