@@ -1,10 +1,11 @@
-"""All that the ring knows of a model. Another backend takes this one's place by implementing `Layers`.
+"""The interface between the ring and the model's arithmetic. Another backend would implement `Layers`.
 
-A *sequence*'s KV cache is an array of *slots*, each holding one row. Drafts
-form a tree, so a row names its parent, and attends to its ancestors and itself only. A row is
-*straight* when its slot equals its position; then so are all its ancestors.
+A sequence's KV cache is an array of *slots*, each holding one *row*: one token's keys and values. Drafts form
+a tree, so each row names its parent, and attends only to its ancestors and itself (tree attention). A row is
+*in place* when its slot equals its position in the text; then so are all its ancestors.
 
-What must always hold: a row's bits are a function of the tokens on its path and of nothing else.
+What must always hold: a row's bits depend on the tokens on its path and on nothing else. Neither the batch,
+the thread count nor the machine may change them.
 """
 
 from collections.abc import Sequence
@@ -41,8 +42,8 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     repetition_penalty: float = 1.0
     logit_bias: tuple[tuple[int, float], ...] = ()
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
-    reports_states: bool = False  # Each of those reports has the final state too.
-    prompt_logprobs: int | None = None  # Likewise beside each token of the prompt but its first.
+    reports_states: bool = False  # Each of those reports also has the final hidden state.
+    prompt_logprobs: int | None = None  # As `logprobs`, for each token of the prompt but its first.
     grammar: str | None = None  # That the output must follow: see `relay.backend.grammar`.
     # For `min_tokens`: these are not drawn before that position, unless the grammar allows nothing else.
     stop_tokens: tuple[int, ...] = ()
@@ -62,7 +63,7 @@ class Logprobs(Struct, frozen=True, array_like=True):
 
     drawn: float
     likeliest: tuple[tuple[int, float], ...]
-    state: bytes = b""  # That the token was drawn from, as in `relay.backend.feedback`.
+    state: bytes = b""  # The final hidden state, encoded as in `relay.backend.feedback`.
 
 
 class Draw(NamedTuple):
@@ -80,11 +81,11 @@ class Rows(NamedTuple):
 
     sequences: Ints
     slots: Ints
-    parent_offsets: Ints  # A row's parent is in slot `slot - back`. In a plain run every back is 1.
+    parent_offsets: Ints  # A row's parent is in `slot - offset`. In a plain chain every offset is 1.
 
 
 class Layers(Protocol):
-    """A range of a model's layers with their paged cache."""
+    """A range of a model's layers, with their paged KV cache and prefix cache."""
 
     @property
     def count(self) -> int:
@@ -92,7 +93,7 @@ class Layers(Protocol):
 
     @property
     def width(self) -> int:
-        """Floats in one row's state."""
+        """The hidden size: how many floats one row's state has."""
 
     @property
     def row_bytes(self) -> int:
@@ -107,7 +108,7 @@ class Layers(Protocol):
 
     @property
     def context(self) -> int:
-        """Positions are below this."""
+        """The longest sequence that the model supports."""
 
     @property
     def capacity_pages(self) -> int:
@@ -118,18 +119,18 @@ class Layers(Protocol):
         """Pages that an open sequence holds. Those kept only for the prefix cache do not count."""
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
-        """Start a sequence on the cached pages that the leading `keys` name.
+        """Start a sequence, reusing the cached pages that the leading `keys` name.
 
-        Returns the sequence and how many slots it thereby holds. Those are never written again.
+        Returns a handle for the sequence, and how many slots it found in the prefix cache.
         """
 
     def close(self, sequence: int) -> None: ...
 
     def embed(self, tokens: Ints) -> Floats:
-        """The first range's input."""
+        """The tokens' embeddings. Only the first range of layers has them."""
 
     def encode_rows(self, states: Floats) -> bytes:
-        """For the wire. Nothing of what `run` or `recall` returned is lost."""
+        """Encode hidden states for the wire, without loss."""
 
     def decode_rows(self, encoded: bytes) -> Floats:
         """From a whole number of `row_bytes`."""
@@ -141,13 +142,19 @@ class Layers(Protocol):
         """
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
-        """What `run` returned for these straight slots, without running them again."""
+        """What `run` returned for these slots, which are in place, without running them again."""
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
-        """Keep `length` straight slots. The last of them come from the slots `moved`, which ascend."""
+        """Roll back to `length` slots, all in place.
+
+        The last of them are moved from the ascending slots `moved`.
+        """
 
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
-        """Offer full pages of straight, committed rows to the prefix cache. They are never written again."""
+        """Add full pages of committed rows to the prefix cache.
+
+        They must be in place, and are never rewritten.
+        """
 
     def forget(self, keys: Sequence[bytes]) -> None:
         """Take these pages out of the prefix cache. Sequences that hold them keep them."""
@@ -159,4 +166,7 @@ class Layers(Protocol):
         """Cache pages that the same layers exported elsewhere. Raises ValueError if the size is wrong."""
 
     def sample(self, states: Floats, draws: Sequence[Draw]) -> tuple[list[int], list[Logprobs | None]]:
-        """Draw a token from each of the last range's outputs. Raises NonFiniteError."""
+        """Apply the LM head to the last range's outputs, and draw a token from each.
+
+        Raises NonFiniteError.
+        """

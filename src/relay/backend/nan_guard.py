@@ -20,7 +20,10 @@ def non_finite_rows(states: Floats) -> NDArray[np.bool_]:
 
 
 class NanGuard:
-    """One worker's record. It outlives generations; the worker's watchdog reads it from another thread."""
+    """One for each worker.
+
+    It outlives generations, and the worker's watchdog reads it from another thread.
+    """
 
     def __init__(self) -> None:
         self.events = 0  # Steps that gave a non-finite value from finite inputs.
@@ -28,7 +31,7 @@ class NanGuard:
         self.is_broken = False
 
     def run(self, layers: Layers, rows: Rows, inputs: Floats) -> Floats:
-        """As `layers.run`. A row that is still not finite is so through no passing fault of this machine."""
+        """Call `layers.run`, and call it again if this machine's own arithmetic gave a non-finite value."""
         outputs = layers.run(rows, inputs)
         if np.isfinite(outputs).all() or not _is_our_doing(rows, inputs, outputs):
             return outputs
@@ -57,7 +60,7 @@ class NanGuard:
 
 
 def _is_our_doing(rows: Rows, inputs: Floats, outputs: Floats) -> bool:
-    """Whether a sequence that arrived sound has left unsound."""
+    """Whether some sequence's inputs were finite and its outputs are not."""
     arrived, left = (set(rows.sequences[non_finite_rows(each)].tolist()) for each in (inputs, outputs))
     return not left <= arrived
 

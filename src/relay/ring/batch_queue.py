@@ -1,4 +1,8 @@
-"""The queue in front of every stage but the first. Fences rise, and sequences end, as a batch arrives."""
+"""The queue in front of every stage but the first. It merges the batches that are waiting into one step.
+
+Rollbacks raise their fences, and ended sequences are freed, as soon as a batch arrives. So rows that are
+already queued, and have become useless, are never run.
+"""
 
 from collections import deque
 from dataclasses import dataclass, field
@@ -12,9 +16,8 @@ from relay.ring.sizes import MAX_STEP_BYTES, message_bytes
 from relay.ring.stage_cache import StageCache
 from relay.speculation.windows import Window
 
-MAX_QUEUED_BYTES = (
-    256 * 2**20
-)  # Past either of these a batch is dropped, which the first stage sees as a gap.
+# Past either of these a batch is dropped, which the first stage sees as a gap.
+MAX_QUEUED_BYTES = 256 * 2**20
 MAX_QUEUED_BATCHES = 4096
 
 
@@ -24,9 +27,8 @@ class MergedBatches:
 
     arrived_s: float
     batches: list[Batch] = field(default_factory=list)
-    admitted: list[tuple[SequenceState, Window, int]] = field(
-        default_factory=list
-    )  # With its first row in `states`.
+    # The windows to run, each with the index of its first row in `states`.
+    admitted: list[tuple[SequenceState, Window, int]] = field(default_factory=list)
     gaps: list[Gap] = field(default_factory=list)
     rows: int = 0
     size: int = 0  # In bytes.
@@ -42,7 +44,7 @@ class MergedBatches:
 class BatchQueue:
     def __init__(self, generation: int, cache: StageCache, load_meter: LoadMeter) -> None:
         self._generation, self._cache, self._load_meter = generation, cache, load_meter
-        self._queue: deque[tuple[Batch, int, float, int]] = deque()
+        self._queue: deque[tuple[Batch, int, float, int]] = deque()  # With its rows, arrival and bytes.
         self._queued_bytes = 0
 
     def put(self, batch: Batch | Verdicts, now_s: float) -> None:

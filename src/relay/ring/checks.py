@@ -1,4 +1,4 @@
-"""What a node verifies of a message before acting on it, beyond what decoding has."""
+"""Checks a peer's message against the model before it is acted on. A failure raises ProtocolError."""
 
 import math
 
@@ -7,7 +7,7 @@ from relay.fields import Tokens
 from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Verdicts
 from relay.speculation.windows import Window
 
-SPARE_SLOTS = 128  # Beyond its positions, for the branches of a sequence's drafts.
+SPARE_SLOTS = 128  # Slots that a sequence may use beyond its length, for its draft tree's branches.
 MAX_LOGPROBS = 20
 
 

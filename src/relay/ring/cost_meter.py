@@ -1,4 +1,4 @@
-"""Learns what a step or a link costs from how long batches really take. Nobody tells it the profile."""
+"""Small online estimators, which learn what a step or a link costs from how long batches really take."""
 
 import math
 
@@ -46,7 +46,7 @@ class CostMeter:
 
 
 class ContextMeter:
-    """What steps take beyond their usual cost, for each far slot that their rows attend to."""
+    """The extra time that a row takes for each slot of a long context: see `row_weight`."""
 
     def __init__(self) -> None:
         self._slots = self._seconds = 0.0
@@ -61,7 +61,7 @@ class ContextMeter:
 
 
 class RecentRows:
-    """The time that a row has lately taken, with its share of the fixed cost: a ceiling on any fit."""
+    """The mean time that a row has lately taken, fixed costs included. No fitted slope should exceed it."""
 
     def __init__(self) -> None:
         self._rows = self._seconds = 0.0

@@ -1,6 +1,7 @@
-"""The first stage: takes requests and verdicts, and sends batches, commits and the ring's status.
+"""The first stage: takes requests and verdicts, and sends batches, committed tokens and the ring's status.
 
-Each step is decided by the `Scheduler`, run by the `ModelRunner`, and recorded by the `Scheduler` again.
+Each step is decided by the `Scheduler`, run by the `ModelRunner`, and recorded by the `Scheduler` again. The
+layers run in `step` and the drafter in `follow_up`, so that a batch need not wait for the drafter.
 """
 
 import math
@@ -60,14 +61,14 @@ class FirstStage:
         return min(self._tick_s, self._retry_s)
 
     def use_drafter(self, drafter: Drafter | None) -> None:
-        """From the next step on. Drafts in flight stay, whoever made them."""
+        """Switch drafters from the next step on. Drafts in flight stay valid."""
         self._scheduler.policy = self._speculation.policy(drafter, self._cache.layers.count)
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
         self._drafter_description = self._speculation.describe(drafter)
 
     @property
     def serials(self) -> tuple[int, int]:
-        """Of the latest batch to have left, and the latest to have come back."""
+        """The serial numbers of the latest batch to have left, and of the latest to have come back."""
         return self._scheduler.budget.serial, self._scheduler.budget.answered
 
     def submit(self, gateway: GatewayId, submit: Submit, now_s: float) -> list[Effect]:

@@ -1,29 +1,33 @@
-"""The shape that all stages share, and the effects they ask their shell for."""
+"""What every kind of stage offers its worker, and the effects that a stage asks the worker to perform."""
 
 from typing import NamedTuple, Protocol
 
 from relay.ring.messages import Admission, Batch, Commits, Pages, Queued, RingStatus, Verdicts
 
-GatewayId = int  # One connection from a gateway. The shell numbers them, and never reuses a number.
+GatewayId = int  #  One connection from a gateway. The shell numbers them, and never reuses a number.
 
 
 class Forward(NamedTuple):
-    """To the next stage. After the last comes the first."""
+    """Send to the next stage. The last stage's next is the first."""
 
     message: Batch | Verdicts
 
 
 class ToTwin(NamedTuple):
+    """Send to the same stage of the twin ring."""
+
     message: Pages
 
 
 class Reply(NamedTuple):
+    """Send to one gateway."""
+
     gateway: GatewayId
     message: Admission | Commits | Queued
 
 
 class Announce(NamedTuple):
-    """To every gateway."""
+    """Send to every gateway."""
 
     message: RingStatus
 
@@ -34,30 +38,33 @@ Effect = Forward | ToTwin | Reply | Announce
 class Step(NamedTuple):
     """How many rows a step, or its follow-up, has run."""
 
-    rows: int = 0  # Through the stage's layers.
-    noted: int = 0  # Into the drafter's memory.
-    drafted: int = 0  # Through the drafter.
+    rows: int = 0  #  Through the stage's layers.
+    noted: int = 0  #  Into the drafter's memory.
+    drafted: int = 0  #  Through the drafter.
 
 
 class Stage(Protocol):
-    """One stage in one generation. Its shell calls `step`, and `finish` once the step's time is up.
+    """One stage of one generation of a ring.
 
-    Messages may arrive between the two, but only after `follow_up`, which may come before or after `finish`.
+    A step has three parts. `step` runs the layers. `finish` sends the result on, once the step's time is up.
+    `follow_up` runs the drafter, before or after `finish`. No message is delivered between `step` and
+    `follow_up`.
     """
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
-        """Take what the stage before sent. Raises ProtocolError, having changed nothing."""
+        """Take a message from the previous stage. If it raises ProtocolError, nothing has changed."""
 
     def step(self, now_s: float) -> Step | None:
-        """Run what is waiting. None if nothing is."""
+        """Run the layers over the rows that are waiting. None if there are none."""
 
     def follow_up(self) -> Step:
-        """Do the part of the last step that its windows need not wait for, unless that is done."""
+        """Do the work that the last step's windows need not wait for. A second call does nothing."""
 
-    def finish(self, now_s: float) -> list[Effect]: ...
+    def finish(self, now_s: float) -> list[Effect]:
+        """Send the last step's result on."""
 
     def tick(self, now_s: float) -> list[Effect]:
-        """Called at `wake_s` or soon after."""
+        """Do periodic work. Called at `wake_s` or soon after."""
 
     @property
     def wake_s(self) -> float: ...

@@ -15,17 +15,18 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import MAX_SEQUENCES, pages_for
 
-# Slots granted beyond the text, for drafts: the first while the cache is nearly empty, then the second.
+# Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96
 _AMPLE_BELOW = 0.25  # Of the capacity.
-# A tenant gives way only to one that would still hold clearly less, or two would take turns at recomputing.
+# A tenant is preempted only for one that would still hold clearly less. Otherwise the two would keep
+# preempting each other.
 _CLEARLY_MORE = 1.25
 
 
 class KvBudget:
     def __init__(self, capacity_pages: int) -> None:
         self.capacity_pages, self.granted_pages = capacity_pages, 0
-        # No grant is smaller, so that the limit on sequences is shared out by the same rule as the pages.
+        # A minimum grant makes the limit on sequences follow from the limit on pages.
         self._least_pages = -(-capacity_pages // MAX_SEQUENCES)
         self._grants: dict[str, dict[Sequence, int]] = {}  # By tenant, the oldest first.
         self._held: Counter[str] = Counter()
@@ -37,7 +38,7 @@ class KvBudget:
         return min(self._pages_of(sequence) * PAGE_SLOTS, sequence.limit_slots)
 
     def make_room(self, sequence: Sequence) -> list[Sequence] | None:
-        """Whom to preempt so that this one can start: often nobody. None if it has no right to the room."""
+        """The sequences to preempt so that this one can start, often none. None if it must be refused."""
         pages = self._pages_ahead(sequence, LEAN_SLOTS)
         lacking = self.granted_pages + pages - self.capacity_pages
         if lacking <= 0:
@@ -84,7 +85,10 @@ class KvBudget:
             del self._grants[tenant], self._held[tenant]
 
     def _is_outweighed(self, tenant: str) -> bool:
-        """Or a tenant that fills the cache would leave all others without drafts."""
+        """Whether another tenant holds clearly more.
+
+        If so it is preempted, so that this one can still draft.
+        """
         return max(self._held.values(), default=0) > _CLEARLY_MORE * (
             self._held[tenant] + pages_for(LEAN_SLOTS)
         )
@@ -99,10 +103,11 @@ class KvBudget:
 
 
 class Preempted:
-    """Sequences that wait for pages. They hold none, and no stage knows of them."""
+    """Preempted sequences, waiting for pages. They hold none, and no stage knows of them."""
 
     def __init__(self) -> None:
-        self._waiting: dict[str, dict[Sequence, None]] = {}  # By tenant. The last to come is the oldest.
+        # By tenant. The newest request is preempted first, so the last entry is the oldest request.
+        self._waiting: dict[str, dict[Sequence, None]] = {}
 
     def __len__(self) -> int:
         return sum(map(len, self._waiting.values()))
@@ -126,5 +131,5 @@ class Preempted:
             del self._waiting[sequence.job.tenant]
 
     def next_of_each(self, held_by: Callable[[str], int]) -> list[Sequence]:
-        """Each tenant's oldest. The tenant that holds the least goes first."""
+        """Each tenant's oldest request, starting with the tenant that holds the fewest pages."""
         return [next(reversed(self._waiting[tenant])) for tenant in sorted(self._waiting, key=held_by)]

@@ -23,7 +23,7 @@ _PLATEAU_LASTS_S = 2.0
 
 @dataclass(slots=True)
 class _Jump:
-    """It may yet prove to have been a pause or a repair, after which the transit falls again."""
+    """A sudden rise in transit time. If it was only a pause or a repair, the transit soon falls again."""
 
     began_s: float
     queue_before_s: float
@@ -32,9 +32,9 @@ class _Jump:
 
 @dataclass(slots=True)
 class _Backlog:
-    """Batches that each had to wait for the one before, and so came at the link's own budget.
+    """A run of batches that each waited for the one before, and so arrived at the link's own rate.
 
-    When all are of one size, the fit has no slope to find, and only this tells what a row costs.
+    When all batches are of one size, the fit has no slope to find, and only this tells what a row costs.
     """
 
     first_queue_s: float
@@ -60,10 +60,10 @@ class LinkMeter:
 
     @property
     def row_s(self) -> float:
-        """Never far above what rows have lately taken.
+        """The time that the link takes for each row, capped by what rows have lately taken.
 
-        A link holds up its first large batches while its window opens. The first stage then sends only
-        small ones, so the fit alone would never learn that large ones have become quick.
+        A link holds up its first large batches while its congestion window opens. The first stage then sends
+        only small ones, so the fit alone would never learn that large ones have become quick.
         """
         row_s = max(self._service.cost.row_s, self._backlog.row_s(self.queue_s) if self._backlog else 0)
         return min(row_s, _MAX_OVER_RECENT * self._recent.row_s)
@@ -94,7 +94,10 @@ class LinkMeter:
             self._backlog.batches += rows > 0
 
     def _follow_plateau(self, transit_s: float, wire_s: float, now_s: float) -> None:
-        """A longer route that came by no single jump. The first stage would have drained a queue by now."""
+        """Take a delay that stays level for a longer route.
+
+        The first stage would have drained a queue by now.
+        """
         began_s, low_s, high_s = self._plateau or (now_s, transit_s, transit_s)
         low_s, high_s = min(low_s, transit_s), max(high_s, transit_s)
         height_s = low_s - self._least_s

@@ -9,7 +9,7 @@ from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 
 _BUSY_SPAN_S = 1.0
-_FAR_SLOTS_A_ROW = 512  # A step with more than this teaches the cost of context, and not that of rows.
+_FAR_SLOTS_A_ROW = 512  # A step with more far slots a row than this measures the cost of context.
 
 
 class LoadMeter:
@@ -23,10 +23,10 @@ class LoadMeter:
 
     @property
     def cost(self) -> Cost:
-        """The fit is of the rows that were run, but the first stage paces all rows by it.
+        """The fitted cost of a step, with the cost of a row capped by what rows have lately taken.
 
-        After a failover most are only recalled. The few that run are streams' newest tokens, a window
-        each, and on a slow processor the dearest rows that there are.
+        The fit covers only rows that were computed. After a failover most rows are recalled from the prefix
+        cache, and the few that are computed are the dearest kind. Uncapped, they would throttle recovery.
         """
         fit = self._steps.cost
         return Cost(fit.step_s, min(fit.row_s, self._recent.row_s), self._context.far_slot_s)
@@ -39,7 +39,7 @@ class LoadMeter:
             self._busy.add(now_s - began_s, now_s)
 
     def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
-        """A step of the last stage. Its `rows` are those that arrived to be sampled at, skipped or not."""
+        """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not."""
         if rows > prompt_rows:
             self._drafts.observe(rows, max(seconds - prompt_rows * self._steps.cost.row_s, 0))
 

@@ -1,10 +1,10 @@
-"""What stages say to each other, and what a first stage and a gateway say.
+"""The messages between stages, and between a ring's first stage and a gateway.
 
-A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. Windows and verdicts themselves
-are in `relay.speculation.windows`, and the wire format is in `relay.control.wire`.
+A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. A gateway sends `Submit` and
+`Cancel`, and gets `Admission` and `Commits`. Windows and verdicts themselves are in
+`relay.speculation.windows`, and the wire format is in `relay.control.wire`.
 
-Types and ranges are checked as a frame is decoded. What only a receiver can check, it checks
-before use, and raises `ProtocolError`.
+Types and ranges are checked as a frame is decoded. The receiver checks the rest, in `checks`.
 """
 
 from typing import Annotated, Literal
@@ -21,7 +21,7 @@ class ProtocolError(Exception):
 
 
 class Gap(Struct, frozen=True, array_like=True):
-    """A stage lacks what a window builds on. It does hold the first `held` committed rows."""
+    """A stage has missed rows that a window builds on. It does hold the first `held` committed rows."""
 
     sequence: Id
     epoch: Count
@@ -29,18 +29,21 @@ class Gap(Struct, frozen=True, array_like=True):
 
 
 class LiveSequences(Struct, frozen=True, array_like=True):
-    """Every sequence below `next_sequence` that is not listed has ended. It makes good lost endings."""
+    """Every sequence below `next_sequence` that is not in `live` has ended.
+
+    The first stage sends this now and then, so that a lost `Batch.ended` cannot leak KV cache.
+    """
 
     next_sequence: Id
     live: frozenset[Id]
 
 
 class Cost(Struct, frozen=True, array_like=True):
-    """How long a stage or a link takes over a batch."""
+    """How long a stage or a link takes over a batch: a fixed time for the step, and a time for each row."""
 
     step_s: Seconds
     row_s: Seconds
-    far_slot_s: Seconds = 0  # More, for each slot of a row's context beyond the first few thousand.
+    far_slot_s: Seconds = 0  # Added to a row for each slot of a long context: see `row_weight`.
 
     def of(self, rows: float) -> float:
         return self.step_s + rows * self.row_s
@@ -49,7 +52,7 @@ class Cost(Struct, frozen=True, array_like=True):
 class LinkReport(Struct, frozen=True, array_like=True):
     """What the transport has measured of one direction of a link. Counts are since it last connected."""
 
-    packet_bytes: Count = 0  # Zero while TCP carries it, of whose loss nothing is known.
+    packet_bytes: Count = 0  # Zero while the link falls back to TCP, which hides its loss.
     round_trip_s: Seconds = 0
     loss: Chance = 0  # A share of the last few seconds' packets.
     data_packets: Id = 0
@@ -72,24 +75,24 @@ class Load(Struct, frozen=True, array_like=True):
     skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
     non_finite_steps: Id = 0  # In which this stage's own arithmetic gave a NaN or an infinity.
     link: LinkReport | None = None  # The one that leaves this stage.
-    # What a draft costs the last stage, which may skip it, or run it and then the output matrix too.
+    # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
 
 
 class Batch(Struct, frozen=True, tag=True):
-    """What one step hands to the next stage. One with no windows takes the ring's pulse."""
+    """What one step sends to the next stage. One with no windows only checks that the ring is closed."""
 
     generation: Id
     serial: Id  # The first stage numbers its steps. A step that merges batches carries the highest.
     sent_s: Seconds  # By the sender's clock; only differences between batches mean anything.
     step_rows: Count  # A stage merges waiting batches up to this many rows.
     windows: tuple[Window, ...]
-    states: bytes  # A row for each token of each window.
-    ended: tuple[Id, ...] = ()
+    states: bytes  # The hidden states: one row for each token of each window.
+    ended: tuple[Id, ...] = ()  # Sequences whose KV cache can be freed.
     live_sequences: LiveSequences | None = None
     gaps: tuple[Gap, ...] = ()
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
-    pack_by: Literal[2, 4] | None = None  # If the links are to compress `states`: the bytes in a number.
+    pack_by: Literal[2, 4] | None = None  # The size of a number in `states`, if links are to compress them.
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -99,29 +102,29 @@ class Verdicts(Struct, frozen=True, tag=True):
     serial: Id
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
-    feedback: bytes  # For the drafter: an equal share for each slot in `verified`.
+    feedback: bytes  # For the drafter: the final hidden state of each row in `verified`.
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
-    too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has given up.
+    too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has passed a limit on its cost.
 
 
 class KeyChain(Struct, frozen=True, array_like=True):
     """The keys of one stream's committed pages, in order."""
 
     keys: tuple[bytes, ...]
-    may_ask: bool  # For those that are missing.
+    may_ask: bool  # The twin may ask for the pages that it lacks.
 
 
 class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
-    """What a stage tells its twin."""
+    """KV cache pages, as a stage mirrors them to its twin: see `relay.worker.mirror`."""
 
     first_layer: Count
     stop_layer: Count
     keys: tuple[bytes, ...] = ()  # Of committed pages...
     contents: bytes = b""  # ...which these are.
-    in_use: tuple[KeyChain, ...] = ()
-    wanted: tuple[bytes, ...] = ()
+    in_use: tuple[KeyChain, ...] = ()  # Pages that the twin should not evict.
+    wanted: tuple[bytes, ...] = ()  # Pages that the sender lacks.
 
 
 class Job(Struct, frozen=True):
@@ -137,7 +140,7 @@ class Job(Struct, frozen=True):
 
 
 class Submit(Struct, frozen=True, tag=True):
-    """Place a request on a ring. The gateway never uses a ticket twice."""
+    """Start a request on a ring, or resume it after `committed`. The ticket names this one placement."""
 
     generation: Id
     ticket: Id
@@ -152,14 +155,14 @@ class Cancel(Struct, frozen=True, tag=True):
 class Admission(Struct, frozen=True, tag=True):
     """A first stage's answer to `Submit`.
 
-    `stale` means that it does not lead that generation, and `too_large` that even an empty ring could not
-    hold the request. Two may follow `admitted`, and mean that the sequence has ended: `spoiled`, as it met
-    a non-finite value, and `too_costly`, as its grammar passed a limit.
+    `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
+    empty ring could not hold the request. Two outcomes may follow `admitted`, and end the sequence: `spoiled`
+    (it met a NaN or an infinity) and `too_costly` (its grammar passed a limit).
     """
 
     ticket: Id
     outcome: Literal["admitted", "full", "stale", "too_large", "spoiled", "too_costly"]
-    cached_tokens: Count = 0  # Of its text, in the first stage's prefix cache.
+    cached_tokens: Count = 0  # How many of its tokens the first stage found in the prefix cache.
 
 
 class TraceEvent(Struct, frozen=True):
@@ -173,6 +176,8 @@ class TraceEvent(Struct, frozen=True):
 
 
 class Commit(Struct, frozen=True, array_like=True, gc=False):
+    """Newly committed tokens of one request, on their way to its gateway."""
+
     ticket: Id
     offset: Count  # Of tokens[0] in the output.
     tokens: Tokens
@@ -186,7 +191,7 @@ class Commits(Struct, frozen=True, tag=True):
 
 
 class Queued(Struct, frozen=True, tag=True):
-    """These requests are waiting their turn, for rows or for pages, and others have just been served."""
+    """These requests have not stalled: they are waiting for rows or pages, while others are served."""
 
     tickets: tuple[Id, ...]
 
@@ -197,7 +202,7 @@ class Tally(Struct):
     prompt_rows: Id = 0
     cached_rows: Id = 0  # Prompt rows that the prefix cache spared.
     committed: Id = 0
-    windows: Id = 0  # That held a draft.
+    windows: Id = 0  # Those that held a draft.
     drafts: Id = 0
     accepted: Id = 0
     rejects: Id = 0
@@ -222,7 +227,7 @@ class RingStatus(Struct, frozen=True, tag=True):
     trip_s: Seconds = 0
     latest_trip_s: Seconds = 0  # Of the batch that brought `loads`.
     answered: Id = 0  # The serial of the latest batch to have come back.
-    longest_step_s: Seconds = 0  # That a healthy stage may take. Gateways' patience is a multiple of it.
+    longest_step_s: Seconds = 0  # The longest that a healthy step takes. Gateways scale their timeouts by it.
     loads: tuple[Load, ...] = ()
     tally: Tally = field(default_factory=Tally)
-    drafter: Annotated[str, Meta(max_length=500)] = ""  # Where its drafts come from, for people.
+    drafter: Annotated[str, Meta(max_length=500)] = ""  # A description, for `relay status`.

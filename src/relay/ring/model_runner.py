@@ -18,7 +18,7 @@ from relay.speculation.windows import Window
 class StepResult(NamedTuple):
     tokens: Ints
     ran: StepOutput
-    noted: Ints  # Indices of the rows that the drafter is to remember...
+    noted: Ints  # Indices of the rows that the drafter is to note...
     skipped: Ints  # ...and of those that it is to do without.
 
 
@@ -57,8 +57,8 @@ class ModelRunner:
     def absorb(self, verdicts: Verdicts) -> None:
         """Hand the last stage's feedback to the drafter.
 
-        Feedback names slots, which mean nothing once their epoch is over. Pages that were found in the
-        prefix cache got their feedback from the sequence that wrote them.
+        Feedback names slots, so it is dropped if its epoch is over. It is also dropped for pages that came
+        from the prefix cache, which already hold the feedback of the sequence that wrote them.
         """
         sequences, kept = self._cache.sequences, []
         for index, verified in enumerate(verdicts.verified):
@@ -74,7 +74,7 @@ class ModelRunner:
 
 
 def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:
-    """Their indices among the windows' rows."""
+    """The index of each query's row among the rows of `windows`."""
     firsts = accumulate((len(window.tokens) for window in windows), initial=0)
     shifts = {window.sequence: row - window.start for window, row in zip(windows, firsts, strict=False)}
     return queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)

@@ -1,7 +1,15 @@
-"""Decides what each of the first stage's steps carries, and records what comes of it. It runs no model.
+"""The scheduler: decides what each step of the first stage carries, and applies the verdicts that come back.
 
-What must always hold: every sequence is in the waiting queue, or has its root in flight. If the batch
-that carried the root comes back without its verdict, something was lost, and a new epoch opens.
+It runs no model. The path of a draft token through this file is:
+1. `schedule` fills the token budget with committed rows, lets the draft policy use the room that is left, and
+   cuts one window for each sequence.
+2. `update` stores the drafter's candidates for the next step.
+3. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
+   back to the waiting queue. Its next window carries the rollback.
+
+What must always hold: every sequence is in the waiting queue, or has its newest committed token in flight. If
+the batch that carried that token comes back without a verdict, something was lost, and the sequence is
+*rebuilt*: a new epoch sends its committed rows again.
 """
 
 from collections import defaultdict
@@ -41,12 +49,12 @@ from relay.speculation.windows import Verdict, Window
 
 
 class StepPlan(NamedTuple):
-    """One step, decided."""
+    """The decision for one step, like vLLM's `SchedulerOutput`."""
 
     windows: tuple[Window, ...]
-    noted: tuple[bool, ...]  # For each window: whether the drafter is to remember its rows.
-    queries: Queries | None  # The rows that it is to draft after.
-    get_paths: Callable[[], list[Path]] = list  # Of those rows. Few drafters want them, so they wait.
+    noted: tuple[bool, ...]  # For each window: whether the drafter is to note its rows.
+    queries: Queries | None  # The rows after which the drafter is to propose tokens.
+    get_paths: Callable[[], list[Path]] = list  # The token paths to those rows, computed only if asked for.
 
 
 class Scheduler:
@@ -101,7 +109,10 @@ class Scheduler:
         return Admission(submit.ticket, "admitted", cached_tokens=self.tally.cached_rows - cached_rows)
 
     def _start(self, sequence: Sequence, now_s: float) -> bool:
-        """Give it the next number and its first pages, if it has a right to them."""
+        """Number the sequence and grant its first pages, preempting others if it may.
+
+        False if there is no room.
+        """
         if (victims := self.kv.make_room(sequence)) is None:
             return False
         for victim in victims:
@@ -119,7 +130,10 @@ class Scheduler:
         return True
 
     def _grow(self, sequence: Sequence) -> None:
-        """Keep its grant ahead of its text, at the cost of whoever holds the most. That may be itself."""
+        """Keep the sequence's grant of KV cache ahead of its text.
+
+        That may preempt any sequence, even this one.
+        """
         while sequence.number in self._sequences and not self.kv.grow(sequence):
             self._preempt(self.kv.victim())
         self._forest.limit(sequence.number, self.kv.slots_of(sequence))
@@ -156,7 +170,10 @@ class Scheduler:
         self._ended.append(sequence.number)
 
     def schedule(self, now_s: float) -> StepPlan | None:
-        """Committed tokens go first, then prompts, then drafts. None if there is nothing to run now."""
+        """Decide the next step: decode rows first, then prefill, then drafts.
+
+        None if there is nothing to run.
+        """
         budget, self.retry_s = self.budget, None
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
@@ -166,6 +183,7 @@ class Scheduler:
             self.retry_s = now_s + (self.step_rows / 2 - room) * budget.row_s
         committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
         rows = {sequence.number: count for sequence, count in committed.items()}
+        # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
         chunked_rows = sum(count for number, count in rows.items() if number not in roots)
         drafting = self._plan_drafts(
@@ -222,7 +240,7 @@ class Scheduler:
         )
 
     def update(self, plan: StepPlan, candidates: Candidates | None) -> None:
-        """The plan has been run, and the drafter's `candidates` are the next step's candidates."""
+        """Record a plan that has been run. The drafter's `candidates` compete for the next step."""
         if plan.queries and candidates:
             self._forest.take_candidates(plan.queries, candidates)
 
@@ -243,7 +261,8 @@ class Scheduler:
         return [Reply(sequence.gateway, Admission(sequence.ticket, why)) for sequence in sequences]
 
     def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Reply]:
-        news = list(self._news(verdicts))
+        """Append the verified tokens to their sequences and draft trees, and tell each gateway."""
+        news = list(self._new_tokens(verdicts))
         tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
         self.budget.tokens.add(len(tokens), now_s)
         outcomes = iter(self._forest.commit(tokens, now_s))
@@ -259,8 +278,8 @@ class Scheduler:
             self._grow(sequence)
         return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
 
-    def _news(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:
-        """The verdicts that go on from their sequences' text, and which of their tokens are new.
+    def _new_tokens(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:
+        """The verdicts that extend their sequences' text, each with the slice of its tokens that are new.
 
         A verified token is true whichever epoch carried it, so verdicts apply by position.
         """
@@ -280,7 +299,7 @@ class Scheduler:
             self.queue.add(sequence, now_s)
 
     def rebuild_lost(self, now_s: float) -> None:
-        """Send again the sequences whose last batch has come back without the verdict that was due."""
+        """Rebuild each sequence whose latest batch has come back without the verdict that was due."""
         for sequence in self._sequences.values():
             if not sequence.unsent and sequence.last_serial <= self.budget.answered:
                 self._rebuild(sequence, len(sequence.text), now_s)

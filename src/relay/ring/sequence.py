@@ -1,7 +1,11 @@
-"""The first stage's record of one sequence: its committed text, and how its rows are numbered in this epoch.
+"""The first stage's record of one request: its committed text, and how its rows are numbered in this epoch.
 
-What must always hold: either its last committed token is in flight, as the root of any drafts, or committed
-rows are waiting to go. The drafts themselves are in `speculation.tree`.
+`cut_window` sends rows and `commit` takes verified tokens. A reject is handled in `_move_root`, which opens a
+new epoch; the next window then tells every stage to roll back. The drafts themselves are in
+`relay.speculation.tree`.
+
+What must always hold: either the newest committed token is in flight, as the root of the draft tree, or
+committed rows are waiting to be sent.
 """
 
 from array import array
@@ -22,7 +26,10 @@ _KEY_BYTES = 16
 
 
 def _key(kind: bytes, contents: bytes) -> bytes:
-    """Each kind has a hash function of its own, or a tenant could name itself after another's page."""
+    """Each kind is hashed differently.
+
+    Otherwise a tenant could choose a name that collides with another's page.
+    """
     return blake2b(contents, digest_size=_KEY_BYTES, person=kind).digest()
 
 
@@ -33,22 +40,23 @@ class Sequence:
         self.total = len(self.job.prompt) + self.job.max_tokens
         self.limit_slots = self.total + SPARE_SLOTS
         self.epoch = 0
-        self.slots = 0  # Handed out in this epoch.
+        self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
         self.was_preempted = False
         self._has_root = False
         self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
-        self._committed_slots = 0  # The committed offset, as this epoch's windows state it.
-        self._moved: list[int] = []  # Accepted slots that are not at their positions.
-        self._rollback: tuple[int, ...] | None = None
+        self._committed_slots = 0  # As this epoch's windows state it.
+        # Slots of accepted rows that the next rollback must move to their positions.
+        self._moved: list[int] = []
+        self._rollback: tuple[int, ...] | None = None  # For the next window, if it opens an epoch.
         self._header_due = False
         self._keys: list[bytes] = []
         self._keys_sent = self._keys_sent_before = 0
 
     @property
     def has_begun(self) -> bool:
-        """Its client has had a token, and it is not to blame for the wait since."""
+        """Whether its client is mid-stream. Such a sequence is prefilled first, unless it was preempted."""
         return len(self.text) > len(self.job.prompt) and not self.was_preempted
 
     @property
@@ -57,40 +65,40 @@ class Sequence:
 
     @property
     def unsent(self) -> int:
-        """Committed rows that are waiting to go."""
+        """How many committed rows are waiting to be sent."""
         return 0 if self._has_root else len(self.text) - self.slots
 
     @property
     def reach(self) -> int:
-        """The slots up to its last committed token, which branches may have put past its position."""
+        """The slots in use up to its newest committed token. Branches may put that past its position."""
         return max(len(self.text), self._moved[-1] + 1 if self._moved else 0)
 
     @property
     def header_bytes(self) -> int:
-        """What its next window will carry besides rows."""
+        """The size of what its next window will carry besides rows."""
         if not self._header_due:
             return 0
         text_tokens = len(self.text) if self.job.sampling.reads_history else 0
         return header_bytes(self.job.sampling, text_tokens, len(self.text) // PAGE_SLOTS)
 
     def keys(self) -> list[bytes]:
-        """A prefix-cache key for each full page of straight, committed rows. Tenants share none."""
-        straight = self._committed_slots if self._moved else len(self.text)
-        for page in range(len(self._keys), straight // PAGE_SLOTS):
+        """A prefix-cache key for each full page of committed rows that are in place. Tenants share none."""
+        in_place = self._committed_slots if self._moved else len(self.text)
+        for page in range(len(self._keys), in_place // PAGE_SLOTS):
             before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
             self._keys.append(_key(b"page", before + tokens.tobytes()))
         return self._keys
 
     def successor(self) -> "Sequence":
-        """To take its place after preemption. It is numbered when it starts."""
+        """The sequence that resumes this request after preemption. It gets its own number when it starts."""
         submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]))
         successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
         successor.was_preempted = True
         return successor
 
     def rebuild(self, held: int) -> None:
-        """Open an epoch that assumes only that stages hold the first `held` committed rows."""
+        """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
         if self.job.sampling.prompt_logprobs is not None and len(self.text) == len(self.job.prompt):
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
@@ -105,7 +113,7 @@ class Sequence:
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
     def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:
-        """The next so many `committed` rows, and then the `drafts`."""
+        """Make the next window: `committed` of the waiting rows, and then the `drafts`."""
         assert 0 <= committed <= self.unsent, (committed, self.unsent)
         start, keys, count = self.slots, self.keys(), len(drafts.tokens)
         if committed:
@@ -128,7 +136,7 @@ class Sequence:
         )
         self._tally.windows += count > 0
         self._tally.drafts += count
-        self._note("sent", start if committed else drafts.position, committed + count, now_s)
+        self._trace_event("sent", start if committed else drafts.position, committed + count, now_s)
         self.slots += committed + count
         self._rollback, self._header_due, self._keys_sent = None, False, len(keys)
         return window
@@ -142,7 +150,7 @@ class Sequence:
     def commit(
         self, tokens: Tokens, logprobs: tuple[Logprobs, ...], outcomes: Iterable[Outcome], now_s: float
     ) -> Commit:
-        """Take the next true tokens, with what each meant for the draft tree."""
+        """Append verified tokens. `outcomes` says, for each, whether it matched a draft in flight."""
         offset = len(self.text) - len(self.job.prompt)
         for token, outcome in zip(tokens, outcomes, strict=True):
             self.text.append(token)
@@ -153,23 +161,23 @@ class Sequence:
         return Commit(self.ticket, offset, tokens, logprobs, trace)
 
     def _move_root(self, outcome: Outcome, now_s: float) -> None:
-        """If no draft in flight had the last token, it is the next committed row to go."""
+        """The newest committed token was either in flight as a draft, or must now be sent."""
         position = len(self.text) - 1
-        if outcome.slot is not None:
+        if outcome.slot is not None:  # Accepted: its row is already in flight.
             if outcome.slot != position:
                 self._moved.append(outcome.slot)
             self._tally.accepted += 1
-            self._note("accepted", position, 1, now_s)
-        elif wrong := self.slots - position:
+            self._trace_event("accepted", position, 1, now_s)
+        elif wrong := self.slots - position:  # Rejected: roll back the rows from its position on.
             self._tally.rejects += outcome.drafted
             self._tally.abandoned_rows += wrong
-            self._note("rejected", position, 1, now_s)
-            self._note("abandoned", position, wrong, now_s)
+            self._trace_event("rejected", position, 1, now_s)
+            self._trace_event("abandoned", position, wrong, now_s)
             self._open_epoch(position, tuple(self._moved))
-        else:
+        else:  # Nothing was in flight, so there is nothing to roll back.
             self._has_root = False
 
-    def _note(
+    def _trace_event(
         self,
         kind: Literal["sent", "accepted", "rejected", "abandoned"],
         position: int,

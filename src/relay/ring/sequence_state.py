@@ -1,7 +1,10 @@
-"""One sequence's cache on one stage, and the rules for which window may touch it.
+"""A stage's state for one sequence, and the fencing rules that say which window may touch its KV cache.
 
-What must always hold: the first `length` slots are the first `length` slots that the first stage sent in
-`epoch`. A window that would break this is stale, and dropped, or follows a gap, which is reported.
+What must always hold: the first `length` slots are exactly those that the first stage sent in `epoch`. A
+window that would break this is either *stale*, and dropped, or follows a *gap*, which is reported.
+
+The *fence* saves work. As soon as a rollback arrives, windows of older epochs that it will discard count as
+stale, even though they are ahead of it in the queue.
 """
 
 from dataclasses import dataclass, field
@@ -14,22 +17,22 @@ from relay.speculation.windows import Window
 class Fit(Enum):
     NEXT = auto()  # It goes on where the last one ended.
     ROLLBACK = auto()  # It opens a newer epoch.
-    STALE = auto()
-    GAP = auto()
+    STALE = auto()  # Its epoch has ended, or it is a duplicate.
+    GAP = auto()  # It builds on rows that this stage has missed.
 
 
 @dataclass(slots=True, eq=False)
 class SequenceState:
-    handle: int
+    handle: int  # The backend's name for the sequence.
     limit_slots: int
     epoch: int
-    sealed_slots: int  # Committed, and shared with the prefix cache. They may run ahead of `length`.
-    found_slots: int  # Those of them that it found there.
+    sealed_slots: int  # Committed slots that are in the prefix cache. This may exceed `length`.
+    found_slots: int  # How many of those were prefix-cache hits.
     length: int = 0
     written: int = 0  # No row from here on has been run. On the last stage it may be short of `length`.
     committed_slots: int = 0
     keys: list[bytes] = field(default_factory=list)
-    pages: int = 0  # That its rows have ever reached.
+    pages: int = 0  # The most pages that its rows have ever reached.
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
     # The newest rollback to have arrived, which may still be waiting its turn.
     fence_epoch: int = 0
@@ -37,7 +40,7 @@ class SequenceState:
 
     @property
     def held(self) -> int:
-        """Slots that hold committed rows, whatever epochs this stage has missed."""
+        """How many slots certainly hold committed rows, whatever epochs this stage has missed."""
         return max(self.sealed_slots, min(self.committed_slots, self.length))
 
     def raise_fence(self, window: Window) -> None:

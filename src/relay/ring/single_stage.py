@@ -1,4 +1,4 @@
-"""A ring of one stage: a first stage whose own output is verified on the spot."""
+"""A ring of one stage, for a model on one machine: a first stage whose own output is verified on the spot."""
 
 from relay.backend.constraint import Constraints
 from relay.ring.first_stage import FirstStage
@@ -23,7 +23,7 @@ class SingleStage:
 
     def step(self, now_s: float) -> Step | None:
         step = self._first.step(now_s)
-        return step and self._first.follow_up()._replace(rows=step.rows)  # The verdicts will not wait for it.
+        return step and self._first.follow_up()._replace(rows=step.rows)  # Draft before verifying.
 
     def follow_up(self) -> Step:
         return Step()

@@ -1,13 +1,14 @@
-"""How many bytes a message takes, near enough, without encoding it. Queues and frames are bounded by these.
+"""Estimates a message's size in bytes without encoding it, so that queues and frames can be bounded.
 
-Counting rows is not enough: a row is 512 bytes for the toy and 32 times that for a 70B model, and a
-window of one row may bring a long prompt's page keys, its text and a grammar.
+Counting rows is not enough: a row is 512 bytes for the toy and 32 times that for a 70B model, and a window of
+one row may bring a long prompt's page keys, its text and a grammar.
 """
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Batch, Pages, Submit
 
-# Of a step's committed rows. Drafts may add 60% and one more opening a few megabytes; a frame takes 32 MiB.
+# The limit on a step's committed rows. Drafts may add 60%, and a header a few megabytes. The sum must fit in
+# a frame of 32 MiB.
 MAX_STEP_BYTES = 8 * 2**20
 
 _TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15

@@ -1,7 +1,11 @@
-"""A stage's sequences in one generation: admits windows, runs their rows, and frees what has ended.
+"""A stage's KV cache in one generation: admits windows, rolls back, runs rows and frees sequences.
 
-What must always hold: a sequence that has ended is never opened again, and the sequences' pages
-add up to no more than the layers' capacity.
+Full pages of committed rows are *sealed*: they enter the prefix cache and are never written again. The cache
+also keeps each row's output, so on a prefix hit a stage *recalls* the output for the next stage, which may
+have missed.
+
+What must always hold: a sequence that has ended is never opened again, and the sequences' pages add up to no
+more than the layers' capacity.
 """
 
 from collections.abc import Iterable, Sequence
@@ -87,11 +91,11 @@ class StageCache:
         self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
         self._live_sequences = LiveSequences(0, frozenset())
-        self._ended: set[int] = set()  # Those that the roster does not yet account for.
+        self._ended: set[int] = set()  # Ended sequences that `_live_sequences` does not yet account for.
         self._sealed: list[bytes] = []
 
     def _has_room(self, pages: int) -> bool:
-        """The first stage sees to it that there is, unless an ending has been lost on its way here."""
+        """The first stage's KV budget ensures room, unless a sequence's ending was lost on its way here."""
         return self.held_pages + pages <= self.layers.capacity_pages
 
     def _reach(self, state: SequenceState, slots: int) -> bool:
@@ -110,7 +114,10 @@ class StageCache:
         return state
 
     def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
-        """Make the window its sequence's latest, rolling back if it says so. None if it must not be run."""
+        """Apply the window to its sequence, rolling the KV cache back if it says so.
+
+        None if it must not run.
+        """
         state = self.sequences.get(window.sequence)
         if state is None:
             return self._admit_first(window, gaps)
@@ -138,7 +145,7 @@ class StageCache:
         if not window.header or len(self.sequences) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
-        # It starts an epoch behind, so that the opening window is a rollback like any other.
+        # It starts one epoch behind, so that its first window is a rollback like any other.
         self.open(window.sequence, window.epoch - 1, window.header.limit_slots, window.keys)
         return self.admit(window, gaps)
 
@@ -158,6 +165,7 @@ class StageCache:
         return ran
 
     def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
+        """Evict the pages of each sequence that has met a non-finite value, and pass its rows on as NaN."""
         unsound = set(ran.rows.sequences[non_finite_rows(inputs) | non_finite_rows(ran.outputs)].tolist())
         for state in sequences:
             if state.is_spoiled or state.handle in unsound:
@@ -171,7 +179,7 @@ class StageCache:
         self._free(sequence)
 
     def take_live_sequences(self, live_sequences: LiveSequences) -> None:
-        # Sequences only begin and end, so of two rosters the later has more begun, or else fewer live.
+        # Lists may arrive out of order. The later one has more sequences begun, or else fewer of them live.
         if (live_sequences.next_sequence, -len(live_sequences.live)) > (
             self._live_sequences.next_sequence,
             -len(self._live_sequences.live),

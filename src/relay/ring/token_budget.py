@@ -1,8 +1,9 @@
-"""How many rows the first stage may send, from what every stage and link has measured of itself.
+"""The token budget: how many rows the first stage may send in a step, and the price of a draft row.
 
-Two things must be avoided. Unbounded steps form convoys: everyone ends up in one batch, which then
-waits for itself at every stage. And a queue anywhere but at the first stage delays committed tokens, which
-only the first stage can let go first.
+Both come from what every stage and link has measured of itself, so nothing is configured. Two things must be
+avoided. Steps of unbounded size form convoys: all streams end up in one batch, and only one stage works at a
+time. And a queue anywhere but at the first stage delays committed tokens, because only the first stage can
+put them ahead of prompts and drafts.
 """
 
 import math
@@ -15,27 +16,28 @@ from relay.ring.sizes import MAX_STEP_BYTES
 
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
-_WAITING_STEPS = 10
+_WAITING_STEPS = 10  # Steps grow so as to clear the waiting queue in this many.
 _MIN_STEP_S = 0.01
 _MIN_ROW_S = 1e-6
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
 _MAX_EFFICIENT_S = 1.0  # No step is made longer than this for the sake of efficiency.
-_QUEUE_ALLOWANCE_S = 0.03  # Jitter, and steps that are merely out of phase.
+_QUEUE_ALLOWANCE_S = 0.03  # Queueing up to this is put down to jitter, and to steps that are out of phase.
 _MIN_PATIENCE_S = 1.0
 _PATIENCE_TRIPS = 3
 _MIN_OVERDUE_S = 0.5
 _MAX_UNANSWERED = 4096
-_EVENNESS = 1.4  # Times a step's share of the streams.
+_EVENNESS = 1.4  # A step may carry this many times its even share of the streams.
 _BLEND = 0.1
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2: see journal/step-timing.md.
 _MIN_PRICE = 0.002
-# A new ring has measured little, and cheap drafts would flood a thin link. So its price falls from this.
+# A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
+# falls to the real one over this time.
 _SLOW_START_PRICE, _SLOW_START_S = 0.3, 1.5
 _MAX_LOAD = 0.98
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
 _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
-# Drafts may lengthen a step that prompts have filled by this share, and so share its fixed cost. Not
-# when the bottleneck is further on: a link has no fixed cost to share.
+# Drafts may lengthen a full step by this share, since they ride on its fixed cost. That does not hold when
+# the bottleneck is further on: a link has no fixed cost to share.
 _DRAFT_RIDE = 0.6
 _CLEARLY_SLOWER = 1.5
 _RATE_SPAN_S = 1.0
@@ -51,17 +53,17 @@ class TokenBudget:
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)
         self.step_s = median_low(cost.step_s for cost in costs)
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # On the slowest stage or link.
-        self.far_share = 0.0  # See `row_weight`. Every count of rows here is of rows so weighed.
+        self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
         self._answered_s = self._clear_s = now_s
         self._queue_s = 0.0
         # The first stage's time beyond its steps' fixed cost. Unlike `row_s`, it counts the drafter too.
         self._own_load = Rate(_RATE_SPAN_S)
         self._steps = Rate(_RATE_SPAN_S)
-        self._began_s: float | None = None  # Of the last step, unless the stage has been idle since.
+        self._began_s: float | None = None  # When the last step began. None if the stage has been idle since.
         self._last_rows = 0.0
         self.last_row_weight = 1.0  # The mean, in the last step.
-        self._held_share = 1.0  # Of a trip: spent in stages and queues.
+        self._held_share = 1.0  # The share of a trip that is spent in stages and queues.
         self.first_is_slowest = True
         self._carrying_from_s = math.inf  # When rows first came back.
 
@@ -75,7 +77,10 @@ class TokenBudget:
 
     @property
     def _min_step_rows(self) -> int:
-        """The fitted cost is a line, but a mixture of experts' is a curve: its rows get cheaper in bulk."""
+        """A mixture of experts' rows get cheaper in bulk, which the linear fit misses.
+
+        So steps have a floor.
+        """
         efficient = min(self._efficient_rows * self.last_row_weight, _MAX_EFFICIENT_S / self.row_s)
         return max(_MIN_STEP_ROWS, int(efficient))
 
@@ -93,23 +98,26 @@ class TokenBudget:
         return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
 
     def is_backed_up(self, now_s: float) -> bool:
-        """A batch is long overdue, though others may trickle back. This waits for no report of the queue."""
+        """Whether a batch is long overdue.
+
+        This notices a queue before any stage's report of it comes back.
+        """
         usual_s = max(self.trip_s - self._queue_s, 0) + len(self.loads) * self.longest_step_s / 2
         return bool(self.loads and self._sent) and now_s - self._sent[0][1] > max(2 * usual_s, _MIN_OVERDUE_S)
 
     def step_rows(self, waiting_rows: int) -> int:
-        """The bound on one step, with this many committed rows waiting."""
+        """The most rows in one step, when this many committed rows are waiting."""
         step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
         wanted_s = waiting_rows * self.row_s / _WAITING_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
         return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:
-        """A step's rows, less what the slowest stage or link has yet to get through."""
+        """The rows that may be sent now: a step's, less those that the bottleneck has yet to get through."""
         return step_rows - int(max(self._clear_s - now_s, 0) / self.row_s)
 
     def draft_room(self, room: int, left: int) -> int:
-        """Of a step's `room`, committed rows have `left` this much."""
+        """The rows that drafts may take, when committed rows have `left` this much of the step's `room`."""
         if self._carrying_from_s == math.inf:
             return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
         return max(left, int(_DRAFT_RIDE * room)) if self.first_is_slowest else left
@@ -122,7 +130,7 @@ class TokenBudget:
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
     def price(self, waiting_s: float, now_s: float) -> float:
-        """The tokens that a draft must be expected to gain. Waiting prompts and queues add to the load's."""
+        """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
         grace_s = _PROMPT_GRACE_S if self.first_is_slowest else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
         return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
@@ -135,14 +143,14 @@ class TokenBudget:
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
-        delay_s = max(row_s * self._held_share / (1 - load), self._delay_at_leisure_s(now_s))
+        delay_s = max(row_s * self._held_share / (1 - load), self._delay_when_idle_s(now_s))
         price = _PRICE_SCALE * self.tokens.per_s(now_s) * delay_s
         age_s = now_s - self._carrying_from_s
         least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
         return max(price, least, _MIN_PRICE)
 
-    def _delay_at_leisure_s(self, now_s: float) -> float:
-        """When steps are few, a row still delays its own batch at every stage, and that batch's streams."""
+    def _delay_when_idle_s(self, now_s: float) -> float:
+        """On a nearly idle ring, a row still holds up its own batch at every stage."""
         row_s = sum(max(load.cost.row_s, load.draft_row_s) for load in self.loads)
         return row_s / max(self._steps.per_s(now_s) * self.trip_s, 1)
 
@@ -162,7 +170,7 @@ class TokenBudget:
         self._last_rows = rows
 
     def on_send(self, began_s: float) -> int:
-        """Number a batch."""
+        """Returns the serial number for a batch that is leaving."""
         self.serial += 1
         self._sent.append((self.serial, began_s))
         return self.serial

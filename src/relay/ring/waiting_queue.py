@@ -1,9 +1,9 @@
-"""Committed rows that are waiting to leave the first stage, in the order in which they should.
+"""The waiting queue: committed rows that have yet to leave the first stage, and the order in which they go.
 
-A stream's newest token goes first, then streams that need only a few rows to resume, then prompts. Tenants
-take turns, so that one's flood of prompts delays another's by a step at most. A tenant's prompts go oldest
-first, but every other turn is open to a much shorter one. So a short request does not wait for a long one to
-finish, and a long one is never starved.
+Decode rows (each stream's newest token) go first, then streams that need only a few rows to resume, then
+prompts, as chunked prefill. Tenants take turns, so one tenant's flood of prompts delays another's by a step
+at most. A tenant's prompts go oldest first, but on every other turn a much shorter one may pass. So a short
+request does not wait for a long one to finish, and a long one is never starved.
 """
 
 import math
@@ -14,12 +14,15 @@ from typing import NamedTuple
 from relay.ring.sequence import Sequence
 from relay.speculation.row_weight import row_weight
 
-# Of a step, while stalled streams wait to be prefilled again. Otherwise, on a ring with little to
-# spare, those that are back would leave nothing for the rest.
+# The share of a step that decode rows may take while stalled streams wait to be prefilled again. Otherwise,
+# on a busy ring, the streams that have recovered would leave no room for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
-_MUCH_SHORTER = 8  # Passing by less would lengthen the longest waits on an overloaded ring by a quarter.
+# How many times shorter a prompt must be to pass. With less, the longest waits on an overloaded ring grow by
+# a quarter.
+_MUCH_SHORTER = 8
 _NEARLY_RESUMED_ROWS = 128
-_NEARLY_RESUMED_SHARE = 0.75  # Of the room for prompts. Any client can resume, so they may not have it all.
+# The share of the prefill room that resuming streams may take. It is capped because any client can resume.
+_NEARLY_RESUMED_SHARE = 0.75
 
 
 class Taken(NamedTuple):
@@ -41,7 +44,7 @@ class _Tenant:
 
 class WaitingQueue:
     def __init__(self, row_bytes: int) -> None:
-        self._row_bytes = row_bytes  # An opening takes the room of as many rows as it has the bytes of.
+        self._row_bytes = row_bytes  # To count a sequence's header as rows.
         self._tokens: dict[Sequence, None] = {}
         self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
         self._tenants: dict[str, _Tenant] = {}  # In the order of their turns.
@@ -55,7 +58,7 @@ class WaitingQueue:
         return len(self._tokens) + sum(sequence.unsent for sequence in self._prompts)
 
     def longest_wait_s(self, now_s: float) -> float:
-        """Of any prompt."""
+        """How long the oldest prompt has waited."""
         return now_s - next(iter(self._prompts.values()), now_s)
 
     def waiting_since(self, since_s: float) -> list[Sequence]:
@@ -81,7 +84,10 @@ class WaitingQueue:
                 del self._tenants[sequence.job.tenant]
 
     def take(self, room: float, max_tokens: int, far_share: float) -> Taken:
-        """Share out `room` rows, each counted by its `row_weight`. The caller must then send them."""
+        """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
+
+        At most `max_tokens` of them are decode rows.
+        """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))

@@ -1,4 +1,4 @@
-"""The `--speculation` setting."""
+"""The `--speculation` option, and the draft policy that each of its values stands for."""
 
 import re
 from typing import Literal, NamedTuple
@@ -15,7 +15,7 @@ class SpeculationConfig(NamedTuple):
     depth: int | None = None  # If fixed.
 
     def policy(self, drafter: Drafter | None, layers: int) -> DraftPolicy | None:
-        """For a first stage of so many layers."""
+        """The policy for a first stage that holds `layers` layers. None if speculation is off."""
         if self.depth:
             return FixedDepth(self.depth)
         if self.mode == "off":

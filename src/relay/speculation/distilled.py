@@ -1,4 +1,7 @@
-"""The drafter that `relay distill` fits, behind the ring's interface."""
+"""The drafter that `relay distill` fits, which like EAGLE drafts from the model's own hidden states.
+
+Its forward pass is in `relay.backend.drafter`.
+"""
 
 from collections.abc import Sequence
 
@@ -6,15 +9,14 @@ from relay.backend.drafter.network import Network
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
 from relay.model.drafter import DrafterFile
-from relay.speculation.interface import CANDIDATES, Candidates, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints
 
 
-class DistilledDrafter:
-    """See `Drafter` for what each method promises. The layers must have been loaded `for_drafter`."""
+class DistilledDrafter(Drafter):
+    """The layers must have been loaded `for_drafter`."""
 
     def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
-        self.network = network = Network(file, layers)
-        self.note, self.skip, self.absorb = network.note, network.skip, network.absorb
+        self.network = Network(file, layers)
         self.forget = layers.cache.forget_drafter_memory
         self.note_share, self.draft_share = file.label.shape.shares(layers.checkpoint.config)
         self.description = file.label.describe(layers.count)
@@ -24,3 +26,12 @@ class DistilledDrafter:
     ) -> Candidates:
         top_k, chances = self.network.draft(rows, tokens, states, hints[:2], draws)
         return Candidates(top_k[:, :CANDIDATES].copy(), chances[:, :CANDIDATES].copy())
+
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
+        self.network.note(rows, tokens, states)
+
+    def skip(self, rows: Rows) -> None:
+        self.network.skip(rows)
+
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
+        self.network.absorb(sequences, slots, feedback)

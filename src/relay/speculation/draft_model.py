@@ -16,7 +16,7 @@ from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint, Config
 from relay.speculation.draft_model_cache import PathCache
 from relay.speculation.draft_model_readout import DraftModelReadout
-from relay.speculation.interface import CANDIDATES, Candidates, Hints, Path
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints, Path
 from relay.speculation.ngram import EVEN_MATCH
 
 MAX_PENDING_HINTS = 4096
@@ -62,23 +62,13 @@ class HintBoost:
             self._pending.popleft()
 
 
-class DraftModel:
-    """Implements `Drafter`."""
-
-    note_share = 0.0
-
+class DraftModel(Drafter):
     def __init__(self, draft: Checkpoint, served: Config, capacity_pages: int) -> None:
         self.description = f"the draft model {draft.name}"
         self.draft_share = work_in_layers(draft.config, served)
         self._layers = LayerRange(draft, range(draft.config.layers), capacity_pages * PAGE_SLOTS)
         self._paths, self.boost = PathCache(self._layers), HintBoost()
         self._readout = DraftModelReadout(self._layers.sampler, served.vocabulary)
-
-    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None: ...
-
-    def skip(self, rows: Rows) -> None: ...
-
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None: ...
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]

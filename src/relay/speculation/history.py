@@ -1,6 +1,6 @@
-"""What each tenant's latest requests wrote, for its next ones to draft from.
+"""Each tenant's recent outputs, which prompt lookup searches too when it drafts for that tenant.
 
-A tenant is only ever given its own: how fast a stream runs would otherwise tell it what others have written.
+A tenant sees only its own history. Otherwise the speed of its streams would reveal what others have written.
 """
 
 from collections import OrderedDict
@@ -24,7 +24,7 @@ class History:
         return list(self._texts.get(tenant, _NOTHING).tolist())
 
     def add(self, tenant: str, text: Sequence[int], prompt_length: int) -> None:
-        """A sequence has ended."""
+        """Remember the output of a sequence that has ended."""
         if len(text) > prompt_length:
             latest = np.array(
                 text[max(prompt_length - _PROMPT_TOKENS, len(text) - TENANT_TOKENS, 0) :], np.int32

@@ -1,11 +1,12 @@
-"""All that the ring knows of the drafters.
+"""The interface of a drafter, which runs on the first stage and proposes draft tokens.
 
-Nothing here can change an answer: a bad draft costs a row, and that is all. Drafts use the
-request's own sampling noise, so a drafter that knew the model's logits would never miss.
+To add one, subclass `Drafter` and write `draft`. A drafter cannot change an answer, since every draft is
+verified. It only proposes: the draft budget decides which of its candidates are sent.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from relay.backend.interface import Draw, Floats, Ints, Rows
 
@@ -14,62 +15,62 @@ MAX_AHEAD = 3
 
 
 class Path(NamedTuple):
-    """The tokens that lead to a row, its own included."""
+    """All the tokens that lead to a row, its own included: `text`, and then `drafts`."""
 
-    text: Sequence[int]  # The sequence's committed tokens: one list for all its life, which only grows.
-    keys: Sequence[bytes]  # Of the text's pages in the prefix cache.
+    text: Sequence[int]  # The committed tokens. It is the same list, growing, for all the sequence's life.
+    keys: Sequence[bytes]  # The prefix-cache keys of the text's pages.
     drafts: Sequence[int]
 
 
 class Hints(NamedTuple):
-    """For each row, what followed the longest earlier match of its path, and that match's length."""
+    """What prompt lookup found for each row: the token after the longest earlier match, and its length."""
 
     tokens: Ints
     lengths: Ints  # Zero where nothing matches; the token then means nothing.
-    get_paths: Callable[[], Sequence[Path]] = tuple  # For a drafter that reads the paths themselves.
+    get_paths: Callable[[], Sequence[Path]] = tuple  # Each row's `Path`, for a drafter that reads the text.
 
 
 class Ahead(NamedTuple):
-    """For each row, up to `MAX_AHEAD` tokens to follow its first choice. Each chance assumes those before."""
+    """For each row, a chain of up to `MAX_AHEAD` tokens to follow its best candidate."""
 
     tokens: Ints
-    chances: Floats
+    chances: Floats  # That each is right, given that those before it are.
 
 
 class Candidates(NamedTuple):
-    """For each row, `CANDIDATES` drafts at the next token, best first, and the chance that each is right."""
+    """For each row, up to `CANDIDATES` proposals for the next token, best first."""
 
-    tokens: Ints
-    chances: Floats
+    tokens: Ints  # Shape (rows, candidates).
+    chances: Floats  # That each is right. A low chance keeps a candidate from being sent.
     ahead: Ahead | None = None
-    extra_rows: int = 0  # How many more rows the pass ran than it was asked about; it may be fewer.
+    extra_rows: int = 0  # How many more rows the drafter ran than it was asked about. May be negative.
 
 
-class Drafter(Protocol):
-    """Drafts the token after a row from the first stage's output. Its memory lives in the stage's pages."""
+class Drafter(ABC):
+    """Only `draft` is required. The other methods are for a drafter with a KV cache of its own."""
 
-    @property
-    def description(self) -> str:
-        """For `relay status`."""
+    description = "a drafter"  # Shown by `relay status`.
+    # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
+    draft_share = 0.0
+    note_share = 0.0
 
-    @property
-    def note_share(self) -> float:
-        """The share of one layer's weights that `note` runs."""
-
-    @property
-    def draft_share(self) -> float:
-        """The share of one layer's weights that `draft` runs."""
-
-    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
-        """Remember rows that the stage has just run, for later drafts to attend to."""
-
-    def skip(self, rows: Rows) -> None:
-        """Instead of `note`, at no cost: later drafts do without these rows."""
-
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        """Learn from the last stage's feedback on these slots. Raises ValueError if the size is wrong."""
-
+    @abstractmethod
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
-        """Draft after some of the rows just noted."""
+        """Propose the token after each of some rows that the first stage has just run.
+
+        Each argument has one entry for each row: its place in the KV cache, its own token, the first
+        stage's hidden state for it, prompt lookup's suggestion, and how the next token will be sampled.
+        A draft is accepted only if it equals that sample. So a drafter does best if it samples with the
+        request's own noise, which the `Draw` fixes: see `relay.backend.sampler`.
+        """
+
+    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
+        """Store rows that the stage has just run, prompts included, for later drafts to attend to."""
+
+    def skip(self, rows: Rows) -> None:
+        """Called instead of `note` when the ring is too busy. Later drafts must do without these rows."""
+
+    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
+        """Take the final hidden states of accepted rows. Raises ValueError if their size is wrong."""

@@ -1,7 +1,7 @@
-"""An incremental index of one request's committed text, which answers: what followed this last time?
+"""Prompt lookup: an incremental n-gram index that finds what followed the same tokens earlier in a text.
 
-Only committed tokens are indexed, so a reject has nothing to undo. Drafts in flight are written
-after them for each question.
+Only committed tokens are indexed, so a reject has nothing to undo. To look up a path of the draft tree, the
+caller first writes the path's tokens into `text`, after the committed ones.
 """
 
 from collections.abc import Sequence
@@ -19,7 +19,7 @@ _MAX_CANDIDATES = 512
 
 
 class NgramIndex(NamedTuple):
-    """Chains each position to the previous one with a like token, as LZ77 compressors do."""
+    """A hash chain, as in LZ77 compressors: each position links to the previous one in its token's bucket."""
 
     text: Ints
     length: Ints  # One number: how much of the text is committed.
@@ -28,7 +28,7 @@ class NgramIndex(NamedTuple):
 
 
 def index_text(tokens: Sequence[int], limit: int) -> NgramIndex:
-    """`limit` bounds the committed tokens, a path and a run together."""
+    """Index `tokens`. The text, with any draft path written after it, may grow to `limit` tokens."""
     index = NgramIndex(*(np.zeros(size, np.int32) for size in (limit, 1, limit + 1, _BUCKETS)))
     _extend(index, np.array(tokens, np.int32))
     return index
@@ -55,7 +55,10 @@ def append(index: NgramIndex, token: int) -> None:
 
 @kernel
 def longest_match(index: NgramIndex, end: int) -> tuple[int, int]:
-    """The position after the longest, and then the latest, earlier match of `text[:end]`, and its length."""
+    """Find the longest earlier match of the end of `text[:end]`; of equally long ones, the latest.
+
+    Returns the position just after the match, and its length.
+    """
     text, best, source = index.text, 0, 0
     for after in range(end - 1, index.length[0], -1):  # The path is not indexed, and short.
         matched = match_length(text, after, end) if best < LONGEST_MATCH else 0

@@ -1,9 +1,12 @@
-"""How much more a row costs when it must attend over a long context."""
+"""How much more than an ordinary row a row costs when it attends over a long context.
+
+The token budget and the draft budget both count rows by this weight.
+"""
 
 # Up to here a row counts as one, and a stage's measured cost for a row includes its attention.
 NEAR_SLOTS = 2048
 
 
 def row_weight(slot: int, far_share: float) -> float:
-    """In ordinary rows. `far_share` is what each slot beyond `NEAR_SLOTS` adds."""
+    """The cost of a row in this slot, in ordinary rows. Each slot past `NEAR_SLOTS` adds `far_share`."""
     return 1 + max(slot - NEAR_SLOTS, 0) * far_share

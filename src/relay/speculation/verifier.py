@@ -1,7 +1,11 @@
-"""The last stage's verification: which rows lie on the true path, and the tokens that follow them.
+"""The verifier, on the last stage: decides which draft tokens are accepted, and samples the next.
 
-What must always hold: a draft is accepted only if its parent is the last accepted row and its token
-is the one sampled there. So the output is plain decoding's, whatever was drafted.
+A draft is accepted only if its parent is the last accepted row, and its token is exactly the one sampled
+there. Sampling noise depends only on the seed and the position, so the output is that of plain decoding,
+whatever was drafted. There is no rejection sampling.
+
+A sequence's drafts arrive over many steps, so the verifier remembers which token it is waiting for. A row
+that descends from a rejected draft is never run through the last stage's layers.
 """
 
 from collections.abc import Container
@@ -22,25 +26,30 @@ class _Progress:
     """How far one sequence has been verified."""
 
     header: SequenceHeader
-    text: list[int]  # The true tokens, if the sampling reads them.
+    text: list[int]  # The verified tokens. Kept only if penalties, a grammar or prompt logprobs need them.
     constraint: Constraint | None
-    awaited: tuple[int, int] | None = None  # The last accepted slot, and the token sampled there.
-    position: int = 0  # Of that token.
+    # The last accepted slot and the token sampled there: the parent and the token of the next correct draft.
+    awaited: tuple[int, int] | None = None
+    position: int = 0  # The position of that token.
     prompt_logprobs: list[Logprobs] = field(default_factory=list)
-    # The step's rows that may yet prove true: by slot, their position and the drafts that lead to them.
+    # This step's undecided rows, by slot: each one's position, and the drafts that lead to it.
     open_rows: dict[int, tuple[int, Tokens]] = field(default_factory=dict)
 
 
 class _Row(NamedTuple):
+    """A row of this step at which a token will be sampled."""
+
     output: int  # Its index in the step's outputs.
     progress: _Progress
     window: Window
     slot: int
-    claim: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
-    is_scored: bool = False  # A row of the prompt, sampled only to learn how likely the next token was.
+    draft: tuple[int, int] | None  # A draft's parent and token. None for a committed token.
+    is_scored: bool = False  # A prompt row, sampled only for `prompt_logprobs`.
 
 
 class Verification(NamedTuple):
+    """The result of one step. `relay.ring.messages.Verdicts` describes the fields."""
+
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
     feedback: bytes
@@ -49,7 +58,7 @@ class Verification(NamedTuple):
 
 
 class Verifier:
-    """For each step: `select` every window, run the rows that it names, then `verify` their outputs."""
+    """In each step: `select` on every window, run the rows that it returns, then `verify` the outputs."""
 
     def __init__(self, layers: Layers, nan_guard: NanGuard, constraints: Constraints) -> None:
         self._constraints = constraints
@@ -58,11 +67,11 @@ class Verifier:
         self._begin_step()
 
     def _begin_step(self) -> None:
-        self._count = 0
+        self._count = 0  # How many rows have been selected.
         self._too_costly: list[int] = []
-        self._rows: list[_Row] = []  # Those to sample at.
-        self._draws: list[Draw] = []
-        self._fed: list[_Row] = []  # True rows whose final states go back to the drafter.
+        self._rows: list[_Row] = []  # The selected rows at which to sample.
+        self._draws: list[Draw] = []  # One for each of `_rows`.
+        self._fed: list[_Row] = []  # Accepted rows whose final hidden states go back to the drafter.
 
     def keep_only(self, sequences: Container[int]) -> None:
         self._progress = {
@@ -73,7 +82,7 @@ class Verifier:
         return sequence in self._progress
 
     def select(self, window: Window) -> list[int]:
-        """The offsets of the window's rows that are not already known to be wrong."""
+        """Which of the window's rows to run, as offsets: all but the drafts already known to be wrong."""
         if header := window.header:
             self._open(window.sequence, header)
         if (progress := self._progress.get(window.sequence)) is None:
@@ -88,12 +97,13 @@ class Verifier:
 
     def _open(self, sequence: int, header: SequenceHeader) -> None:
         before, grammar = self._progress.get(sequence), header.sampling.grammar
-        constraint = before.constraint if before else None  # It may be part of the way through catching up.
+        constraint = before.constraint if before else None  # Keep the grammar's progress.
         if grammar is not None and not constraint:
             constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
         self._progress[sequence] = _Progress(header, list(header.text), constraint)
 
     def _select_committed(self, progress: _Progress, window: Window, count: int) -> None:
+        """Committed rows always run. Only the sequence's newest token is sampled after."""
         stop = window.start + count
         progress.awaited = None
         if progress.header.sampling.reads_history:
@@ -109,7 +119,7 @@ class Verifier:
             self._sample_at(_Row(self._count - 1, progress, window, stop - 1, None), stop - 1, ())
 
     def _score(self, progress: _Progress, window: Window, stop: int) -> None:
-        """A draw that may give only the prompt's own next token reports that token's log-probability."""
+        """For prompt logprobs: a draw masked down to the prompt's next token reports its logprob."""
         sampling = Sampling(seed=0, temperature=0, logprobs=progress.header.sampling.prompt_logprobs)
         for slot in range(window.start, stop):
             only = (1 << progress.text[slot + 1]).to_bytes(progress.text[slot + 1] // 8 + 1, "little")
@@ -119,6 +129,7 @@ class Verifier:
             self._draws.append(Draw(sampling, slot + 1, allowed=only))
 
     def _select_draft(self, progress: _Progress, window: Window, offset: int) -> bool:
+        """A draft runs if it is the awaited token, or if its parent is an undecided row of this step."""
         slot, token = window.start + offset, window.tokens[offset]
         parent = slot - (window.parent_offsets[offset] if window.parent_offsets else 1)
         if (parent, token) == progress.awaited:
@@ -141,14 +152,14 @@ class Verifier:
             draw = draw._replace(prompt=progress.text[:split], output=[*progress.text[split:], *path])
         if progress.constraint:
             if (allowed := self._mask(row, progress.constraint, path)) is None:
-                return  # The row is still run, as it may be true. The first stage will ask again.
+                return  # The grammar must wait. The row still runs, and the first stage will send it again.
             draw = draw._replace(allowed=allowed)
         progress.open_rows[row.slot] = position, path
         self._rows.append(row)
         self._draws.append(draw)
 
     def _mask(self, row: _Row, constraint: Constraint, path: Tokens) -> bytes | None:
-        """What the grammar allows after the true tokens and then these drafts, if it can say now."""
+        """The grammar's mask after the verified tokens and the drafts in `path`, unless it must wait."""
         try:
             place = constraint.at(row.progress.text)
             for token in path:
@@ -160,6 +171,7 @@ class Verifier:
         return place.state.mask if place else None
 
     def verify(self, outputs: Floats) -> Verification:
+        """Sample at every selected row in one batch, then keep the samples that lie on the accepted path."""
         assert len(outputs) == self._count, (len(outputs), self._count)
         spoiled: set[int] = set()
         while True:
@@ -191,15 +203,18 @@ class Verifier:
             self._progress[sequence].open_rows.clear()
 
     def _accept(self, tokens: list[int]) -> list[list[int]]:
-        """For each verdict, which of the sampled rows are true."""
+        """Walk the rows in order, accepting each draft that is the awaited token of its sequence.
+
+        Returns the accepted rows' indices, grouped into one run for each verdict.
+        """
         runs: list[list[int]] = []
         latest: dict[_Progress, list[int]] = {}
         for number, (row, draw, token) in enumerate(zip(self._rows, self._draws, tokens, strict=True)):
             progress = row.progress
             progress.open_rows.clear()
-            if row.is_scored or (row.claim is not None and row.claim != progress.awaited):
+            if row.is_scored or (row.draft is not None and row.draft != progress.awaited):
                 continue
-            if row.claim is None or progress not in latest:
+            if row.draft is None or progress not in latest:
                 latest[progress] = []
                 runs.append(latest[progress])
             latest[progress].append(number)

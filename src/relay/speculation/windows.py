@@ -16,9 +16,9 @@ ParentOffset = Annotated[int, Meta(ge=1, lt=2**31)]
 
 
 class SequenceHeader(Struct, frozen=True, array_like=True):
-    """What a stage needs to take on a sequence."""
+    """What a stage must know to start on a sequence. It travels with the sequence's first window."""
 
-    limit_slots: Count
+    limit_slots: Count  # The most KV cache slots that the sequence can ever use.
     sampling: Sampling
     prompt_length: Count
     text: Tokens  # The committed tokens, prompt first. Empty unless the sampling reads them.
@@ -26,29 +26,37 @@ class SequenceHeader(Struct, frozen=True, array_like=True):
 
 
 class Window(Struct, frozen=True, array_like=True, gc=False):
-    """Rows of one sequence, for consecutive slots. Prompts, drafts and recovery all travel as windows."""
+    """One sequence's rows in one step, for consecutive slots.
+
+    Prefill chunks, decoded tokens, draft trees and recovery all travel as windows.
+    """
 
     sequence: Id
     epoch: Count
     start: Count  # The slot of tokens[0].
     tokens: Tokens
-    committed_slots: (
-        Count  # The committed offset: in this epoch, slots below it hold committed tokens, not drafts.
-    )
+    committed_slots: Count  # In this epoch, slots below this hold committed tokens; the rest hold drafts.
     parent_offsets: tuple[ParentOffset, ...] | None = (
-        None  # From each row to its parent. None for a plain run.
+        # The shape of the tree: the parent of the row in `slot` is in `slot - offset`. None means a plain
+        # chain.
+        None
     )
-    # Set on an epoch's first window, which is the rollback: keep `start` slots, the last of them
-    # moved up from these slots of the epoch before.
+    # Set only on an epoch's first window, which is how a rollback travels. It lists the old slots of accepted
+    # rows that sit past their positions. The stage compacts its KV cache by moving those rows down, so that
+    # they end just before `start`, and discards everything from `start` on.
     rollback: Tokens | None = None
     header: SequenceHeader | None = None
     keys_from: Count = 0
     keys: tuple[bytes, ...] = ()  # Prefix-cache keys of committed pages, from page `keys_from` on.
-    wants_feedback: bool = False
+    wants_feedback: bool = False  # The drafter wants the final hidden states of the rows that are accepted.
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False):
-    """True tokens: the accepted drafts' samples, ending in one that no draft so far has matched."""
+    """The tokens that the last stage has sampled along the accepted path.
+
+    All but the last matched a draft. The last is the bonus token, though a draft still in flight may match
+    it.
+    """
 
     sequence: Id
     position: Count  # Of tokens[0], counting the prompt.
@@ -58,7 +66,7 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):
-    """A row on the true path, whose final state is in the feedback."""
+    """Names an accepted row whose final hidden state is being sent back to the drafter."""
 
     sequence: Id
     epoch: Count

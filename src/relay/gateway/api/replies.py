@@ -62,7 +62,7 @@ class Reply(ABC):
     def error_body(self, error: ApiError, committed: Json) -> Json:
         return error.body(committed)
 
-    async def settle(self) -> None:  # noqa: B027
+    async def settle(self) -> None:
         """Work out, without haste, whatever the reply's end will need."""
 
     async def committed(self) -> Json:

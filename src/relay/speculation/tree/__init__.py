@@ -1,6 +1,11 @@
-"""Decides which draft tokens the first stage sends, and remembers those that are in flight.
+"""The draft trees of the first stage: which draft tokens are in flight, and which to send next.
 
-Each sequence has one draft tree, made of `nodes`. The `forest` holds them all. For each step the `budget`
-sets the terms, `selection` grows the trees best first, and `queries` picks the rows that the drafter should
-draft after. Chances come from the drafter and the n-gram index, corrected by `acceptance`.
+Unlike EAGLE's, a tree is not built and verified in one go. It grows at its leaves in every step, while
+verdicts on earlier rows move its root down.
+
+- `nodes` is one sequence's tree, and `forest` holds the trees of all sequences.
+- `budget` is where a step starts. It has `selection` send the best candidates of all trees, and `queries`
+  pick the rows after which the drafter should propose more.
+- `acceptance` calibrates each candidate's chance of being accepted.
+- `grammar_guide` keeps a tree within a request's grammar.
 """

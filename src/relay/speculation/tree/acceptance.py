@@ -1,7 +1,8 @@
-"""The chance that a draft is right, learned from the verdicts.
+"""Calibrates the chance that a draft token is accepted, from the verdicts so far.
 
-A source's own claim is corrected twice: by how drafts of its kind have fared on this ring, and by
-how that source has fared for this request.
+A drafter's own stated chance, its *claim*, is corrected by how its claims have fared in this request. An
+n-gram match's chance is corrected twice: by how matches of that length have fared on this ring, and then by
+how all matches have fared in this request.
 """
 
 from bisect import bisect_right
@@ -15,10 +16,10 @@ from relay.backend.kernels.jit import inline
 from relay.speculation.ngram import EVEN_MATCH
 
 _MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
-_MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Each begins a kind of match.
-_HEAT_STEPS = (0.1, 0.35, 0.7, 1.25)
-_TRUST = 4.0  # A claim counts for this many hits and misses of evidence.
-_RING_FADE, _REQUEST_FADE = 0.999, 0.98  # Of the evidence, with each draft.
+_MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths, in buckets.
+_TEMPERATURE_STEPS = (0.1, 0.35, 0.7, 1.25)  # Temperatures, in buckets.
+_TRUST = 4.0  # The prior: a claim weighs as much as this many observed hits and misses.
+_RING_FADE, _REQUEST_FADE = 0.999, 0.98  # The counts decay by these with each draft.
 _MATCHES, _DRAFTER = range(2)
 
 _COUNTS = np.dtype([(name, "f8") for name in ("hits", "misses", "expected_hits", "expected_misses")])
@@ -26,21 +27,21 @@ Counts = Any  # One such record.
 
 
 class AcceptanceStats(NamedTuple):
-    """One request's view."""
+    """The counts that one request reads and updates."""
 
-    by_kind: NDArray[np.void]  # Of match. Shared with the ring's other requests of like heat.
-    by_source: NDArray[np.void]
+    by_length: NDArray[np.void]  # By match length. Shared by the ring's requests of a like temperature.
+    by_source: NDArray[np.void]  # This request's own: for n-gram matches, and for the drafter.
 
 
 class MatchTable:
-    """How often the n-gram index is right on this ring, by sampling heat and match length."""
+    """How often the n-gram index is right on this ring, by temperature and match length."""
 
     def __init__(self) -> None:
-        self._counts = np.zeros((len(_HEAT_STEPS) + 1, len(_MATCH_STEPS)), _COUNTS)
+        self._counts = np.zeros((len(_TEMPERATURE_STEPS) + 1, len(_MATCH_STEPS)), _COUNTS)
 
     def for_request(self, sampling: Sampling) -> AcceptanceStats:
         return AcceptanceStats(
-            self._counts[bisect_right(_HEAT_STEPS, sampling.temperature)], np.zeros(2, _COUNTS)
+            self._counts[bisect_right(_TEMPERATURE_STEPS, sampling.temperature)], np.zeros(2, _COUNTS)
         )
 
 
@@ -51,21 +52,21 @@ def prior_of_long_match(length: int) -> float:
 
 @inline
 def chance_of_match(acceptance: AcceptanceStats, length: int, prior: float) -> float:
-    """Of the likeliest follower, after a match this long."""
-    on_ring = _correct(acceptance.by_kind[_kind_of(length)], prior)
+    """The calibrated chance of the n-gram index's best candidate, after a match of this length."""
+    on_ring = _correct(acceptance.by_length[_bucket_of(length)], prior)
     return max(_correct(acceptance.by_source[_MATCHES], on_ring), _MIN_CHANCE)
 
 
 @inline
 def observe_match(acceptance: AcceptanceStats, length: int, prior: float, hit: bool) -> None:
-    kind = acceptance.by_kind[_kind_of(length)]
-    _observe(acceptance.by_source[_MATCHES], _correct(kind, prior), hit, _REQUEST_FADE)
-    _observe(kind, prior, hit, _RING_FADE)
+    bucket = acceptance.by_length[_bucket_of(length)]
+    _observe(acceptance.by_source[_MATCHES], _correct(bucket, prior), hit, _REQUEST_FADE)
+    _observe(bucket, prior, hit, _RING_FADE)
 
 
 @inline
 def chance_of_claim(acceptance: AcceptanceStats, claim: float) -> float:
-    """Drafters state their own chances, from their margin under the noise."""
+    """The calibrated chance of the drafter's best candidate."""
     return _correct(acceptance.by_source[_DRAFTER], claim)
 
 
@@ -75,11 +76,11 @@ def observe_claim(acceptance: AcceptanceStats, claim: float, hit: bool) -> None:
 
 
 @inline
-def _kind_of(length: int) -> int:
-    kind = len(_MATCH_STEPS) - 1
-    while kind and length < _MATCH_STEPS[kind]:
-        kind -= 1
-    return kind
+def _bucket_of(length: int) -> int:
+    bucket = len(_MATCH_STEPS) - 1
+    while bucket and length < _MATCH_STEPS[bucket]:
+        bucket -= 1
+    return bucket
 
 
 @inline

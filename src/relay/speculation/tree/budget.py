@@ -1,7 +1,9 @@
-"""One budget for all requests' drafts: a row goes if it is worth the price that the ring's load sets.
+"""The draft budget, which all requests share: a draft token is sent if its expected gain exceeds the price.
 
-So an easy request runs deep, a hard one shallow, and a close call sends both choices, with no
-setting for any of these. As the price rises, the drafter is asked less, and at last not at all.
+The *price* is the number of tokens that one more row costs all other streams by delaying them.
+`relay.ring.token_budget` derives it from the ring's load. So a predictable request drafts deep, a hard one
+stays shallow, and a close call sends both candidates, with no setting for any of these. As the price rises
+the drafter is run on fewer rows, and finally not at all.
 """
 
 from collections.abc import Mapping
@@ -12,45 +14,50 @@ from relay.speculation.tree.queries import Queries
 from relay.speculation.tree.selection import Rules, Terms
 
 RULES = Rules()
-_QUERY_PRICE = 0.6  # Above this, hardly any of the drafter's tokens could be afforded.
-_NOTE_PRICE = 0.9  # Higher, because a prompt is remembered for drafts long after its queue has gone.
-# A query that averts a reject gains a whole trip, which is worth several of the tokens that `doubt` counts.
+_QUERY_PRICE = 0.6  # Above this price the drafter is not run: hardly any of its drafts would be sent.
+# Above this price the drafter does not even note rows. It is the higher of the two because a prompt that is
+# noted now will help drafts long after the present queue has gone.
+_NOTE_PRICE = 0.9
+# A query that averts a reject saves a whole trip, which is more than its computed gain. So its cost is
+# discounted.
 _QUERY_DISCOUNT = 0.3
 _BLEND = 0.2
 
 
 class Conditions(NamedTuple):
-    """How the ring stands as a step is decided."""
+    """The state of the ring as a step is decided."""
 
     price: float  # The tokens that one more row costs all other streams. At one, no draft can pay.
-    load_share: float  # Of the price: due to other streams, and not to queues.
+    load_share: float  # The share of the price that is due to load, and not to queues.
     far_share: float  # See `row_weight`.
-    room: int  # For drafts.
-    step_s: float
+    room: int  # How many rows of this step drafts may take.
+    step_s: float  # How long the last step took.
     fixed_rows: float  # A step's fixed cost, in rows.
     tokens_per_s: float
     now_s: float
 
 
 class DraftPlan(NamedTuple):
-    """Speculation's part in one step."""
+    """The drafts to send in one step, by sequence, and what the drafter is to do after the step."""
 
     drafts: Mapping[int, Drafts] = {}
     queries: Queries | None = None
-    noting: bool = False  # The drafter is to remember the step's rows.
+    noting: bool = False  # The drafter is to note the step's rows.
     wants_feedback: bool = False
 
 
 class DraftPolicy(Protocol):
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        """Grow the trees, whose step has begun."""
+        """Choose this step's drafts. `Forest.begin_step` has been called."""
 
 
 class DraftBudget:
+    """`--speculation adaptive`."""
+
     def __init__(self, query_rows: float | None) -> None:
-        """One query of the drafter costs as much as `query_rows` rows of the stage. None if there is none."""
+        """Drafting after one row costs as much as `query_rows` rows of the stage. None means no drafter."""
         self._query_rows = query_rows
-        self._surplus = 0.0  # What the drafter's recent passes gained, or would have, beyond their cost.
+        self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         price, load_share, far_share, room, step_s, _, tokens_per_s, now_s = conditions
@@ -69,7 +76,7 @@ class DraftBudget:
         )
 
     def _queries(self, forest: Forest, terms: Terms, fixed_rows: float) -> Queries | None:
-        """Every stream waits for a pass's fixed cost, so it runs only if its rows gain more than that."""
+        """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""
         assert self._query_rows is not None
         row_cost = terms.price * self._query_rows
         queries = forest.queries(terms, _QUERY_DISCOUNT * row_cost)

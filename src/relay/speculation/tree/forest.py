@@ -1,7 +1,8 @@
-"""The draft trees of all speculating sequences, and the way into the compiled code that works on them.
+"""The draft trees of all speculating sequences: the Python interface to the compiled code in `nodes`.
 
-A call costs far more than the work on one tree, so each method covers a whole step or a whole message.
-A step calls `begin_step`, then one way to grow, then `drafts` and `queries`.
+A call into compiled code costs far more than the work on one tree, so each method covers a whole step or a
+whole message. A step calls `begin_step`, one of the two `grow` methods, `drafts` and `queries`. The drafter's
+answers come back through `take_candidates`, and verdicts through `commit`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -29,7 +30,7 @@ from relay.speculation.tree.nodes import (
     take_run,
 )
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
-from relay.speculation.tree.selection import Terms, greatest_favour, grow_best_first, grow_chains
+from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains
 
 MAX_QUERIES = 4096
 
@@ -46,19 +47,19 @@ class Drafts(NamedTuple):
 
 
 class Outcome(NamedTuple):
-    """What a true token meant for its tree."""
+    """What a committed token did to its tree."""
 
-    slot: int | None = None  # Of the draft that had it, which is now the root.
+    slot: int | None = None  # The slot of the accepted draft, now the root. None if no draft matched.
     drafted: bool = False  # There was a draft at its position, right or wrong.
 
 
 class Forest:
-    """Sequences go by their numbers. Those that were never added may be named too, and have no drafts."""
+    """Trees are keyed by sequence number. A sequence that was never added simply has no drafts."""
 
     def __init__(self, constraints: Constraints | None = None) -> None:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
-        self._limits: dict[int, Table] = {}  # Views of the trees' own.
+        self._limits: dict[int, Table] = {}  # Writable views of each tree's `limit_slots`.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
@@ -88,31 +89,31 @@ class Forest:
             del self._limits[sequence]
 
     def limit(self, sequence: int, slots: int) -> None:
-        """Its drafts must stay below this slot."""
+        """Keep the sequence's drafts below this slot, the end of its grant of KV cache."""
         if sequence in self:
             self._limits[sequence][0] = slots
 
     def uproot(self, sequence: int) -> None:
-        """Its rows in flight have been given up."""
+        """Forget the sequence's rows in flight, which a rebuild has abandoned."""
         if sequence in self:
             _uproot(self._trees, sequence)
 
     def commit(self, tokens: Sequence[tuple[int, int]], now_s: float) -> list[Outcome]:
-        """Take true tokens, each with its sequence, in order."""
+        """Move each tree's root along verified tokens, given in order as `(sequence, token)`."""
         if not self or not tokens:
             return [Outcome()] * len(tokens)
         outcomes = _commit(self._trees, _table(tokens), float(now_s)).tolist()
         return [Outcome(slot if accepted else None, bool(drafted)) for accepted, slot, drafted in outcomes]
 
     def begin_step(self, roots: Mapping[int, int], now_s: float) -> None:
-        """`roots` has a slot for each sequence whose last committed token leaves in this step."""
+        """Start a new tree for each sequence in `roots`, whose newest committed token leaves in this step."""
         _begin_step(self._trees, _table(list(roots.items())), float(now_s))
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
 
     def least_price(self, terms: Terms) -> float:
-        """What a row costs the stream that is favoured most."""
-        return terms.price / greatest_favour(self._trees, terms)
+        """The price as the slowest stream sees it, which has the largest fairness boost."""
+        return terms.price / greatest_boost(self._trees, terms)
 
     def grow_best_first(self, terms: Terms) -> None:
         grow_best_first(self._trees, terms)
@@ -121,7 +122,7 @@ class Forest:
         grow_chains(self._trees, length, room, float(now_s))
 
     def drafts(self) -> dict[int, Drafts]:
-        """What this step has added, by sequence."""
+        """The drafts that this step has added, by sequence."""
         for guide in self._guides.values():
             guide.check_fresh()
         spans, rows = _fresh_drafts(self._trees)
@@ -132,7 +133,7 @@ class Forest:
         return drafts
 
     def queries(self, terms: Terms, row_cost: float) -> Queries:
-        """The rows whose doubt is worth `row_cost` tokens to settle."""
+        """The rows after which running the drafter is expected to gain more than `row_cost` tokens."""
         records = np.empty(MAX_QUERIES, QUERY)
         count, gain, offered = choose_queries(self._trees, terms, row_cost, records)
         records = records[:count]
@@ -149,7 +150,7 @@ class Forest:
         return [row[:count] for row, count in zip(tokens.tolist(), depths.tolist(), strict=True)]
 
     def take_candidates(self, queries: Queries, candidates: Candidates) -> None:
-        """The drafter's answers. Nothing may have been committed since it was asked."""
+        """Store the drafter's answers to `queries`. No token may have been committed in between."""
         tokens = np.array(candidates.tokens, np.int32)
         _take_candidates(self._trees, queries.records, tokens, _probabilities(candidates.chances))
         if ahead := candidates.ahead:
@@ -192,7 +193,7 @@ def _uproot(trees: Trees, sequence: int) -> None:
 
 @kernel
 def _commit(trees: Trees, tokens: Table, now_s: float) -> Table:
-    """For each token: whether a draft had it, that draft's slot, and whether there was any draft."""
+    """For each token: whether a draft matched it, that draft's slot, and whether it had any draft."""
     outcomes = np.zeros((len(tokens), 3), np.int64)
     for number, (sequence, token) in enumerate(tokens):
         if sequence in trees:

@@ -1,8 +1,8 @@
-"""Keeps one draft tree within its sequence's grammar, and gives it the tokens that the grammar forces.
+"""Keeps one draft tree within its sequence's grammar, and drafts the tokens that the grammar forces.
 
-Forced tokens travel as drafts with a chance of one. Nothing here decides a token: the last stage applies
-the grammar itself. The tree is grown by compiled code that knows no grammar, so the guide corrects it
-between the calls: it rewrites each new row's candidates, and cuts off a draft that went astray.
+Forced tokens travel as drafts with a chance of one. Nothing here decides a token: the last stage applies the
+grammar itself. The compiled code that grows the tree knows no grammar, so the guide corrects the tree between
+calls: it rewrites each new node's candidates, and removes drafts that the grammar forbids.
 """
 
 from collections.abc import Sequence
@@ -13,8 +13,8 @@ from relay.backend.grammar import GrammarError, GrammarState
 from relay.speculation.interface import CANDIDATES, MAX_AHEAD
 from relay.speculation.tree.nodes import TREE_SLOTS, Tree
 
-_FEW_TOKENS = 12  # A grammar that allows no more than these is a drafter in itself.
-_LEAST_UNKNOWN = 0.05  # Of the chances, left for tokens that nobody has named.
+_FEW_TOKENS = 12  # If the grammar allows no more tokens than this, all of them become candidates.
+_LEAST_UNKNOWN = 0.05  # The least chance that is left for tokens which are not candidates.
 
 
 class GrammarGuide:
@@ -22,9 +22,8 @@ class GrammarGuide:
         """`text` is the sequence's own list, which grows as tokens are committed."""
         self._constraint, self._text = constraint, text
         self._state, self._nodes = tree.state[0], tree.nodes
-        self._places: dict[
-            int, Place
-        ] = {}  # By slot. A row whose tenant had to wait has none, and no drafts.
+        # The grammar's state after each slot. A row has none, and no drafts, if its tenant had to wait.
+        self._places: dict[int, Place] = {}
 
     def mask(self, slot: int) -> bytes | None:
         return self._places[slot].state.mask if slot in self._places else None
@@ -38,7 +37,7 @@ class GrammarGuide:
         self.steer(root)
 
     def check_fresh(self) -> None:
-        """Go through this step's drafts. From the first that is not allowed, they are taken back."""
+        """Check this step's drafts, and take them back from the first that the grammar forbids."""
         state = self._state
         if not state["has_root"] or state["fresh"] == state["stop"]:
             return
@@ -72,7 +71,7 @@ class GrammarGuide:
             node["ahead_chances"] = [1] * len(run) + [0] * (MAX_AHEAD - len(run))
 
     def _forget_before(self, root: int) -> None:
-        """Or an epoch that is never rejected would keep every place since its start."""
+        """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
         if self._places and next(iter(self._places)) < root:
             self._places = {slot: place for slot, place in self._places.items() if slot >= root}
             with suppress(GrammarError):

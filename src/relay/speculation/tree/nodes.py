@@ -1,9 +1,13 @@
-"""One sequence's draft tree: its rows in flight, and after each the candidates for the next token.
+"""One sequence's draft tree. Each node is a row in flight, with the candidates for the token after it.
 
-The *root* is the row of the last committed token. A row's *survival* is the product of the chances from the
-root down to it. What must always hold: while the tree has a root, slots from `root` to `stop` are exactly
-the rows that the stages were sent, with the same tokens and parents. Chances may be wrong; that may not.
-All of this is compiled: see journal/first-stage-cpu.md.
+The *root* is the row of the newest committed token. A node's *survival* is the chance that it will be
+accepted: the product of the chances on its path from the root. A node's life is `plant` or `grow` as it is
+sent, `take_candidates` if the drafter is run on it, and `commit` when its verdict comes.
+
+What must always hold: while the tree has a root, the slots from `root` up to `stop` are exactly the rows that
+were sent to the stages, with the same tokens and parents. Only the chances may be wrong.
+
+All of this is compiled by Numba: see journal/first-stage-cpu.md.
 """
 
 import math
@@ -29,8 +33,8 @@ from relay.speculation.tree.acceptance import (
     prior_of_long_match,
 )
 
-TREE_SLOTS = 512  # From the root to the newest draft. Nodes are reused in a circle.
-LONG_MATCH = 16  # From this length on, a match has no rivals worth looking for.
+TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
+LONG_MATCH = 16  # After a match this long, no other n-gram candidates are looked for.
 _FULL_HEAT = 0.8  # The temperature at which the followers' weights were fitted.
 _SPEED_SPAN_S = 2.0
 _MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
@@ -46,21 +50,21 @@ _NODE = np.dtype(
         ("source", "i4"),  # ...from this place in its text...
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
         ("follower", "i4"),  # The likeliest of the tokens that have followed any match...
-        ("prior", "f4"),  # ...and its chance, before `acceptance` has corrected it.
-        ("claim", "f4"),  # The drafter's chance for its first choice. Zero until it has been asked.
+        ("prior", "f4"),  # ...and its chance, before `acceptance` has calibrated it.
+        ("claim", "f4"),  # The drafter's stated chance for its best candidate, or zero.
         ("children", "i2"),
-        ("candidates", "i2"),  # How many of the next three there are.
+        ("candidates", "i2"),  # How many entries the next three fields hold.
         ("tokens", "i4", CANDIDATES),
         ("chances", "f4", CANDIDATES),
-        ("sent", "u1", CANDIDATES),
-        ("ahead_tokens", "i4", MAX_AHEAD),  # The drafter's run after the first choice...
+        ("sent", "u1", CANDIDATES),  # Whether the candidate has become a child.
+        ("ahead_tokens", "i4", MAX_AHEAD),  # A chain of tokens to follow the best candidate...
         ("ahead_chances", "f4", MAX_AHEAD),  # ...which ends at the first zero here.
     ],
     align=True,
 )
 _STATE = np.dtype(
     [
-        ("total", "i8"),
+        ("total", "i8"),  # The length of the finished text.
         ("limit_slots", "i8"),
         ("tenant", "i8"),
         ("seed", "u8"),
@@ -68,10 +72,10 @@ _STATE = np.dtype(
         ("has_root", "u1"),
         ("root", "i8"),
         ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.
-        ("stop", "i8"),
-        ("speed", "f8"),
+        ("stop", "i8"),  # The next free slot.
+        ("speed", "f8"),  # Tokens a second, as a moving mean.
         ("speed_at_s", "f8"),
-        ("unseen", "f8"),  # The share of the speed's span that was before the first token.
+        ("unseen", "f8"),  # The share of that mean's span that was before the first token.
     ],
     align=True,
 )
@@ -96,7 +100,7 @@ class Tree(NamedTuple):
     nodes: NDArray[np.void]
     state: Any  # An array of one `_STATE`.
     ngrams: NgramIndex
-    followers: Followers  # Room to work in.
+    followers: Followers  # Scratch space.
     acceptance: AcceptanceStats
 
 
@@ -129,7 +133,7 @@ def depth(tree: Tree, node: Node) -> int:
 
 @inline
 def speed(tree: Tree, mean_speed: float, now_s: float) -> float:
-    """In tokens a second. A stream counts as having had the ring's `mean_speed` until it began."""
+    """The stream's tokens a second. For the time before it began, it counts as having had `mean_speed`."""
     state = tree.state[0]
     return float((state.speed + state.unseen * mean_speed) * _fade(state, now_s))
 
@@ -141,7 +145,7 @@ def _fade(state: State, now_s: float) -> float:
 
 @inline
 def can_grow(tree: Tree, node: Node) -> bool:
-    """The last token needs no row: nothing is sampled after it."""
+    """Whether `node` may have a child. The output's last token needs no row: nothing is sampled after it."""
     state = tree.state[0]
     return bool(
         node.position + 2 < state.total and state.stop < min(state.limit_slots, state.root + TREE_SLOTS)
@@ -150,7 +154,7 @@ def can_grow(tree: Tree, node: Node) -> bool:
 
 @inner
 def plant(tree: Tree, root: int, now_s: float) -> None:
-    """The last committed token is about to leave, in the slot of its position."""
+    """Start the tree afresh at the newest committed token, which is about to be sent in slot `root`."""
     state, node = tree.state[0], node_at(tree, root)
     state.has_root, state.root, state.fresh, state.stop = True, root, root, root + 1
     node.position, node.survival, node.sent_s = root, 1, now_s
@@ -160,7 +164,7 @@ def plant(tree: Tree, root: int, now_s: float) -> None:
 
 @inner
 def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
-    """Add a draft in the next slot."""
+    """Add a draft token in the next free slot, and look up the n-gram candidates for the token after it."""
     state = tree.state[0]
     parent, node = node_at(tree, parent_slot), node_at(tree, state.stop)
     state.stop += 1
@@ -175,7 +179,7 @@ def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
     else:
         node.source, node.matched = longest_match(tree.ngrams, _end_of_path(tree, node))
         if goes_on:
-            node.matched = max(node.matched, parent.matched + 1)  # The index stops counting; we do not.
+            node.matched = max(node.matched, parent.matched + 1)  # The index caps its lengths.
     _take_hint(tree, node)
     if token == parent.tokens[0] and parent.ahead_chances[0]:
         _inherit_run(parent, node)
@@ -197,7 +201,7 @@ def _write_path(tree: Tree, node: Node) -> None:
 
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
-    """Give a new node the candidates that its own text suggests."""
+    """Give a new node its candidates from prompt lookup."""
     node.claim = node.children = node.candidates = node.ahead_chances[0] = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched >= LONG_MATCH:
@@ -219,7 +223,8 @@ def _take_followers(tree: Tree, node: Node) -> None:
         if rank == 0:
             node.follower, node.prior = best.token, best.chance
             _add_candidate(node, best.token, chance_of_match(tree.acceptance, node.matched, best.chance))
-            # The others gain little if it is wrong more often than it says: then the text is not copying.
+            # Scale the other candidates to match. If the best is wrong more often than it claims, the text is
+            # not being copied, so the others are no likelier for it.
             scale = min(
                 (1 - node.chances[0]) / max(1 - best.chance, _MIN_DOUBT), node.chances[0] / best.chance
             )
@@ -230,7 +235,7 @@ def _take_followers(tree: Tree, node: Node) -> None:
 
 @inner
 def _inherit_run(parent: Node, node: Node) -> None:
-    """The next token of the drafter's run takes the n-gram's place, unless the n-gram is surer."""
+    """Offer the next token of the parent's chain as the only candidate, unless the n-gram is surer."""
     token, chance = parent.ahead_tokens[0], parent.ahead_chances[0]
     if node.candidates and node.chances[0] > chance and node.follower != token:
         return
@@ -265,7 +270,7 @@ def _attach(parent: Node, node: Node) -> None:
 
 @inner
 def revalue(tree: Tree) -> None:
-    """Bring every survival up to date, and which choices have been sent."""
+    """Recompute each node's survival, and which candidates have been sent, after the root has moved."""
     state = tree.state[0]
     for slot in range(state.root, state.stop):
         node = node_at(tree, slot)
@@ -281,7 +286,7 @@ def revalue(tree: Tree) -> None:
 
 @inline
 def likeliest(node: Node) -> int:
-    """Which of its choices. It must have one."""
+    """The index of the node's best candidate. It must have one."""
     best = 0
     for rank in range(node.candidates):
         best = rank if node.chances[rank] > node.chances[best] else best
@@ -296,7 +301,7 @@ def doubt(node: Node) -> float:
 
 @inner
 def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
-    """The drafter has seen the n-gram's draft too, so its word replaces all others."""
+    """Replace the node's candidates with the drafter's, which has already weighed the n-gram hint."""
     best = chance_of_claim(tree.acceptance, claims[0])
     rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
     node.claim, node.candidates, node.ahead_chances[0] = claims[0], 0, 0
@@ -316,9 +321,9 @@ def take_run(node: Node, tokens: Ints, chances: Floats) -> None:
 
 @inner
 def commit(tree: Tree, token: int, now_s: float) -> bool:
-    """Take the next true token. A draft that has it becomes the root; without one, the tree has no root.
+    """Take the next verified token. A child of the root that matches it is accepted, and becomes the root.
 
-    Returns whether there was any draft at its position.
+    If none matches, the whole tree is rejected and has no root. Returns whether the root had any child.
     """
     state = tree.state[0]
     fade = _fade(state, now_s)

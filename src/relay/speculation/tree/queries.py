@@ -1,4 +1,7 @@
-"""Picks the rows that the drafter should draft after: those whose next token is in doubt, and matters."""
+"""Picks the rows to run the drafter on. Each such row is a *query*.
+
+A row is worth a query if it is likely to be accepted, and prompt lookup is unsure of the token after it.
+"""
 
 from typing import Any, NamedTuple
 
@@ -16,11 +19,11 @@ Records = Any  # An array of `QUERY`.
 
 
 class Queries(NamedTuple):
-    """Rows in flight, for one pass of the drafter."""
+    """The rows for one pass of the drafter."""
 
     records: Records
-    draws: list[Draw]  # Of the tokens after them.
-    gain: float  # In tokens, beyond the cost of these rows.
+    draws: list[Draw]  # For each row, how the token after it will be sampled.
+    gain: float  # The tokens that these queries are expected to gain, less their cost.
     offered: int  # How many rows there were to choose from.
 
     @property
@@ -38,7 +41,7 @@ class Queries(NamedTuple):
 
 @kernel
 def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records) -> tuple[int, float, int]:
-    """Returns how many `queries` it has filled, their gain, and how many rows it had to choose from."""
+    """Fill `queries` from this step's rows. Returns their count, their gain, and how many were considered."""
     count, whole_gain, offered = 0, 0.0, 0
     for sequence, tree in trees.items():
         state = tree.state[0]

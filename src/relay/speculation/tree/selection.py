@@ -1,8 +1,9 @@
-"""Fills one step with draft tokens: a candidate goes if its expected gain reaches the price, best first.
+"""Fills one step with draft tokens: candidates go best first, while their expected gain reaches the price.
 
-The *expected gain* of a draft, in tokens, is its survival, discounted if it leaves long after its parent,
-whose verdict would soon bring the same token for nothing. When room is short, each draft that a tenant
-has placed counts against its next.
+A candidate's *expected gain*, in tokens, is the chance that it and all its ancestors are accepted. It is
+discounted if the candidate leaves long after its parent, because the parent's verdict will soon bring the
+same token for nothing. It is boosted for slow streams. When room is short, each draft that a tenant has
+placed lowers the priority of its next.
 """
 
 import heapq
@@ -25,39 +26,43 @@ from relay.speculation.tree.nodes import (
     speed,
 )
 
-# Minus its expected gain, so that the best sorts first; its sequence; its parent's slot; its token.
+# A heap entry: minus the expected gain (so the best sorts first), the sequence, the parent's slot, the token.
 Candidate = tuple[float, int, int, int]
 
 _row_weight = inline(row_weight)
 
 
 class Rules(NamedTuple):
-    """Tuned in journal/draft-budget.md. Passed in, since a kernel fixes constants as it is compiled."""
+    """Tuned in journal/draft-budget.md. They are arguments because Numba freezes globals as it compiles."""
 
     max_depth: int = 192
     max_in_window: int = 48
-    max_children: int = 4  # After one row.
-    max_favour: float = 8.0
-    haste: float = 0.05  # What leaving a step sooner gains, in tokens.
-    lateness: float = 2.0  # The share of its gain that a draft loses for each token's time that it is late.
+    max_children: int = 4  # Of one node.
+    max_boost: float = 8.0
+    haste: float = 0.05  # The tokens that a correct draft gains by leaving one step sooner.
+    lateness: float = 2.0  # The share of its gain that a draft loses by leaving one token's time late.
 
 
 class Terms(NamedTuple):
-    """The terms of one step."""
+    """What `budget` has decided for one step. See `Conditions` there."""
 
     price: float  # The tokens that a draft must be expected to gain.
-    load_share: float  # Of the price: due to other streams, and not to queues.
+    load_share: float  # The share of the price that is due to load, and not to queues.
     far_share: float  # See `row_weight`.
     room: int
     step_s: float
-    mean_speed: float  # Tokens a second, of the ring's streams.
-    has_drafter: bool  # It is likely to be asked about this step's rows.
+    mean_speed: float  # The mean of the ring's streams, in tokens a second.
+    has_drafter: bool  # The drafter will probably be run on this step's rows.
     now_s: float
     rules: Rules
 
 
 @kernel
 def grow_best_first(trees: Trees, terms: Terms) -> None:
+    """Send candidates until the room is used up.
+
+    Each draft that is sent offers its own candidates in turn.
+    """
     heaps = _candidates_by_tenant(trees, terms)
     turns = [(heap[0][0], tenant, 0) for tenant, heap in enumerate(heaps) if heap]
     heapq.heapify(turns)
@@ -101,10 +106,10 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
             heaps.append([(0.0, 0, 0, 0) for _ in range(0)])
         heap = heaps[places[state.tenant]]
         revalue(tree)
-        favour = _favour(speed(tree, terms.mean_speed, terms.now_s), terms)
+        boost = _fairness_boost(speed(tree, terms.mean_speed, terms.now_s), terms)
         for slot in range(state.root, state.stop):
             node = node_at(tree, slot)
-            if node.survival * favour * _best_unsent_chance(node) >= terms.price:  # A cheap first test.
+            if node.survival * boost * _best_unsent_chance(node) >= terms.price:  # A cheap first test.
                 _offer_after(tree, sequence, slot, terms, heap)
     return heaps
 
@@ -118,41 +123,44 @@ def _best_unsent_chance(node: Node) -> float:
 
 
 @inline
-def _favour(own_speed: float, terms: Terms) -> float:
-    """A token matters more to a slow stream than to a fast one, but no more than to a waiting prompt.
+def _fairness_boost(own_speed: float, terms: Terms) -> float:
+    """The fairness boost, at least one, by which a stream slower than the mean has its gains multiplied.
 
-    This holds up the slowest 1% when rows are dear, and keeps predictable streams from taking all drafts.
+    It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
+    drafts. It does not apply against the part of the price that is due to waiting prompts.
     """
     relative = own_speed / terms.mean_speed if terms.mean_speed else 1.0
-    relative = min(max(relative, 1 / terms.rules.max_favour), 1)
+    relative = min(max(relative, 1 / terms.rules.max_boost), 1)
     return 1 / (terms.load_share * relative + 1 - terms.load_share)
 
 
 @kernel
-def greatest_favour(trees: Trees, terms: Terms) -> float:
+def greatest_boost(trees: Trees, terms: Terms) -> float:
     slowest = terms.mean_speed
     for tree in trees.values():
         slowest = min(slowest, speed(tree, terms.mean_speed, terms.now_s))
-    return _favour(slowest, terms)
+    return _fairness_boost(slowest, terms)
 
 
 @inline
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
-    """For its weight, the expected gain of a draft after `parent` that is right if `parent` is."""
+    """The expected gain, for each unit of row weight, of a child of `parent` that is certain to match."""
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
-    favour = _favour(own_speed, terms) / _row_weight(parent.position, terms.far_share)
+    boost = _fairness_boost(own_speed, terms) / _row_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     least = terms.step_s * max(own_speed, terms.mean_speed)
-    return float(parent.survival * favour * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
+    return float(parent.survival * boost * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
 
 
 @kernel
 def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[Candidate]) -> None:
+    """Push onto `heap` those of this node's unsent candidates that are worth the price."""
     node = node_at(tree, slot)
     gain, unasked = gain_after(tree, node, terms), terms.has_drafter and slot >= tree.state[0].fresh
     for rank in range(node.candidates):
         chance = node.chances[rank]
-        # To ask the drafter first loses a step if the draft is right, and saves a row if it is not.
+        # An unsure n-gram candidate waits for the drafter's opinion. Waiting loses a step if the candidate is
+        # right, and saves a row if it is wrong.
         should_wait = unasked and node.survival * chance * terms.rules.haste < terms.price * (1 - chance)
         if gain * chance >= terms.price and not node.sent[rank] and not should_wait:
             candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[rank])

@@ -1,4 +1,4 @@
-"""Takes a forest through one step, so that its kernels are loaded before a request waits for them."""
+"""Takes a forest through one step, so that its kernels are compiled before a request has to wait for them."""
 
 import numpy as np
 

@@ -10,7 +10,7 @@ from random import Random
 import numpy as np
 
 from relay.backend.interface import Draw, Floats, Ints, Rows
-from relay.speculation.interface import CANDIDATES, Candidates, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints
 
 SHARE = 0.25  # Of a layer, for any of their work.
 
@@ -36,18 +36,12 @@ class Answers:
         return drafts[:CANDIDATES]
 
 
-class OracleDrafter:
+class OracleDrafter(Drafter):
     description = "an oracle"
     note_share = draft_share = SHARE
 
     def __init__(self, answers: Answers) -> None:
         self._answers = answers
-
-    def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
-        """It needs no memory."""
-
-    def skip(self, rows: Rows) -> None:
-        """Likewise."""
 
     def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
         assert len(sequences) == len(slots)
