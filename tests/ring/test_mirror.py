@@ -74,3 +74,10 @@ def test_a_twin_that_has_lost_its_pages_asks_for_them() -> None:
     runner = serving()
     lost = mirrored(runner, idle(), 0, 1)
     assert set(lost) <= set(mirrored(runner, idle(), 1, 1 + 2 * ROUND_S))
+
+
+def test_a_stage_says_that_it_owes_its_twin_pages_until_it_has_sent_them() -> None:
+    runner = serving()
+    assert runner.owes_pages
+    mirrored(runner, idle(), 0, 0.5)
+    assert not runner.owes_pages

@@ -128,18 +128,19 @@ class PagedCache:
         *edges, page_bytes = np.cumsum([part.shape[1] for part in parts]).tolist()
         if len(contents) != len(keys) * page_bytes:
             raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {page_bytes}")
-        pages = np.frombuffer(contents, np.uint8).reshape(-1, page_bytes)
-        held = []
-        for key, imported in zip(keys, pages, strict=True):
+        held, places, indices = [], [], []
+        for index, key in enumerate(keys):
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:
-                page = self.pool.take()
-                for part, piece in zip(parts, np.split(imported, edges), strict=True):
-                    part[page] = piece
-                self.slots.lags[page] = 0
-                self.pool.name(page, key)
+                self.pool.name(page := self.pool.take(), key)
                 held.append(page)
+                places.append(page)
+                indices.append(index)
+        imported = np.frombuffer(contents, np.uint8).reshape(-1, page_bytes)[indices]
+        for part, pieces in zip(parts, np.split(imported, edges, axis=1), strict=True):
+            part[places] = pieces
+        self.slots.lags[places] = 0
         self.pool.release(held)
 
     def _extend(self, sequence: int, slot: int) -> None:

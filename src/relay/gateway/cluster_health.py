@@ -63,7 +63,7 @@ class ClusterHealth:
         elapsed_s, self._ticked_s = min(now_s - self._ticked_s, 2 * BEAT_S), now_s
         self.reachability.tick(now_s)
         for ring in self.rings.values():
-            ring.tick(now_s)
+            ring.tick(self.twin_of(ring), now_s)
         self._judge_limping(elapsed_s, now_s)
         return [
             worker for worker in self.reachability.workers if self.reachability.should_ping(worker, now_s)
@@ -98,5 +98,5 @@ class ClusterHealth:
                 continue
             theirs = timings[twin] if twin.route == ring.route else timings[twin]._replace(links_s=0)
             # Until a new ring is warm, it has the work of taking in its twin's pages.
-            is_relieved = 2 * ring.sequences <= twin.sequences and ring.is_warm(now_s)
+            is_relieved = 2 * ring.sequences <= twin.sequences and ring.is_warm
             ring.limping.judge(ours, theirs, is_relieved, elapsed_s)

@@ -16,7 +16,7 @@ from relay.gateway.record import Record
 from relay.gateway.ring_health import RingHealth
 
 # Begun at each beat, off one ring. If a stream's pages have not been mirrored, its move is a whole prefill.
-LIMPING_MOVES, DRAINING_MOVES, BALANCING_MOVES = 12, 6, 2
+LIMPING_MOVES, OTHER_MOVES = 12, 6
 MOVING_BEATS = 5  # No more are under way than were begun in this many.
 MAX_WAITING_S = 0.1  # Of prompts, on a ring that is given streams which could stay where they are.
 UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins may differ by both of these together.
@@ -39,9 +39,8 @@ def moves(health: ClusterHealth, now_s: float) -> Iterator[tuple[Record, RingHea
     for ring in health.rings.values():
         target, count = _wanted_moves(health, ring, now_s)
         if target and count > 0:
-            moving = sum(len(each.record.placements) > 1 for each in ring.placements.values())
             begun = (record for record in _movable(ring, now_s) if record.admitted)
-            for record in islice(begun, max(min(count, MOVING_BEATS * count - moving), 0)):
+            for record in islice(begun, max(min(count, MOVING_BEATS * count - _moving(ring)), 0)):
                 yield record, target
 
 
@@ -49,15 +48,19 @@ def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tupl
     if ring.limping.loses_streams:
         return _refuge(health, ring, now_s), LIMPING_MOVES
     target = _refuge(health, ring, now_s) if ring.plan.draining else health.twin_of(ring)
-    if not (target and target.is_sound(now_s) and target.is_warm(now_s) and target.waiting_s < MAX_WAITING_S):
+    if not (target and target.is_sound(now_s) and target.is_warm and target.waiting_s < MAX_WAITING_S):
         return None, 0
-    return target, DRAINING_MOVES if ring.plan.draining else BALANCING_MOVES * _is_busier(ring, target)
+    return target, OTHER_MOVES if ring.plan.draining or _is_busier(ring, target) else 0
 
 
 def _movable(ring: RingHealth, now_s: float) -> list[Record]:
     """The newest first: they have the most left to gain."""
     records = (placement.record for placement in reversed(ring.placements.values()))
     return [record for record in records if len(record.placements) == 1 and record.retry_s <= now_s]
+
+
+def _moving(ring: RingHealth) -> int:
+    return sum(len(each.record.placements) > 1 for each in ring.placements.values())
 
 
 def _refuge(health: ClusterHealth, ring: RingHealth, now_s: float) -> RingHealth | None:
@@ -70,5 +73,5 @@ def _refuge(health: ClusterHealth, ring: RingHealth, now_s: float) -> RingHealth
 
 def _is_busier(ring: RingHealth, twin: RingHealth) -> bool:
     """Each gateway evens out its own streams, so that several do not all mend the same difference."""
-    ours, theirs = len(ring.placements), len(twin.placements)
+    ours, theirs = len(ring.placements) - _moving(ring), len(twin.placements)
     return ours - theirs > UNEVEN_SHARE * ours + UNEVEN_STREAMS

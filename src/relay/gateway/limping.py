@@ -24,6 +24,7 @@ MIN_MARGIN_S = 0.025  # Or a typical step, if that is longer. A shorter delay is
 LOSES_STREAMS_S, LOSES_PLACE_S = 1.0, 3.0
 FORGIVEN_AFTER_S = 20.0
 _RECENT_STATUSES = 9
+_MEMORY_S = 2.0  # No timing is much older than this.
 
 
 class Timings(NamedTuple):
@@ -45,7 +46,7 @@ class Limping:
         self._scales = [min(steps_s) / step_s if step_s else 1 for step_s in steps_s]
         self._recent: deque[RingStatus] = deque(maxlen=_RECENT_STATUSES)
         self._symptoms_s = 0.0  # Rises while there are any, and falls while there are none.
-        self._well_s = 0.0
+        self._well_s = self._relieved_s = 0.0
         self._proof_s: dict[int, float] = {}  # By stage: how long it has been slow with no excuse.
 
     @property
@@ -85,9 +86,10 @@ class Limping:
         change_s = elapsed_s if stage is not None or slow_links else -elapsed_s
         self._symptoms_s = min(max(self._symptoms_s + change_s, 0), 1.5 * LOSES_STREAMS_S)
         self._well_s = 0 if self.loses_streams else self._well_s + elapsed_s
+        self._relieved_s = self._relieved_s + elapsed_s if is_relieved else 0
         if self._well_s > FORGIVEN_AFTER_S:
             self._proof_s.clear()
-        elif self.loses_streams and is_relieved and stage is not None:
+        elif self.loses_streams and self._relieved_s > _MEMORY_S and stage is not None:
             self._proof_s[stage] = self._proof_s.get(stage, 0) + elapsed_s
 
     def _slow_stage(self, ours: Timings, twin: Timings | None) -> int | None:

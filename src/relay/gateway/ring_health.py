@@ -18,7 +18,8 @@ MIN_PATIENCE_S = 0.35  # An idle ring's answers are reported as much as 0.2 s ap
 MAX_HASTE_S = 0.15
 MIN_QUIET_S = 0.1
 SHAKY_S = 2.0  # After a stall, new streams go elsewhere for this long.
-WARM_AFTER_S = 6.0  # By then its twin has sent a new ring the pages of some hundreds of streams.
+PAID_UP_S = 0.5  # Long enough for a new ring to have asked its twin for what it lacks.
+WARM_WITHIN_S = 20.0  # A link may be too slow ever to catch up.
 
 
 class RingHealth:
@@ -38,8 +39,10 @@ class RingHealth:
         # Whether its stages still have the rows of the streams that we placed there.
         self.holds_pages = before is not None and _inherits_pages(plan, before.plan)
         self.answered_s = now_s  # When we last had word of a batch coming back.
-        self._stalled_s = -math.inf  # When it was last stalled.
+        self.stalled_s = -math.inf  # When it last stalled, or let a stream do so.
+        self.is_warm = False  # It has its twin's pages, so a stream that comes from there needs no prefill.
         self._closed_s = math.inf  # When its first batch came back.
+        self._owed_s = now_s  # When its twin last had pages to send it.
         self._timer, self._suspect_after_s = timer, suspect_after_s
         self._status_age = HeartbeatTimer(now_s)
         self._down = HeartbeatTimer(now_s, FORMING_S)
@@ -122,21 +125,23 @@ class RingHealth:
     def is_sound(self, now_s: float) -> bool:
         return self.working and not any(self.drawbacks(now_s))
 
-    def is_warm(self, now_s: float) -> bool:
-        return now_s - self._closed_s >= WARM_AFTER_S
-
     def drawbacks(self, now_s: float) -> tuple[bool, ...]:
         """Sorts the best ring for a stream first."""
-        shaky = now_s - self._stalled_s < SHAKY_S
+        shaky = now_s - self.stalled_s < SHAKY_S
         return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams, shaky
 
-    def tick(self, now_s: float) -> None:
+    def tick(self, twin: "RingHealth | None", now_s: float) -> None:
+        if twin and twin.status and any(load.owes_pages for load in twin.status.loads):
+            self._owed_s = now_s
+        self.is_warm |= now_s >= min(
+            max(self._owed_s, self._closed_s) + PAID_UP_S, self._closed_s + WARM_WITHIN_S
+        )
         self._status_age.tick(now_s)
         self._down.tick(now_s)
         if self.working:
             self._down.hear(now_s)
         if self.is_stalled(now_s):
-            self._stalled_s = now_s
+            self.stalled_s = now_s
             self.limping.on_stall()
 
     def on_status(self, status: RingStatus, now_s: float) -> None:

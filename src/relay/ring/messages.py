@@ -77,6 +77,7 @@ class Load(Struct, frozen=True, array_like=True):
     link: LinkReport | None = None  # The one that leaves this stage.
     # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
+    owes_pages: bool = False  # Its twin still lacks some that it has asked for, or has yet to be offered.
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -155,7 +155,7 @@ class Dispatcher:
         for effect in effects:
             match effect:
                 case Forward(message):
-                    self._shell.links.send(self._assignments.next_stage, self._with_link_report(message))
+                    self._shell.links.send(self._assignments.next_stage, self._with_our_links(message))
                 case ToTwin(pages):
                     self._shell.links.send(self._assignments.twin, pages)
                     self._pace_mirror()
@@ -164,9 +164,10 @@ class Dispatcher:
                 case Announce(status):
                     self._shell.callers.tell_gateways(status)
 
-    def _with_link_report(self, message: Batch | Verdicts) -> Batch | Verdicts:
-        """The last load is this stage's own. It knows nothing of packets, so we fill those in."""
-        ours = replace(message.loads[-1], link=self._shell.links.report(self._assignments.next_stage))
+    def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
+        """The last load is this stage's own. It knows nothing of packets or twins, so we fill those in."""
+        link = self._shell.links.report(self._assignments.next_stage)
+        ours = replace(message.loads[-1], link=link, owes_pages=self._runner.owes_pages)
         return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:

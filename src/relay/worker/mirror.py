@@ -19,7 +19,8 @@ from relay.ring.messages import KeyChain, Pages
 from relay.ring.stage_cache import StageCache
 
 ROUND_S = 2.0  # In which every stream's keys are sent.
-MAX_BYTES_PER_S = 64 * 2**20  # Filling a new twin must leave time for the streams.
+FIRST_ROUND_S = 0.2  # A new twin lacks everything, and is no use until it has asked.
+MAX_BYTES_PER_S = 128 * 2**20  # Filling a new twin must leave time for the streams.
 MAX_BURST_BYTES = 4 * 2**20
 MESSAGE_BYTES = 2**20  # Or one page, if that is more.
 MAX_UNSENT_PAGES = 2**17
@@ -37,6 +38,12 @@ class Mirror:
         self._chains_due = self._allowance_bytes = 0.0
         self._page_bytes = MESSAGE_BYTES  # Until one has been seen.
         self._sent_s = now_s
+        self._is_first_round = True
+
+    @property
+    def owes_pages(self) -> bool:
+        """Safe to read from another thread."""
+        return bool(self._wanted or (self._is_first_round and self._cache.sequences))
 
     def on_sealed(self, keys: Iterable[bytes]) -> None:
         _queue(self._fresh, keys)
@@ -84,11 +91,11 @@ class Mirror:
     def _next_chains(self, elapsed_s: float) -> tuple[KeyChain, ...]:
         sequences, chains = self._cache.sequences, []
         if not self._turns:
+            self._is_first_round &= not self._rounds
             self._rounds = {sequence: self._rounds.get(sequence, 0) for sequence in sequences}
             self._turns.extend(sequences)
-        self._chains_due = min(
-            self._chains_due + len(self._rounds) * elapsed_s / ROUND_S, MAX_CHAINS_A_MESSAGE
-        )
+        share = elapsed_s / (FIRST_ROUND_S if self._is_first_round else ROUND_S)
+        self._chains_due = min(self._chains_due + share * len(self._rounds), MAX_CHAINS_A_MESSAGE)
         while self._turns and self._chains_due >= 1:
             self._chains_due -= 1
             if state := sequences.get(sequence := self._turns.popleft()):

@@ -159,6 +159,12 @@ class StageRunner:
         return cache is None or not cache.sequences
 
     @property
+    def owes_pages(self) -> bool:
+        """To its twin. Safe to read from another thread."""
+        mirror = self._mirror
+        return mirror is not None and mirror.owes_pages
+
+    @property
     def wake_s(self) -> float:
         if not self._stage:
             return math.inf
