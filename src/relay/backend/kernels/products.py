@@ -27,6 +27,7 @@ from relay.backend.kernels.simd import (
     to_bits,
 )
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
+from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.backend.tiles.products import HALF_STARTS, INPUT_BLOCK_BYTES, SCALE, START_OFFSET, SUM
 
 MATRIX = np.dtype(
@@ -39,6 +40,7 @@ SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
 RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
 MAX_TILE_ROWS = 8
 MAX_CLAIM_BYTES = 2**19
+READ_AHEAD_BYTES = 4096
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
@@ -92,51 +94,79 @@ def _count_panels(matrices: Matrices) -> int:
 
 
 @inner
-def _multiply_panel(
-    matrices: Matrices,
-    x: Floats,
-    rounded: Bytes,
-    routes: Routes,
-    run: int,
-    panel: int,
-    out: Floats,
-    spill: Floats,
-) -> None:
-    """`panel` counts through all the matrices."""
+def _find_panel(matrices: Matrices, routes: Routes, panels: int, ticket: int) -> tuple[int, int, int, int]:
+    """A ticket's matrix, that matrix's first column of the output, the panel within it, and its address."""
+    expert, panel = routes.runs[ticket // panels, 0], ticket % panels
     index = column = 0
     while panel * PANEL >= matrices[index]["outputs"]:
         panel -= -(-matrices[index]["outputs"] // PANEL)
         column += matrices[index]["outputs"]
         index += 1
-    matrix, expert, stop = matrices[index], routes.runs[run, 0], routes.runs[run, 2]
-    weights = matrix["panels"] + (expert * -(-matrix["outputs"] // PANEL) + panel) * matrix["panel_bytes"]
+    matrix = matrices[index]
+    before = expert * -(-matrix["outputs"] // PANEL) + panel
+    return index, column, panel, matrix["panels"] + before * matrix["panel_bytes"]
+
+
+@inner
+def _multiply_panel(
+    matrices: Matrices,
+    x: Floats,
+    rounded: Bytes,
+    routes: Routes,
+    panels: int,
+    ticket: int,
+    next_ticket: int,
+    out: Floats,
+    spill: Floats,
+) -> None:
+    index, column, panel, weights = _find_panel(matrices, routes, panels, ticket)
+    matrix, start, stop = matrices[index], routes.runs[ticket // panels, 1], routes.runs[ticket // panels, 2]
     rows, row_bytes = (
         (address(rounded, 0), rounded.strides[0]) if matrix["quantized"] else (address(x, 0), x.strides[0])
     )
+    # Only a panel's first tile would wait for memory, which would then idle through the others. So each tile
+    # prefetches its share of the next panel (journal/quantized-kernels.md). A lone one reads just ahead.
+    tiles = -(-(stop - start) // matrix["tile_rows"])
+    ahead = _find_panel(matrices, routes, panels, next_ticket)[3] if tiles > 1 else weights + READ_AHEAD_BYTES
+    stride_bytes = -(-CACHE_LINE_BYTES // tiles)
     # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
-    for row in range(routes.runs[run, 1], stop, matrix["tile_rows"]):
+    for row in range(start, stop, matrix["tile_rows"]):
         count, sources = min(matrix["tile_rows"], stop - row), address(routes.sources, row)
         target, at = (out, row * out.shape[1] + column) if room >= PANEL else (spill, 0)
-        outputs = address(target, at), target.strides[0]
-        call_tile(matrix["tile"], (weights, rows, sources, row_bytes, x.shape[1], *outputs, count))
+        outputs = address(target, at), target.strides[0], count
+        call_tile(
+            matrix["tile"], (weights, rows, sources, row_bytes, x.shape[1], *outputs, ahead, stride_bytes)
+        )
+        ahead += matrix["panel_bytes"] // tiles
         for spilled in range(count * room if room < PANEL else 0):
             out[row + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
+
+
+@inner
+def _claim(tickets: Tickets, total: int, longest: int, threads: int) -> tuple[int, int]:
+    """A range of tickets. Threads claim long ones first, and short ones near the end."""
+    count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
+    first = take_tickets(tickets, count)
+    return first, first + count
 
 
 @together
 def _multiply_tasks(
     matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, threads: int, tickets: Tickets
 ) -> None:
-    """A ticket is one panel for one run. Threads claim long stretches first, and short ones near the end."""
+    """A ticket is one panel, counted through all the matrices, for one run."""
     spill, panels = np.empty((MAX_TILE_ROWS, PANEL), np.float32), _count_panels(matrices)
-    total, longest, first = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"], 0
-    while first < total:
-        count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
-        first = take_tickets(tickets, count)
-        for ticket in range(first, min(first + count, total)):
-            _multiply_panel(matrices, x, rounded, routes, ticket // panels, ticket % panels, out, spill)
+    total, longest = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
+    ticket, stop = _claim(tickets, total, longest, threads)
+    while ticket < total:
+        following, stop = (
+            (ticket + 1, stop) if ticket + 1 < stop else _claim(tickets, total, longest, threads)
+        )
+        prefetched = following if following < total else ticket
+        _multiply_panel(matrices, x, rounded, routes, panels, ticket, prefetched, out, spill)
+        ticket = following
 
 
 @kernel

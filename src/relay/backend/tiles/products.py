@@ -5,7 +5,18 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from relay.backend.formats import BLOCK, BLOCK_WORDS, FORMATS, PANEL, WORD, Format
-from relay.backend.tiles.compiler import F32, I8, I32, I64, Code, Processor, Value, Vector, compile_tile
+from relay.backend.tiles.compiler import (
+    CACHE_LINE_BYTES,
+    F32,
+    I8,
+    I32,
+    I64,
+    Code,
+    Processor,
+    Value,
+    Vector,
+    compile_tile,
+)
 from relay.backend.tiles.dots import Avx2Dot, PortableDot, VnniDot
 from relay.model.stored import KINDS
 
@@ -15,12 +26,11 @@ HALF_STARTS = BLOCK + 8  # Two integers: each half's sum times `-START_OFFSET`.
 INPUT_BLOCK_BYTES = BLOCK + 16
 START_OFFSET = 32
 
-PREFETCH_BYTES = 4096
-
 
 class Tile(NamedTuple):
     # Takes the panel, the rows, an array that says which of those to use, the bytes in one of them and the
-    # inputs in it; then where the first row's outputs go, the bytes to the next one's, and the count of rows.
+    # inputs in it; then where the first row's outputs go, the bytes to the next one's, and the count of rows;
+    # and last the two fields of a `_Prefetch`.
     address: int
     rows: int  # At most.
 
@@ -33,23 +43,38 @@ class _Shape(NamedTuple):
     dot: type[PortableDot] = PortableDot
 
 
+class _Prefetch(NamedTuple):
+    """Weights that will be needed next, which a tile asks memory for while it computes."""
+
+    start: Value
+    stride_bytes: Value  # How far it goes on for each cache line that the tile reads of its own panel.
+
+    def keep_up(self, code: Code, panel: Value, at: Value, size_bytes: int) -> None:
+        """For when the tile reads these bytes of its panel."""
+        lines = code.udiv(code.sub(code.ptrtoint(at, I64), code.ptrtoint(panel, I64)), I64(CACHE_LINE_BYTES))
+        first = code.step(self.start, lines, self.stride_bytes)
+        for line in range(-(-size_bytes // CACHE_LINE_BYTES)):
+            code.prefetch(code.step(first, line, self.stride_bytes), 0, CACHE_LINE_BYTES)
+
+
 @functools.cache
 def product_tile(kind: str, processor: Processor) -> Tile:
     shape = _shape(kind, processor)
     body: Callable[..., None] = _quantized if kind in FORMATS else _floats
 
     def emit(code: Code, *arguments: Value) -> None:
-        panel, x, sources, x_bytes, inputs, out, out_bytes, rows = arguments
-        panel, x, sources, out = map(code.pointer, (panel, x, sources, out))
+        panel, x, sources, x_bytes, inputs, out, out_bytes, rows, ahead, stride_bytes = arguments
+        panel, x, sources, out, ahead = map(code.pointer, (panel, x, sources, out, ahead))
+        prefetch = functools.partial(_Prefetch(ahead, stride_bytes).keep_up, code, panel)
         for count in range(1, shape.rows + 1):
             with code.when_equal(rows, count):
                 starts = [code.step(x, code.read_index(sources, row), x_bytes) for row in range(count)]
                 totals = [code.variable(Vector(F32, PANEL)(0.0)) for _ in starts]
-                body(code, kind, shape, panel, starts, inputs, totals)
+                body(code, kind, shape, panel, starts, inputs, totals, prefetch)
                 for row, total in enumerate(totals):
                     code.write(code.step(out, row, out_bytes), 0, code.read(total, 0, Vector(F32, PANEL)))
 
-    return Tile(compile_tile(emit, 8, processor), shape.rows)
+    return Tile(compile_tile(emit, 10, processor), shape.rows)
 
 
 def _shape(kind: str, processor: Processor) -> _Shape:
@@ -63,7 +88,14 @@ def _shape(kind: str, processor: Processor) -> _Shape:
 
 
 def _floats(
-    code: Code, kind: str, shape: _Shape, panel: Value, rows: list[Value], inputs: Value, totals: list[Value]
+    code: Code,
+    kind: str,
+    shape: _Shape,
+    panel: Value,
+    rows: list[Value],
+    inputs: Value,
+    totals: list[Value],
+    prefetch: Callable[[Value, int], None],
 ) -> None:
     """Each output is one chain of fused multiply-adds, in the order of the inputs."""
     size = KINDS[kind].size_bytes
@@ -71,7 +103,7 @@ def _floats(
     for lane in range(0, PANEL, lanes):
         with code.loop(0, inputs) as index:
             at = code.step(panel, index, PANEL * size)
-            code.prefetch(at, PREFETCH_BYTES, 0 if lane else PANEL * size)
+            prefetch(at, 0 if lane else PANEL * size)
             weights = code.read_floats(at, lane * size, kind, lanes)
             for row, total in zip(rows, totals, strict=True):
                 factor = code.splat(code.read(code.step(row, index, 4), 0, F32), lanes)
@@ -79,20 +111,27 @@ def _floats(
 
 
 def _quantized(
-    code: Code, kind: str, shape: _Shape, panel: Value, rows: list[Value], inputs: Value, totals: list[Value]
+    code: Code,
+    kind: str,
+    shape: _Shape,
+    panel: Value,
+    rows: list[Value],
+    inputs: Value,
+    totals: list[Value],
+    prefetch: Callable[[Value, int], None],
 ) -> None:
     """Each output is one chain of fused multiply-adds over its blocks, whose dot products are exact."""
     how = FORMATS[kind]
     with code.loop(0, code.udiv(inputs, I64(how.group_blocks * BLOCK))) as group:
         stored = code.step(panel, group, how.group_bytes)
-        code.prefetch(stored, PREFETCH_BYTES, how.units_bytes)
+        prefetch(stored, how.units_bytes)
         units = [
             code.variable(code.read_floats(stored, at, "F16", PANEL))
             for at in range(0, how.units_bytes, 2 * PANEL)
         ]
         with code.loop(0, how.group_blocks) as index:
             block = code.step(code.step(stored, how.units_bytes), index, how.block_bytes)
-            code.prefetch(block, PREFETCH_BYTES, how.block_bytes)
+            prefetch(block, how.block_bytes)
             number = code.add(code.mul(group, I64(how.group_blocks)), index)
             xs = [code.step(row, number, INPUT_BLOCK_BYTES) for row in rows]
             with code.loop(0, PANEL, shape.lanes) as lane:
