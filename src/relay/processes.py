@@ -1,5 +1,6 @@
 """Child processes that cannot outlive their parent, and ports that nobody else can take from them."""
 
+import ctypes
 import os
 import random
 import signal
@@ -26,6 +27,12 @@ NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MK
 _WATCHMAN = "trap '' HUP INT TERM; read _; kill -KILL 0"
 
 Process = subprocess.Popen[bytes]
+
+
+def return_freed_memory() -> None:
+    """Call once a start-up is over. glibc would keep what it freed, which is hundreds of megabytes."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 class GroupClosedError(Exception):

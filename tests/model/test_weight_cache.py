@@ -73,6 +73,16 @@ def test_a_checkpoint_that_is_overwritten_is_not_served_from_the_old_files(kept,
     assert same_bits(answer(folder), answer(other)) and not same_bits(answer(folder), old)
 
 
+def test_damaged_digests_are_computed_again(kept, folder):
+    expected = open_checkpoint(folder).digests()
+    (file,) = (kept.parent / "digests").iterdir()
+    one = next(iter(expected.values())).encode()
+
+    file.write_bytes(file.read_bytes().replace(one, one[::-1]))
+
+    assert open_checkpoint(folder).digests() == expected
+
+
 def test_several_may_pack_the_same_model_at_once(kept, folder):
     with ThreadPoolExecutor(4) as pool:
         answers = list(pool.map(answer, [folder] * 4))

@@ -14,7 +14,7 @@ from relay.agent.holdings import Holdings
 from relay.agent.machine import Machine
 from relay.agent.narration import Narrator
 from relay.errors import UserError
-from relay.processes import NODE_ENVIRONMENT, ProcessGroup
+from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 
 DRAIN_LIMIT_S = 600.0
@@ -24,6 +24,7 @@ def run_agent(
     machine: Machine, holdings: Holdings, terminal: Terminal, on_listening: Callable[[], None] = lambda: None
 ) -> None:
     """Returns after SIGINT at once, and after SIGTERM once the nodes have drained. Raises UserError."""
+    return_freed_memory()
     try:
         with closing(ProcessGroup()) as group:
             uvloop.run(Agent(machine, holdings, terminal, group).run(on_listening))

@@ -20,6 +20,7 @@ from relay.gateway.keys import ApiKeys
 from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, listed
+from relay.processes import return_freed_memory
 from relay.transport.tcp import allow_many_connections
 
 BACKLOG_CONNECTIONS = 4096
@@ -64,6 +65,7 @@ async def serve(
 ) -> None:
     """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
     allow_many_connections()
+    return_freed_memory()  # Before the helpers fork, or they would hold on to it.
     intake = open_intake(model)
     any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)

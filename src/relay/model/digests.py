@@ -3,14 +3,10 @@
 import hashlib
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
-import msgspec
-
-from relay.model.disk_cache import cache_folder, replacing
+from relay.model.disk_cache import remembered
 from relay.model.stored import StoredTensor
 
-KEPT_FROM_BYTES = 32 * 2**20
 CHUNK_BYTES = 2**20
 THREADS = 8
 
@@ -18,23 +14,12 @@ Digests = dict[str, str]
 
 
 def tensor_digests(tensors: Mapping[str, StoredTensor]) -> Digests:
-    if sum(tensor.size_bytes for tensor in tensors.values()) < KEPT_FROM_BYTES:
-        return {name: _digest(tensor) for name, tensor in tensors.items()}
-    kept = cache_folder("digests") / _version(tensors)
-    with suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode(kept.read_bytes(), type=Digests)
-    with ThreadPoolExecutor(THREADS) as pool:
-        digests = dict(zip(tensors, pool.map(_digest, tensors.values()), strict=True))
-    with suppress(OSError), replacing(kept) as stream:
-        stream.write(msgspec.json.encode(digests))
-    return digests
+    def derive() -> Digests:
+        with ThreadPoolExecutor(THREADS) as pool:
+            return dict(zip(tensors, pool.map(_digest, tensors.values()), strict=True))
 
-
-def _version(tensors: Mapping[str, StoredTensor]) -> str:
-    """Changes with any write to the files: no program can set a file's `ctime` back."""
-    files = sorted({extent.file for tensor in tensors.values() for extent in tensor.extents})
-    stamps = [(s.st_ino, s.st_size, s.st_mtime_ns, s.st_ctime_ns) for s in (file.stat() for file in files)]
-    return hashlib.sha256(repr((tensors, stamps)).encode()).hexdigest()
+    files = (extent.file for tensor in tensors.values() for extent in tensor.extents)
+    return remembered(files, tensors, Digests, derive)
 
 
 def _digest(tensor: StoredTensor) -> str:

@@ -3,16 +3,44 @@
 A file appears there whole or not at all, so any number of processes may write the same one at once.
 """
 
+import hashlib
 import os
 import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO
+from typing import IO, TypeVar
+
+import msgspec
+
+Value = TypeVar("Value")
+
+REMEMBERED_FROM_BYTES = 32 * 2**20  # Smaller files are hashed in a few hundredths of a second.
+_CHECKSUM_BYTES = 32
 
 
 def cache_folder(name: str) -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "relay", name)
+
+
+def remembered(files: Iterable[Path], key: object, kind: type[Value], derive: Callable[[], Value]) -> Value:
+    """What `derive` returns, which must depend only on the files' contents and on `key`."""
+    # Any write to a file changes its stamp, since no program can set `ctime` back.
+    stats = [file.stat() for file in sorted(set(files))]
+    stamps = [(each.st_ino, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for each in stats]
+    if sum(each.st_size for each in stats) < REMEMBERED_FROM_BYTES:
+        return derive()
+    kept = cache_folder("digests") / hashlib.sha256(repr((kind, key, stamps)).encode()).hexdigest()
+    with suppress(OSError, msgspec.DecodeError):
+        contents = kept.read_bytes()
+        checksum, encoded = contents[:_CHECKSUM_BYTES], contents[_CHECKSUM_BYTES:]
+        if hashlib.sha256(encoded).digest() == checksum:
+            return msgspec.msgpack.decode(encoded, type=kind)
+    value = derive()
+    encoded = msgspec.msgpack.encode(value)
+    with suppress(OSError), replacing(kept) as stream:
+        stream.write(hashlib.sha256(encoded).digest() + encoded)
+    return value
 
 
 @contextmanager

@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol
 from relay.backend.constraint import Constraints
 from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
+from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Reply, Stage, Step, ToTwin
 from relay.ring.later_stages import LastStage, MiddleStage
@@ -68,6 +69,7 @@ class StageRunner:
             self.loaded = self._assignment = None  # So that two sets are never in memory together.
             self.loaded, self._shard = self._load(*shard), shard
             self._constraints.prepare(shard.layers)
+            return_freed_memory()
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from relay.model.disk_cache import remembered
+
 PIECE_BYTES = 4 * 2**20
 HASHING_THREADS = 4
 
@@ -58,12 +60,17 @@ def describe_file(path: Path, tensors: Iterable[tuple[int, int]], on_hashed: Cal
         start, stop, is_tensor = span
         return Piece(start, stop, is_tensor, hashlib.sha256(_read(path, start, stop)).digest())
 
-    size_bytes, pieces = path.stat().st_size, []
-    with ThreadPoolExecutor(HASHING_THREADS) as threads:
-        for piece in threads.map(describe, _spans(size_bytes, tensors)):
-            pieces.append(piece)
-            on_hashed(piece.size_bytes)
-    return File(size_bytes, tuple(pieces))
+    def derive() -> File:
+        pieces = []
+        with ThreadPoolExecutor(HASHING_THREADS) as threads:
+            for piece in threads.map(describe, spans):
+                pieces.append(piece)
+                on_hashed(piece.size_bytes)
+        return File(size_bytes, tuple(pieces))
+
+    size_bytes = path.stat().st_size
+    spans = list(_spans(size_bytes, tensors))
+    return remembered([path], spans, File, derive)
 
 
 def _spans(size_bytes: int, tensors: Iterable[tuple[int, int]]) -> Iterator[Span]:
