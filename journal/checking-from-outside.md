@@ -50,3 +50,19 @@ work. None gave a wrong token.
 Under `relay up`, etcd's members talk to each other directly, and not through the link emulator. So on real machines
 each write of a new plan takes about one round trip between cities longer. Also, a killed process's sockets close at
 once, and those of a machine that loses power do not. The `pause` and `cut` faults stand in for that.
+
+## The independent check
+
+Our own checks share our blind spots. So someone who wrote none of the code listed every promise in the documents, and
+checked each under faults with a client of their own. [The promises](../docs/promises.md) has the latest run. The first
+run found no wrong token, but three broken promises:
+
+- A request whose `n` choices were too large for a ring only when taken together got a 429, which invites a retry, and
+  not a 400. Fixed.
+- After a power cut, two gateways that came back on old disks admitted a machine with a revoked token.
+  [Fixed](embedded-etcd.md#the-roster-is-not-in-etcd).
+- The first machine could not return on an empty disk with a token made before the other gateways had joined. We
+  narrowed the promise, and did not fix it.
+
+Two other checks were corrected after they failed, since they asked for more than is promised. Spares may start up to 30
+s after `/health` is 200, and a `text/plain` request must be refused only if it has an `Origin`, as a browser's does.
