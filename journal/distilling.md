@@ -1,12 +1,12 @@
 # Distilling a model that needs splitting
 
-**The problem.** `relay distill` loaded the whole model in each of its processes, and a drafter needed a restart of every worker.
-**The choice:** one recipe with two teachers. On one machine the model runs as a chain of stage processes. With `--url` the teacher is a running
-cluster, and distilling is just another client of it. Only the first stage loads a drafter, and it watches the file.
+**The problem.** `relay distill` trains a drafter on the served model's own output. It loaded the whole model in each of its processes, though Relay exists for models that fit no one machine. And taking up a new drafter meant restarting every worker.
+
+**The choice.** One training recipe, with two ways to run the model. On one machine it runs as a chain of stage processes. With `--url` it is a running cluster, and distilling is just another client of that. Only the first stage loads a drafter, and it reloads the file when that changes.
 
 ## Learning through a cluster
 
-A sample is two states for each token: the first stage's output, and the final state. We weighed two ways to get them from a ring.
+A training sample is two hidden states for each token: the first stage's output, and the final state. We weighed two ways to get them from a ring.
 
 - **Tap the ring.** The first stage holds both states of every row, prompts included. But every tenant's rows pass the same tap, so a flag would be
   all that kept them apart, and it would take new messages from the first stage to the gateway. This was not built.
@@ -14,10 +14,10 @@ A sample is two states for each token: the first stage's output, and the final s
   runs the first stage's layers again itself, which is a quarter of the model. It cannot see what it did not send; and it gets
   failover, fairness and keys from the gateway for nothing.
 
-The price is that a prompt's rows teach nothing. On a GPU that would matter, as reading is far cheaper than writing. On a CPU it is not. We built
+The price is that a prompt's rows teach nothing. On a GPU that would matter, as prefill is far cheaper than decoding. On a CPU it is not. We built
 a reader of plain corpus text, measured one thread of a busy machine, and took it out again:
 
-| ms a token | reading 1,024 tokens | writing, 24 at a time | of which the output matrix and the draw |
+| ms a token | prefill of 1,024 tokens | decoding, 24 at a time | of which the output matrix and sampling |
 |---|---|---|---|
 | SmolLM2 135M | 1.7 | 1.3 | 0.3 |
 | Gemma 3 270M | 1.5 | 2.1 | 1.2 |
@@ -28,9 +28,9 @@ Gemma's output matrix is larger than all its layers. So the drafter scores only 
 which covers the rare names that a request repeats. Training scores an eighth of those, drawn by priority sampling so that sums stay unbiased. On the toy, 1,024
 tokens of 4,096 learned as much in a step (0.729 against 0.730), in 0.6 of the time.
 
-## Columns of unlike sizes
+## Outlier dimensions
 
-A normed state of Gemma's has one column of 23, and a median column of 0.06. SmolLM2's and the toy's are far more even. Agreement on held-out samples, after
+In Gemma's normalised hidden states, one dimension (a *column*) has a size of 23, and the median one 0.06. SmolLM2's and the toy's are far more even. Below is the drafter's chance of sampling the model's token, on held-out samples, after
 a few minutes on two busy cores (one run each; Gemma's on only three samples):
 
 | scale the columns | toy | SmolLM2 | Gemma |
@@ -60,6 +60,6 @@ That is why `--url` exists, and why a model with a small sibling should start wi
 ## What twenty minutes gave
 
 [The figures](../docs/drafters.md#what-it-gives) are from a busy machine that gave each run six or eight cores at the lowest priority, and so about a million tokens.
-That is too few: SmolLM2's drafter reached 0.76 on the text that it studied and 0.68 on held-out text. An earlier run on 222,000 tokens reached 0.74 and 0.63, which is why
+That is too few: SmolLM2's drafter reached 0.76 on its training text and 0.68 on held-out text. An earlier run on 222,000 tokens reached 0.74 and 0.63, which is why
 sampling went from 42% of the time to 55%. The sizes for real models (two blocks, MLPs of twice the width) and the learning rates are first guesses.
 A comparison of those on a quiet machine ran out of time and gave nothing, so it is the first thing to do next.

@@ -1,15 +1,11 @@
 # Drafts with no training: several followers, under the noise
 
-**The problem.** A model that nobody has distilled has only the n-gram index, which named one token: what followed the
-longest earlier match. Its chance came from the match's length alone. With a few streams rows are cheap, and there was nothing
-to spend them on.
+**The problem.** A model with no trained drafter has only n-gram lookup in the request's own text. That proposed one token, the one that followed the longest earlier match, and judged its chance by the match's length alone. With only a few streams the ring has room for many drafts, and we had no more to offer it.
 
-**The choice.** Every token that has followed the path's last token is now a candidate (`speculation/ngram_followers.py`). A softmax
-over eight numbers, and over "none of these", gives each its chance, and the best four go to the draft tree. One of the numbers
-is the token's Gumbel noise at the next position, which is known in advance. The ring's and the request's own record still
-correct the result, as they did before. A match of 16 tokens or more is simply followed.
+**The choice.** Every token that has followed the last token anywhere earlier in the text, a *follower*, is now a candidate (`speculation/ngram_followers.py`). Each is described by eight features, and a softmax over the followers and "none of these" gives each its chance. The best four join [the draft tree](draft-trees.md). One feature is the token's
+Gumbel sampling noise at the next position, which is known in advance. The chances are still corrected by how such drafts have fared on this ring and in this request. A match of 16 tokens or more is simply followed.
 
-How often each rank is right, over 48 continuations of fresh code, 300 tokens each (`python -m experiments.followers MODEL`):
+This is how often each rank is right, over 48 continuations of fresh code, 300 tokens each (`python -m experiments.followers MODEL`):
 
 | | the longest match | first | second | third | fourth | any of the four |
 |---|---|---|---|---|---|---|
@@ -19,7 +15,7 @@ How often each rank is right, over 48 continuations of fresh code, 300 tokens ea
 The gain is in the branches, not in the first choice. Fitted apart, the two models gave nearly the same weights (support 0.92 and 1.10,
 noise 0.39 and 0.55, distance -0.17 and -0.18), so one set ships for all models.
 
-**What else was tried**, in a throwaway script with twelve numbers, on SmolLM2's text:
+**What else was tried**, in a throwaway script with twelve features, on SmolLM2's text:
 
 | | log loss | first | any of four |
 |---|---|---|---|
@@ -30,4 +26,4 @@ Tokens that never followed a match add 0.03, but need a count of every token and
 
 **Wrong guesses.** We expected the noise to matter most, since it is what lifts a trained drafter. It is worth 0.004 here: counts
 say too little about the logits for the noise to settle a close call. And we hoped that better chances would let n-gram drafts
-leave a step before the trained drafter has looked. They do not: on the toy's `steady` the ring is as fast with that almost switched off.
+leave a step before the trained drafter has run. They do not: on the toy's `steady` the ring is as fast with that almost switched off.

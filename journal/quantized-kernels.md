@@ -1,10 +1,10 @@
 # Quantized kernels that give the same bits everywhere
 
-Relay turned every weight into float32, so an 8B took eight times its file and ran at a fraction of llama.cpp's speed.
+**The problem.** Relay turned every weight into float32, so an 8B took eight times its file and ran at a fraction of llama.cpp's speed.
 ggml's kernels were no way out: their bits change with the batch, and Relay's output may not.
 
-**We keep weights as they are stored, round each 32 inputs to int8, and generate the inner loop for each type and
-processor when a model is loaded.** A block's dot product is then an exact integer, whatever instruction computes it.
+**The choice.** We keep weights as they are stored, round each 32 inputs to int8, and generate the inner loop for each type and
+processor when a model is loaded. A block's dot product is then an exact integer, whatever instruction computes it.
 One core multiplies Q4_K at 510 to 610 GOP/s with VNNI, of about 670 that this arithmetic allows. Perplexity is within
 0.2% of llama.cpp's. The toy's bits did not change.
 

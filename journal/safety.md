@@ -1,91 +1,98 @@
 # Wrong tokens and endless stalls that two audits missed
 
-**Problem.** Two audits had checked millions of tokens under crashes, pauses and cuts, and found none wrong. A review from
-outside then got wrong tokens in four ways, and a stream that never ended.
+**The problem.** Two audits had checked millions of tokens under crashes, pauses and cuts, and found none wrong. A
+review from outside then got wrong tokens in four ways, and a stream that never ended.
 
-**Choice.** Each class of fault now has one guard, placed where all of its kind must pass, and the remedy is nearly always
-to run the work again. [What guards a token](../docs/safety.md) says what is built; this page says why.
+**The choice.** Each class of fault now has one guard, placed where all of its kind must pass, and the remedy is nearly
+always to run the work again. [What guards a token](../docs/safety.md) says what is built; this page says why.
 
 ## How they got past
 
 Both audits drew their faults from the promises, and the promises speak of nodes that *stop*. Every fault here is
-something that *carries on*: a tenant who chooses a name, a node that sends what it should not, arithmetic that gives
-a NaN, a thread that hangs beside a beating heart. The tests that came closest each asked a weaker question.
+something that *carries on*: a tenant who chooses a name, a node that sends what it should not, arithmetic that gives a
+NaN, a computing thread that hangs while heartbeats go on. The tests that came closest each asked a weaker question.
 
 | the test that existed | what it could not see | what guards the class now |
 |---|---|---|
 | Two tenants share no prefix | Its tenants were `a` and `b`. A name could be the very bytes that hash to another's page. | Each kind of key has its own hash function. |
-| A peer's lies crash no worker | It never looked at the tokens afterwards. | Each message has one rightful sender, known by its certificate. The new tests compare tokens. |
-| Broken logits still give a token | That *was* the fault: the test required the sampler to hide a NaN. | Nothing non-finite passes `Cache.run` or the sampler. |
+| Forged messages from a peer crash no worker | It never looked at the tokens afterwards. | Each message has one rightful sender, known by its certificate. The new tests compare tokens. |
+| Broken logits still give a token | That *was* the fault: the test required the sampler to hide a NaN. | No NaN or infinity passes a stage's layers or the sampler. |
 | Other weights are refused | Weights were the only thing that it varied. | A fingerprint of named parts. The simulator brings in mismatched workers. |
-| A stage that beats but sends no windows is replaced | It stalled the *link*, and so that link's heartbeats too. | A watchdog on the computing thread. The simulator hangs it. |
-| A stream with no ring ends with its prefix | The deadline asked the ring how it felt. | Only the request's own token resets its deadline. |
+| A stage that sends heartbeats but no rows is replaced | It stalled the *link*, and so that link's heartbeats too. | A watchdog on the computing thread. The simulator hangs it. |
+| A stream with no ring ends with its prefix | The deadline was reset whenever the ring reported itself healthy. | Only the request's own token resets its deadline. |
 | Everything ran on the toy | 2,048 of its rows are 1 MiB. A 70B model's are 32. | Steps are bounded in bytes, and simulated links refuse what real ones would. |
 
-To see that the new tests can fail, we took out each guard in turn, 13 in all, and ran its test. **Two tests still passed.** The
-planted page was ignored anyway, since that ring had no twin. And the flood of grammars was thinned by another limit,
-since its prompts had one token. Both were mended, and fail now.
+To see that the new tests can fail, we took out each guard in turn, 13 in all, and ran its test. **Two tests still
+passed.** In one, a forged page of KV cache was ignored anyway, since that ring had no twin to take pages from. In the
+other, a flood of grammars was thinned by another limit, since its prompts had one token. Both were mended, and fail
+now.
 
 ## A NaN: whose fault is it?
 
 The first design counted NaNs, and replaced a worker at the third. But a model can overflow on some input, the same on
 every machine. One tenant with such a prompt could then have had every worker replaced in turn. Counting only distinct
-requests fails too, as he can vary the prompt.
+requests fails too, as the tenant can vary the prompt.
 
 What separates the cases is that a step can be run twice. If the NaN is gone, the machine glitched, and nothing else
-need be redone. If it stays, one fixed row is run: if that fails, the machine is broken. Only what is left is put down
-to the request, or to a cached page under it, and costs no worker its seat.
+need be redone. If it stays, a fixed test input is run: if that fails too, the machine is broken. Only what is left is
+put down to the request, or to a cached page under it, and no worker is replaced for it.
 
-Such a sequence's rows are *sent on*, as NaN, rather than dropped with a notice. A notice can be lost with its batch, and
-later stages would then go on from rows that no longer exist. A NaN that every later window repeats needs no delivery.
+Such a sequence's rows are *sent on*, as NaN, rather than dropped with a notice. A notice can be lost with its batch,
+and later stages would then go on from rows that no longer exist. The NaN itself is repeated in all of the sequence's
+later rows, so it cannot be lost.
 
 ## An unfit worker exits
 
 It could instead have told the planner. But a hung thread cannot be recovered within its process, and a worker with
-rotten weights needs to read them again. Exiting does both, and reuses the best-tested path that we have: a dead stage.
-The cost is that a ring with no spare is down until the worker has restarted.
+corrupted weights needs to read them again. Exiting does both, and reuses the best-tested path that we have: a dead
+stage. The cost is that a ring with no spare is down until the worker has restarted.
 
-The watchdog's first rule allowed ten times the longest step ever seen. Seed 161 of the simulator hung a worker for 9.5 s
-and then for good, which bought it 95 s. It is now three times.
+The watchdog's first rule allowed ten times the longest step ever seen. Seed 161 of the simulator hung a worker for 9.5
+s and then for good, so the watchdog waited 95 s. It is now three times.
 
 ## Plans from peers
 
-Nodes pass plans along, because a stage may hear from its neighbour before it hears from etcd. So one forged version
-number used to outrank every true plan for ever. We weighed three cures.
+A *plan* says which worker runs which stage, and the highest version wins. Nodes pass plans along, because a stage may
+hear from its neighbour before it hears from etcd. So one forged version number used to outrank every true plan for
+ever. We weighed three cures.
 
 - *Sign plans.* The cleanest, but it only moves the trust to gateways, which can give wrong tokens anyway.
-- *Let etcd overrule a peer.* Unsafe: etcd is often just late. The first stage would go back a generation, and then enter the
-  same one twice, numbering its sequences afresh.
-- *Make the lie true.* We chose this. A worker that holds a version which etcd has not borne out within a second publishes
-  it, and the planner numbers its next plan higher. A leap of more than 10,000 waits for etcd.
+- *Let etcd overrule a peer.* Unsafe: etcd is often just late. The first stage would go back to an older plan, and then
+  enter the newer one a second time, reusing sequence numbers that other stages still hold.
+- *Outbid the forged version.* We chose this. A worker that holds a version which etcd has not confirmed within a second
+  reports it, and the planner numbers its next plan higher. A version that leaps ahead by more than 10,000 is not
+  believed until etcd has it.
 
 ## A deadline that knows a queue from a stall
 
-A gateway cannot tell them apart, so the first stage names the requests that wait their turn. The excuse *stops* the
-clock and does not reset it: a request that loops between the queue and a lost verdict would otherwise never end. And the
-first stage may give it only if it has sent rows since the last time, so a stuck queue excuses nobody.
+A request that has had no token for too long should fail, unless it is only waiting its turn. A gateway cannot tell the
+two apart, so the first stage tells it which requests are queued. That *stops* the request's clock, and does not reset
+it; otherwise a request that loops between the queue and a lost message would never end. And the first stage may say so
+only if it has sent rows since it last did, so a queue that is stuck excuses nobody.
 
 ## Preemption
 
-Reserving `max_tokens` let four tiny requests take a ring. Now the first stage alone grants pages, and sends no row beyond
-a grant. Later stages need no protocol for it: to them a preempted sequence simply ends, and its successor is a new one.
+We used to reserve KV cache for each request's whole `max_tokens`, which let four tiny requests fill a ring. Now the
+first stage alone grants pages, and sends no row beyond a grant. Later stages need no protocol for it: to them a
+preempted sequence simply ends, and its successor is a new one.
 
 - **Preempted sequences wait on the first stage.** Handing them back to the gateway needed less code. But it would
   resend each prompt twice a second, and a gateway refuses new requests while an old one waits.
-- **Admission preempts too.** vLLM has no tenants, and lets newcomers wait. Here 200 long prompts from one tenant
-  filled the ring, and the other got 429s. A newcomer now takes from a tenant that would still hold a quarter more than it.
-  Without that margin two equal tenants would take turns at recomputing.
-- **Wrong guess: 512 slots ahead for everyone while the cache is under a quarter full.** On a small cache the first
-  request's grant alone was more than half, and the third was refused. The grant itself must now fit under the quarter.
-- **A shared prefix is charged to each sequence.** Stages do not all share the same pages, a replaced one least of
-  all, so only the unshared count holds on every stage. This wastes room when many agents have one long system prompt.
+- **Admission preempts too.** vLLM has no tenants, and lets newcomers wait. Here 200 long prompts from one tenant filled
+  the ring, and the other got 429s. A new request now preempts a tenant that would still hold a quarter more pages than
+  the newcomer's tenant. Without that margin two equal tenants would take turns at recomputing.
+- **A wrong guess: granting every sequence 512 tokens of room ahead, while the cache is under a quarter full.** On a
+  small cache the first request's grant alone was more than half, and the third was refused. The grant itself must now
+  fit under the quarter.
+- **A shared prefix is charged to each sequence.** Stages do not all share the same pages, a replaced one least of all,
+  so only the unshared count holds on every stage. This wastes room when many agents have one long system prompt.
 
-On the toy, from a busy machine, `relay attack fresh-prompts cache-hog many-streams --seconds 10` left all 20 of the other
-tenant's streams exact and unrefused in each, with gaps of at most 0.67 s and first tokens within 0.77 s.
+On the toy, from a busy machine, `relay attack fresh-prompts cache-hog many-streams --seconds 10` left all 20 of the
+other tenant's streams exact and unrefused in each, with gaps of at most 0.67 s and first tokens within 0.77 s.
 
 ## Bytes
 
-A step is bounded by the bytes of its rows *and* of its openings: 300 two-token prompts, each with a long grammar, make a 38 MB frame
-even on a tiny model.
-One run of real processes, two stages with twins, had a 70B model's row and KV widths in two thin layers.
-A prompt of 4,000 tokens was exact, with no batch lost and no link dropped.
+A step is bounded by the bytes of its rows, *and* of what travels with a new sequence, such as its grammar: 300
+two-token prompts, each with a long grammar, make a 38 MB frame even on a tiny model. One run of real processes, two
+stages with twins, had a 70B model's row and KV widths in two thin layers. A prompt of 4,000 tokens was exact, with no
+batch lost and no link dropped.
