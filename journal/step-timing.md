@@ -53,7 +53,7 @@ drafts give way; discounts for depth, for lateness, and for unlikely choices; an
 - **A prompt may wait 50 ms** before drafts give way to it, unless a link is the bottleneck. Twice that was worth 0.6% on `steady` and 11% on `repetitive`, but added 70 ms to the first token's p99.
 - **A new ring's price starts high**, and falls over 1.5 s. With 30 streams of `storm` on `thin`, drafts flooded the link before it had been measured,
   and the first token's p99 was 0.86 s against off's 0.62. It is now 0.61.
-- **Rows are compressed when a link is the bottleneck** (`control/packing.py`), without loss. Only the byte that holds the exponent is coded, which saves 16% of the toy's
+- **Rows are compressed when a link is the bottleneck** (`control/row_compression.py`), without loss. Only the byte that holds the exponent is coded, which saves 16% of the toy's
   rows and 32% of SmolLM2's, in 0.24 and 1.0 ms for 200 rows. Windows also travel without their fields' names now. On `thin`, `steady` went from 2.25 to 2.38 times off (with the
   change to the price above), and off's own first-token p99 from 8.4 to 3.3 s.
 

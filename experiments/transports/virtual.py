@@ -103,7 +103,7 @@ def main(traces: str, profile: str, speculation: str = "adaptive") -> PacketRing
     arguments = load_profile(profile), SpeculationConfig.parse(speculation), shipped_shares()
     ring = PacketRing(read(Path(traces, "steady.npz")), *arguments)
     print(profile, speculation, *(f"{name} {value:.3g}" for name, value in ring.run().figures().items()))
-    print("  resent blocks on each hop:", *(end.link.figures.resent_blocks for end in ring.senders))
+    print("  resent blocks on each hop:", *(end.link.stats.resent_blocks for end in ring.senders))
     return ring
 
 

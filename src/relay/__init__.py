@@ -1,1 +1,1 @@
-"""Relay: one language model, split across cities, made fast by drafting ahead."""
+"""Relay: one language model, pipelined across cities, and made fast by speculative decoding."""

@@ -17,7 +17,7 @@ Value = TypeVar("Value")
 
 
 class Watched(Generic[Value]):
-    """What a small file says now. One that is missing or unreadable says what an empty one would."""
+    """A small file's parsed contents, read again when it changes. A missing file counts as empty."""
 
     def __init__(self, path: Path, parse: Callable[[str], Value]) -> None:
         self._path, self._parse = path, parse
@@ -25,7 +25,7 @@ class Watched(Generic[Value]):
         self._look_s = 0.0
 
     def look_again(self) -> None:
-        """At the next call, however soon that is."""
+        """Check the file at the next call, however soon that is."""
         self._look_s = 0.0
 
     def __call__(self) -> Value:
@@ -51,7 +51,7 @@ def state_home() -> Path:
 
 
 def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:
-    """Readable by this user alone. Whenever the power fails, the file is the old one or the new one."""
+    """Write a private file atomically: after a power cut it is either the old one or the new one."""
     if path.is_file() and path.read_bytes() == content:
         return
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -74,7 +74,7 @@ def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> N
 
 @contextmanager
 def claimed(state_dir: Path) -> Iterator[Path]:
-    """The state folder, made if need be, and ours alone for as long as this process lives."""
+    """Make the state folder if need be, and lock it against other processes."""
     try:
         state_dir.mkdir(parents=True, exist_ok=True)
         lock = (state_dir / "lock").open("w")

@@ -28,7 +28,7 @@ Drafter = Annotated[Path | None, Option(help="A file from `relay distill`.", sho
 DraftModel = Annotated[
     Path | None, Option(help="A small model of the same family, to draft in place of a distilled drafter.")
 ]
-SpeculationConfig = Annotated[str, Option(help="adaptive, off or fixed:N.")]
+Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
 TcpOnly = Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")]
 ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
@@ -39,7 +39,7 @@ Threads = Annotated[int | None, Option(min=1, help="For a worker's kernels.", sh
 class ServingOptions:
     """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
 
-    speculation: SpeculationConfig = "adaptive"
+    speculation: Speculation = "adaptive"
     drafter: Drafter = None
     draft_model: DraftModel = None
     standby: Standby = False

@@ -22,8 +22,8 @@ _PORTS = range(24000, 32000)
 # The kernels have threads of their own. A library's idle pool would only spin against them.
 NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 
-# Leads the group, and kills it when its input closes, which the kernel sees to however we die.
-# An orphaned group with a paused member is sent SIGHUP, so that must not end the watchman first.
+# A small shell that leads the process group, and kills it when its input closes. That happens however we die.
+# It ignores SIGHUP, which the kernel sends to an orphaned group with a paused member.
 _WATCHMAN = "trap '' HUP INT TERM; read _; kill -KILL 0"
 
 Process = subprocess.Popen[bytes]

@@ -15,7 +15,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from relay.agent.copying import copy_files
+from relay.agent.model_files import copy_files
 from relay.control import keys, wire
 from relay.control.etcd import put
 from relay.control.joining.replica import Replica
@@ -85,7 +85,7 @@ def test_two_commands_make_a_cluster_that_streams_the_references_tokens(joined: 
 
 def test_a_joiner_holds_its_own_layers_and_no_others(joined: Cluster) -> None:
     replica = Replica.load(joined.second.folder.replica)
-    original, copy = open_checkpoint(), open_checkpoint(replica.path(replica.charter.model))
+    original, copy = open_checkpoint(), open_checkpoint(replica.path(replica.spec.model))
     weights, held = (TOY / "model.safetensors").read_bytes(), (copy.path / "model.safetensors").read_bytes()
     layers = joined.first.nodes()[joined.second.name].layers
     assert layers
@@ -223,7 +223,7 @@ def test_a_running_node_comes_to_show_a_new_certificate(joined: Cluster) -> None
 
 def test_a_new_drafter_reaches_a_joiner(joined: Cluster) -> None:
     replica = Replica.load(joined.second.folder.replica)
-    copy = replica.path(replica.charter.drafter)
+    copy = replica.path(replica.spec.drafter)
     drafter = joined.model / copy.name
     original = drafter.read_bytes()
 
@@ -255,8 +255,8 @@ def test_a_corrupted_transfer_is_refused_and_the_next_goes_on_from_the_good_piec
     assert copy.read_bytes()[-4:] == bytes(4)
     assert list(joined.first.folder.roster.current_gateways) == [joined.first.name]
     with rotten(weights, len(original) // 4):  # So it would fail if it fetched that part again.
-        charter = Replica.load(joined.first.folder.replica).charter
-        asyncio.run(copy_files(machine.folder, charter, None, Terminal()))
+        spec = Replica.load(joined.first.folder.replica).spec
+        asyncio.run(copy_files(machine.folder, spec, None, Terminal()))
     assert copy.read_bytes() == original
 
 

@@ -12,12 +12,12 @@ import psutil
 import pytest
 
 from relay.backend.interface import Sampling
-from relay.gateway.api import helpers
-from relay.gateway.api.admission import Admissions
-from relay.gateway.api.detokenizer import Detokenizer, Ending
-from relay.gateway.api.intake import ALL_BODIES_BYTES
-from relay.gateway.api.outbox import ALL_REPLIES_BYTES, Outbox
-from relay.gateway.api.shares import Ledger
+from relay.gateway.api import process_pool
+from relay.gateway.api.admission import AdmissionControl
+from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
+from relay.gateway.api.fairness import Ledger
+from relay.gateway.api.preprocessor import ALL_BODIES_BYTES
+from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES, SendBuffer
 from relay.gateway.connections import MAX_HEAD_S
 from relay.gateway.errors import ApiError
 from relay.ring.messages import Job
@@ -57,7 +57,7 @@ def test_no_place_in_the_text_is_tried_twice_for_a_stop_string():
 
     stops = ["a" * 255 + "b", *("a" + letter * 255 for letter in "cdefghijklmnopq")]
 
-    Detokenizer([b"a"], Ending(1000, stops=tuple(map(Counted, stops)))).take([0] * 1000)
+    Detokenizer([b"a"], StopCriteria(1000, stops=tuple(map(Counted, stops)))).take([0] * 1000)
 
     assert Counted.comparisons <= 2 * 1000 * len(stops)
 
@@ -81,7 +81,9 @@ def test_a_whole_reply_takes_little_more_memory_than_its_bytes(cluster, http):
 
 def test_unread_replies_use_up_only_their_own_tenants_share():
     ledger = Ledger()
-    hog, neighbour, stranger = (Outbox(None, ledger, tenant) for tenant in ("mallory", "mallory", "alice"))
+    hog, neighbour, stranger = (
+        SendBuffer(None, ledger, tenant) for tenant in ("mallory", "mallory", "alice")
+    )
     hog.hold(ALL_REPLIES_BYTES // 2)
     hog.check_share()
 
@@ -159,7 +161,7 @@ def test_a_flood_of_long_jobs_reaches_a_ring_one_at_a_time_and_others_pass_it():
             await asyncio.Event().wait()
 
     async def story():
-        admissions = Admissions(Unanswering())
+        admissions = AdmissionControl(Unanswering())
         jobs = [Job(tenant, (1,) * 8000, 1, Sampling(0)) for tenant in ["mallory"] * 64 + ["alice"]]
         waiting = [asyncio.create_task(admissions.start(job, ())) for job in jobs]
         await asyncio.sleep(0)
@@ -211,12 +213,12 @@ def misbehave(question: bytes) -> bytes:
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
     async def story():
-        pool = helpers.Helpers(misbehave)
+        pool = process_pool.ProcessPool(misbehave)
         spinning = asyncio.create_task(pool.run(b"spin"))
         await asyncio.sleep(0)
 
         assert await pool.run(b"swell") == b"no memory"
-        with pytest.raises(helpers.TooCostly):
+        with pytest.raises(process_pool.TooCostly):
             await spinning
         assert await pool.run(b"who") == await pool.run(b"who") != b"%d" % os.getpid()
 

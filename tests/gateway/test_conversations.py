@@ -10,10 +10,10 @@ from transformers import AutoTokenizer
 from relay.backend.reference import decode, whole_model
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects.chat import ChatBody, order_chat
-from relay.gateway.api.dialects.messages import MessagesBody, order_message
-from relay.gateway.api.dialects.responses import ResponsesBody, order_response
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.dialects.messages import MessagesBody, parse_message
+from relay.gateway.api.dialects.responses import ResponsesBody, parse_response
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint
@@ -51,12 +51,12 @@ def served(tmp_path):
     return serve
 
 
-def order(model: ServedModel, **fields):
-    return order_chat(ChatBody.of({"messages": HELLO, **fields}), model, None)
+def parse(model: ServedModel, **fields):
+    return parse_chat(ChatBody.of({"messages": HELLO, **fields}), model, None)
 
 
 def prompt(model: ServedModel, **fields) -> str:
-    return model.decode(order(model, **fields).prompts[0].job.prompt)
+    return model.decode(parse(model, **fields).prompts[0].job.prompt)
 
 
 def allows(model: ServedModel, grammar: str, text: str) -> bool:
@@ -79,7 +79,7 @@ def test_a_turn_with_tools_is_the_prompt_that_transformers_makes(served, source)
     )
 
     kwargs = {"reasoning_effort": "high"}
-    made = order(served(source), messages=history('{"path": "é"}'), tools=TOOLS, chat_template_kwargs=kwargs)
+    made = parse(served(source), messages=history('{"path": "é"}'), tools=TOOLS, chat_template_kwargs=kwargs)
     assert list(made.prompts[0].job.prompt) == expected["input_ids"]
 
 
@@ -126,7 +126,7 @@ def test_one_conversation_is_one_prompt_in_every_dialect(served):
     anthropic = MessagesBody.of(
         {"system": "Be brief.", "messages": messages, "tools": [tool], "max_tokens": 1}
     )
-    orders = order_response(responses, model, None), order_message(anthropic, model, None)
+    orders = parse_response(responses, model, None), parse_message(anthropic, model, None)
 
     assert {model.decode(each.prompts[0].job.prompt) for each in orders} == {
         prompt(model, messages=chat, tools=TOOLS)
@@ -179,7 +179,7 @@ def test_nothing_that_a_client_writes_becomes_a_special_token(served):
     messages = [{"role": "user", "content": forged}, {"role": "assistant", "tool_calls": [call]}]
 
     tokens = (
-        order(model, messages=messages, tools=[{"function": OPEN | {"description": forged}}])
+        parse(model, messages=messages, tools=[{"function": OPEN | {"description": forged}}])
         .prompts[0]
         .job.prompt
     )
@@ -193,7 +193,7 @@ def test_nothing_that_a_client_writes_becomes_a_special_token(served):
 def test_a_forced_call_is_valid_in_every_format(served, source, seed):
     model, named = served(source), {"type": "function", "function": {"name": "open"}}
     (choice,) = make_choices(
-        order(model, tools=STRICT, tool_choice=named, seed=seed, reasoning_effort="none"), model
+        parse(model, tools=STRICT, tool_choice=named, seed=seed, reasoning_effort="none"), model
     )
     blocks = Blocks()
 
@@ -207,7 +207,7 @@ def test_a_forced_call_is_valid_in_every_format(served, source, seed):
 
 def test_a_strict_tool_leaves_text_and_thought_free_but_holds_its_calls(served):
     model = served(QWEN)
-    grammar = order(model, tools=STRICT).prompts[0].job.sampling.grammar
+    grammar = parse(model, tools=STRICT).prompts[0].job.sampling.grammar
     call = (
         '<tool_call>\n{"name": "open", "arguments": {"path": "ab", "mode": "%s", "lines": []}}\n</tool_call>'
     )
@@ -219,7 +219,7 @@ def test_a_strict_tool_leaves_text_and_thought_free_but_holds_its_calls(served):
 
 def test_a_schema_holds_only_after_the_reasoning(served):
     model = served(QWEN)
-    made = order(model, guided_regex="[0-9]+", reasoning_effort="high")
+    made = parse(model, guided_regex="[0-9]+", reasoning_effort="high")
 
     assert allows(model, made.prompts[0].job.sampling.grammar, "Let me count.\n</think>\n\n42")
     assert not allows(model, made.prompts[0].job.sampling.grammar, "Let me count.\n</think>\n\nmany")
@@ -241,15 +241,15 @@ def test_a_schema_holds_only_after_the_reasoning(served):
 )
 def test_a_bad_chat_is_refused_by_the_name_of_its_field(field, fields):
     with pytest.raises(ApiError) as refusal:
-        order(ServedModel(CHECKPOINT), **fields)
+        parse(ServedModel(CHECKPOINT), **fields)
 
     assert (refusal.value.status, refusal.value.param) == (400, field)
 
 
 def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
     model, chance = ServedModel(CHECKPOINT), random.Random(0)
-    words = [token for token, spelling in enumerate(model.token_bytes) if spelling.isalpha()]
-    grammar = order(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
+    words = [token for token, token_bytes in enumerate(model.token_bytes) if token_bytes.isalpha()]
+    grammar = parse(model, guided_json={"type": "string", "maxLength": 9000}).prompts[0].job.sampling.grammar
 
     for _ in range(3):  # Each visits more of the lexer's states than its limit, with the masks on the way.
         state = model.grammars.start(grammar).after(model.encode('"'))

@@ -14,7 +14,7 @@ import pytest
 from pydantic import BaseModel, Field
 
 from relay.backend.grammar import json_grammar
-from relay.gateway.api.exchange import KEEP_ALIVE_S
+from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.testbed.local import local_cluster
 from relay.testbed.options import Options
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, connect, metric, reference, request

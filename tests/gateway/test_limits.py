@@ -8,7 +8,7 @@ import pytest
 from starlette.datastructures import Headers
 
 from relay.errors import UserError
-from relay.gateway.api.exchange import KEEP_ALIVE_S
+from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
 from relay.testbed.local import local_cluster

@@ -8,11 +8,11 @@ from transformers import AutoTokenizer
 
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects.chat import ChatBody, order_chat
-from relay.gateway.api.dialects.completions import CompletionBody, order_completion
-from relay.gateway.api.order import Order
-from relay.gateway.api.prediction import count_accepted
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.dialects.completions import CompletionBody, parse_completion
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.predicted_outputs import count_accepted
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.templates import write_coder
@@ -20,9 +20,9 @@ from tests.gateway.templates import write_coder
 MODEL = ServedModel(open_checkpoint())
 
 
-def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: object) -> Order:
+def parse(model: ServedModel = MODEL, tenant: str | None = None, **fields: object) -> ParsedRequest:
     body = CompletionBody.parse(json.dumps({"prompt": "def f(", **fields}).encode())
-    return order_completion(body, model, tenant)
+    return parse_completion(body, model, tenant)
 
 
 @pytest.mark.parametrize(
@@ -69,14 +69,14 @@ def order(model: ServedModel = MODEL, tenant: str | None = None, **fields: objec
 )
 def test_a_bad_request_is_refused_by_the_name_of_its_field(field, fields):
     with pytest.raises(ApiError) as refusal:
-        order(**fields)
+        parse(**fields)
 
     assert (refusal.value.status, refusal.value.param) == (400, field)
     assert str(refusal.value).startswith(f"{field}: ")
 
 
 def test_a_request_may_fill_the_context_exactly():
-    assert order(prompt=[1] * 8000, max_tokens=192).prompts[0].job.max_tokens == 192
+    assert parse(prompt=[1] * 8000, max_tokens=192).prompts[0].job.max_tokens == 192
 
 
 def test_fields_that_cannot_change_the_output_are_ignored():
@@ -90,11 +90,11 @@ def test_fields_that_cannot_change_the_output_are_ignored():
         "novel": None,
     }
 
-    assert order(seed=1, **idle).prompts[0].job == order(seed=1).prompts[0].job
+    assert parse(seed=1, **idle).prompts[0].job == parse(seed=1).prompts[0].job
 
 
 def test_signed_and_unsigned_seeds_are_the_same_bits():
-    signed, unsigned = (make_choices(order(seed=seed, n=3), MODEL) for seed in (-1, 2**64 - 1))
+    signed, unsigned = (make_choices(parse(seed=seed, n=3), MODEL) for seed in (-1, 2**64 - 1))
 
     assert [choice.job for choice in signed] == [choice.job for choice in unsigned]
     assert signed[0].job.sampling.seed == 2**64 - 1
@@ -102,15 +102,15 @@ def test_signed_and_unsigned_seeds_are_the_same_bits():
 
 
 def test_a_key_outranks_the_user_field_as_the_tenant():
-    assert order(user="claimed").prompts[0].job.tenant == "claimed"
-    assert order(tenant="proven", user="claimed").prompts[0].job.tenant == "proven"
+    assert parse(user="claimed").prompts[0].job.tenant == "claimed"
+    assert parse(tenant="proven", user="claimed").prompts[0].job.tenant == "proven"
 
 
 @pytest.mark.parametrize("suffix", ["):", ""])
 def test_a_suffix_is_laid_out_with_the_models_fill_in_tokens(tmp_path, suffix):
     coder = ServedModel(open_checkpoint(write_coder(tmp_path / "coder")))
 
-    job = order(coder, prompt="def f(", suffix=suffix).prompts[0].job
+    job = parse(coder, prompt="def f(", suffix=suffix).prompts[0].job
 
     assert job.prompt == (4093, *coder.encode("def f("), 4094, *coder.encode(suffix), 4095)
 
@@ -119,7 +119,7 @@ def test_a_chat_becomes_the_prompt_that_transformers_makes():
     messages = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "<é>"}]
     expected = AutoTokenizer.from_pretrained(TOY).apply_chat_template(messages, add_generation_prompt=True)
 
-    job = order_chat(ChatBody.parse(json.dumps({"messages": messages}).encode()), MODEL, None).prompts[0].job
+    job = parse_chat(ChatBody.parse(json.dumps({"messages": messages}).encode()), MODEL, None).prompts[0].job
 
     assert list(job.prompt) == expected["input_ids"]
     assert job.max_tokens == MODEL.context - len(job.prompt)

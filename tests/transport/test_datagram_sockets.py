@@ -37,7 +37,7 @@ class Echo:
 
     @property
     def packet_bytes(self) -> int:
-        return self.dialer.figures.packet_bytes if self.dialer.figures else 0
+        return self.dialer.stats.packet_bytes if self.dialer.stats else 0
 
     async def returns(self, frames: list[bytes]) -> bool:
         self.frames.clear()
@@ -81,14 +81,14 @@ async def test_frames_cross_a_lossy_link_in_datagrams_of_its_size(credentials: C
         await until(lambda: echo.packet_bytes == 1352)
 
         assert await echo.returns(FRAMES)
-        figures = echo.dialer.figures
-        assert figures and figures.parity_packets > figures.lost_packets > 0
+        stats = echo.dialer.stats
+        assert stats and stats.parity_packets > stats.lost_packets > 0
 
 
 async def test_frames_cross_a_link_that_passes_no_datagram(credentials: Credentials) -> None:
     async with echoing(credentials, Profile(hops_ms=(2, 2), mtu_bytes=576)) as echo:
         assert await echo.returns(FRAMES)
-        assert echo.dialer.figures and echo.dialer.figures.data_packets == 0
+        assert echo.dialer.stats and echo.dialer.stats.data_packets == 0
 
 
 @pytest.mark.parametrize("host", [LOOPBACK, "::1"])

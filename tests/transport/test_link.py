@@ -6,7 +6,7 @@ from statistics import fmean
 import pytest
 
 from relay.transport.datagrams.lanes import Priority
-from relay.transport.datagrams.link import Figures
+from relay.transport.datagrams.link import LinkStats
 from tests.transport.path import Path
 
 BATCH_BYTES, STEP_S = 96_000, 0.015
@@ -19,7 +19,7 @@ def settled(path: Path) -> Path:
     return path
 
 
-def parity_share(before: Figures, after: Figures) -> float:
+def parity_share(before: LinkStats, after: LinkStats) -> float:
     return (after.parity_packets - before.parity_packets) / (after.data_packets - before.data_packets)
 
 
@@ -32,14 +32,14 @@ def test_lost_packets_cost_no_round_trip_and_parity_follows_the_loss(
 ) -> None:
     path = Path()
     path.set(loss_share=loss_share, loss_burst=loss_burst)
-    before = settled(path).near.link.figures
+    before = settled(path).near.link.stats
 
     lateness_s = path.stream(BATCH_BYTES, STEP_S, for_s=5)
 
     assert fmean(lateness_s) < 0.005
-    assert parity_share(before, path.near.link.figures) < most_parity
-    assert path.near.link.figures.loss == pytest.approx(loss_share, rel=0.5)
-    assert path.near.link.figures.round_trip_s == pytest.approx(ROUND_TRIP_S, abs=0.005)
+    assert parity_share(before, path.near.link.stats) < most_parity
+    assert path.near.link.stats.loss == pytest.approx(loss_share, rel=0.5)
+    assert path.near.link.stats.round_trip_s == pytest.approx(ROUND_TRIP_S, abs=0.005)
 
 
 def test_loss_that_begins_suddenly_is_not_taken_for_a_full_link() -> None:
@@ -78,7 +78,7 @@ def test_a_full_link_is_used_but_not_flooded(mbit_s: float, loss_share: float) -
     frames, packets, drops = len(path.far.received), len(path.near.sent_packets), path.near.dropped_by_queue
     path.run(6)
 
-    assert path.near.link.figures.packet_bytes
+    assert path.near.link.stats.packet_bytes
     assert len(path.far.received) - frames > 0.7 * 6 * 50
     assert path.near.dropped_by_queue - drops < 0.05 * (len(path.near.sent_packets) - packets)
 
@@ -118,7 +118,7 @@ def test_the_largest_packet_that_passes_is_found(mtu_bytes: int, packet_bytes: i
     path.set(mtu_bytes=mtu_bytes, loss_share=0.05)
     path.stream(8000, STEP_S, for_s=3)
 
-    assert path.near.link.figures.packet_bytes == packet_bytes
+    assert path.near.link.stats.packet_bytes == packet_bytes
 
 
 def test_a_path_whose_mtu_shrinks_in_silence_loses_no_frame() -> None:
@@ -126,7 +126,7 @@ def test_a_path_whose_mtu_shrinks_in_silence_loses_no_frame() -> None:
     path.set(mtu_bytes=1300)
 
     assert max(path.stream(BATCH_BYTES, STEP_S, for_s=3)) < 1
-    assert path.near.link.figures.packet_bytes == 1252
+    assert path.near.link.stats.packet_bytes == 1252
 
 
 def test_the_stream_takes_over_before_a_stage_is_missed_and_hands_back() -> None:
@@ -134,11 +134,11 @@ def test_the_stream_takes_over_before_a_stage_is_missed_and_hands_back() -> None
     path.stream(8000, STEP_S, for_s=1)
     path.set(loss_share=1)
     assert max(path.stream(8000, STEP_S, for_s=3)) < 0.6
-    assert path.near.link.figures.packet_bytes == 0
+    assert path.near.link.stats.packet_bytes == 0
 
     path.set(loss_share=0, losing=0)
     path.stream(8000, STEP_S, for_s=1)
-    assert path.near.link.figures.packet_bytes == 1472
+    assert path.near.link.stats.packet_bytes == 1472
 
 
 def test_a_link_resumes_within_two_round_trips_of_a_long_cut() -> None:

@@ -8,11 +8,11 @@ from contextlib import AsyncExitStack, closing, suppress
 import uvloop
 
 from relay.agent.child import Child
-from relay.agent.following import Follower
-from relay.agent.gateway_duties import GatewayDuties
-from relay.agent.holdings import Holdings
+from relay.agent.gateway_services import GatewayServices
 from relay.agent.machine import Machine
-from relay.agent.narration import Narrator
+from relay.agent.model_files import ModelFiles
+from relay.agent.polling import NewsPoller
+from relay.agent.status_printer import StatusPrinter
 from relay.errors import UserError
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
@@ -21,25 +21,32 @@ DRAIN_LIMIT_S = 600.0
 
 
 def run_agent(
-    machine: Machine, holdings: Holdings, terminal: Terminal, on_listening: Callable[[], None] = lambda: None
+    machine: Machine,
+    model_files: ModelFiles,
+    terminal: Terminal,
+    on_listening: Callable[[], None] = lambda: None,
 ) -> None:
     """Returns after SIGINT at once, and after SIGTERM once the nodes have drained. Raises UserError."""
     return_freed_memory()
     try:
         with closing(ProcessGroup()) as group:
-            uvloop.run(Agent(machine, holdings, terminal, group).run(on_listening))
+            uvloop.run(Agent(machine, model_files, terminal, group).run(on_listening))
     except* UserError as errors:
         raise _first(errors) from None
 
 
 class Agent:
-    def __init__(self, machine: Machine, holdings: Holdings, terminal: Terminal, group: ProcessGroup) -> None:
-        self._machine, self._holdings = machine, holdings
-        self._narrator = Narrator(terminal, _announcement(machine))
-        self._follower = Follower(machine, holdings, self._narrator, terminal)
+    def __init__(
+        self, machine: Machine, model_files: ModelFiles, terminal: Terminal, group: ProcessGroup
+    ) -> None:
+        self._machine, self._model_files = machine, model_files
+        self._printer = StatusPrinter(terminal, _announcement(machine))
+        self._poller = NewsPoller(machine, model_files, self._printer, terminal)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT)
-        self._duties = GatewayDuties(machine, machine.api, holdings, terminal, group) if machine.api else None
+        self._services = (
+            GatewayServices(machine, machine.api, model_files, terminal, group) if machine.api else None
+        )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
 
     async def run(self, on_listening: Callable[[], None]) -> None:
@@ -49,45 +56,45 @@ class Agent:
             signal.SIGTERM, lambda: (self._stop if self._drain.is_set() else self._drain).set()
         )
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
-            chores = await self._duties.begin(stack) if self._duties else []
+            chores = await self._services.begin(stack) if self._services else []
             on_listening()
-            chores += [self._follower.run(), self._keep_nodes(), self._drain_when_asked()]
+            chores += [self._poller.run(), self._keep_nodes(), self._drain_when_asked()]
             chores += [credentials.keep_fresh() for credentials in self._machine.nodes_credentials]
             for chore in chores:
                 stack.callback(tasks.create_task(chore).cancel)
             await self._stop.wait()
 
     async def _keep_nodes(self) -> None:
-        machine, narrator = self._machine, self._narrator
+        machine, printer = self._machine, self._printer
         while True:
-            self._holdings.changed.clear()
-            replica = self._holdings.replica
-            kept = [self._worker.keep(machine.worker_command(replica), narrator.on_worker_event)]
-            if machine.api and self._duties:
-                kept.append(self._keep_gateway(self._duties, machine.gateway_command(replica, machine.api)))
+            self._model_files.changed.clear()
+            replica = self._model_files.replica
+            kept = [self._worker.keep(machine.worker_command(replica), printer.on_worker_event)]
+            if machine.api and self._services:
+                kept.append(self._keep_gateway(self._services, machine.gateway_command(replica, machine.api)))
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in kept]
-                await self._holdings.changed.wait()
+                await self._model_files.changed.wait()
                 for task in tasks:
                     task.cancel()
 
-    async def _keep_gateway(self, duties: GatewayDuties, command: list[str]) -> None:
-        await duties.catch_up_on_keys()
-        await self._gateway.keep(command, self._narrator.on_gateway_event)
+    async def _keep_gateway(self, services: GatewayServices, command: list[str]) -> None:
+        await services.catch_up_on_keys()
+        await self._gateway.keep(command, self._printer.on_gateway_event)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()
-        if self._narrator.problem is None:
-            self._narrator.on_leaving()
+        if self._printer.problem is None:
+            self._printer.on_leaving()
             with suppress(TimeoutError):
                 async with asyncio.timeout(DRAIN_LIMIT_S):
                     await self._gateway.drain(lambda: True)
-                    await self._worker.drain(self._has_company)
+                    await self._worker.drain(self._is_any_gateway_left)
         self._stop.set()
 
-    def _has_company(self) -> bool:
+    def _is_any_gateway_left(self) -> bool:
         """Whether any gateway is left to give our stage to another machine."""
-        return bool(self._duties.gossiper.answering) if self._duties else not self._follower.is_cut_off
+        return bool(self._services.gossiper.answering) if self._services else not self._poller.is_cut_off
 
 
 def _announcement(machine: Machine) -> str:

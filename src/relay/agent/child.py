@@ -1,4 +1,4 @@
-"""One process of an agent's, and its log, which is how the agent knows what it is doing."""
+"""A child process of the agent, which restarts it when it ends and follows its state through its JSON log."""
 
 import asyncio
 import json
@@ -29,7 +29,7 @@ class Child:
         self._is_wanted = True
 
     async def run(self, command: Sequence[str], on_event: Callable[[Event], None] = lambda _: None) -> None:
-        """Until it ends. Cancelling this kills it."""
+        """Run the command until it exits. Cancelling this kills it."""
         if self.log.exists() and self.log.stat().st_size > MAX_LOG_BYTES:
             self.log.replace(self.log.with_suffix(".old"))
         read_bytes = self.log.stat().st_size if self.log.exists() else 0

@@ -1,6 +1,6 @@
-"""How a machine gets its certificate, and then each next one. Its key is made here, and never leaves.
+"""The joiner's side of joining: how a machine gets its certificate, and renews it.
 
-Nothing is written until the cluster has said yes.
+Its private key is made here and never leaves. Nothing is written until the cluster has said yes.
 """
 
 import ssl
@@ -9,11 +9,11 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from typing import TypeVar
 
-from relay.agent.admissions import certificate_life, name_for
-from relay.agent.folder import Folder, Identity
+from relay.agent.join_handler import certificate_life, name_for
 from relay.agent.network import own_site
+from relay.agent.state_folder import Identity, StateFolder
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import Admission, Application
+from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
 from relay.disk import write_whole
@@ -30,7 +30,7 @@ TIMEOUT_S = 10.0  # The gateway calls back, and tells the other gateways, before
 Result = TypeVar("Result")
 
 
-def found_cluster(folder: Folder, site: str) -> Identity:
+def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
     nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
     key = certificates.new_key()
@@ -43,44 +43,44 @@ def found_cluster(folder: Folder, site: str) -> Identity:
 
 
 def enrol(
-    folder: Folder, token: Token, site: str | None, address: str, terminal: Terminal, *, gateway: bool
+    folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, *, gateway: bool
 ) -> Identity:
     """We must be listening at `address`. Raises UserError."""
     key = certificates.read_key(folder.worker.key) if folder.identity else certificates.new_key()
     authority, reached = _patiently(lambda: _find_cluster(token), terminal)
-    application = Application(
+    join_request = JoinRequest(
         certificates.signing_request(key), str(token), gateway, site, own_site(), address
     )
     with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
         addresses = [reached, *token.addresses]
-        admission = _patiently(
-            lambda: registrars.ask_any(addresses, "enrol", Admission, application), terminal
+        response = _patiently(
+            lambda: registrars.ask_any(addresses, "enrol", JoinResponse, join_request), terminal
         )
     certificates.write_key(folder.worker.key, key)
     write_whole(folder.worker.registrar_authority, authority)
-    write_whole(folder.worker.authority, admission.authority)
-    write_whole(folder.worker.certificate, admission.certificate)
-    note_gateways(folder.worker, admission.gateways)
-    for name, content in admission.secrets.items():
+    write_whole(folder.worker.authority, response.authority)
+    write_whole(folder.worker.certificate, response.certificate)
+    note_gateways(folder.worker, response.gateways)
+    for name, content in response.secrets.items():
         write_whole(folder.secrets / name, content)
-    if admission.roster:
-        write_whole(folder.api_keys, admission.roster.api_keys.text.encode())
-        folder.save_roster(admission.roster)
-    identity = Identity(admission.name, token.pin, gateway)
+    if response.roster:
+        write_whole(folder.api_keys, response.roster.api_keys.text.encode())
+        folder.save_roster(response.roster)
+    identity = Identity(response.name, token.pin, gateway)
     folder.save_identity(identity)
     return identity
 
 
 def renew(credentials: Credentials) -> None:
-    """Shows the key and not the certificate, which may have expired. Raises as `Registrars` do."""
-    application = Application(certificates.signing_request(certificates.read_key(credentials.key)))
+    """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
+    join_request = JoinRequest(certificates.signing_request(certificates.read_key(credentials.key)))
     with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
-        admission = registrars.ask_any(credentials.gateways(), "enrol", Admission, application)
-    write_whole(credentials.certificate, admission.certificate)
+        response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
+    write_whole(credentials.certificate, response.certificate)
 
 
-def renew_as_gateway(folder: Folder, name: str, host: str) -> None:
-    """A gateway's machine holds the authorities, so it needs nobody."""
+def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
+    """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
     nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
     life = certificate_life()
     registrars.issue(folder.registrar, name, "gateway", life, [host])
@@ -97,7 +97,7 @@ def note_gateways(credentials: Credentials, addresses: Sequence[str]) -> None:
 
 
 def _find_cluster(token: Token) -> tuple[bytes, str]:
-    """The authority that the token pins, and an address that has it. Nothing secret is sent before this."""
+    """Fetch the authority that the token pins, and say from which address. No secret is sent yet."""
     unverified = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     unverified.check_hostname, unverified.verify_mode = False, ssl.CERT_NONE
     failures, strangers = [], []

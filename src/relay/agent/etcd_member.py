@@ -17,14 +17,14 @@ from contextlib import suppress
 from pathlib import Path
 
 from relay.agent.child import Child
-from relay.agent.etcd_door import EtcdDoor
-from relay.agent.folder import Folder
+from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
+from relay.agent.state_folder import StateFolder
 from relay.control.etcd import EtcdError
 from relay.control.etcd.server import State, member_command
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import Readmission
+from relay.control.joining.messages import EtcdRejoin
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.stopwatch import Stopwatch
 from relay.transport.tcp import join_address, split_address
@@ -40,16 +40,16 @@ STUCK_LEARNER_S = 60.0  # etcd takes one learner at a time, so one that never ca
 class EtcdMember:
     def __init__(
         self,
-        folder: Folder,
+        folder: StateFolder,
         gossiper: Gossiper,
         registrars: Registrars,
-        door: EtcdDoor,
+        connection: EtcdConnection,
         child: Child,
         url: str,
         bind: str,
     ) -> None:
         self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
-        self._door, self._child, self._url, self._bind = door, child, url, bind
+        self._connection, self._child, self._url, self._bind = connection, child, url, bind
         self._name = gossiper.name
         self._peer_url = gossiper.roster.gateways[self._name].peer_url
         self._no_quorum = Stopwatch[str]()  # Of "enough" gateways to make a majority with us, and of "all".
@@ -111,7 +111,7 @@ class EtcdMember:
         return self._command([f"{self._name}={self._peer_url}"], "new")
 
     async def _join_as_learner(self, address: str) -> list[str] | None:
-        request = Readmission(self._name, self._peer_url)
+        request = EtcdRejoin(self._name, self._peer_url)
         try:
             peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
         except NoAnswerError:
@@ -132,33 +132,37 @@ class EtcdMember:
             experimental_peer_skip_client_san_verification="true",
         )
 
-    async def readmit(self, newcomer: Readmission) -> list[str]:
+    async def readmit(self, newcomer: EtcdRejoin) -> list[str]:
         """Returns every member, as NAME=URL. Raises EtcdError."""
         async with self._readmitting:
-            if not await self._door.has_quorum():
+            if not await self._connection.has_quorum():
                 raise EtcdError("etcd has no quorum here")
-            for member in (await self._door.ask("cluster/member/list"))["members"]:
+            for member in (await self._connection.ask("cluster/member/list"))["members"]:
                 if member.get("name") == newcomer.name or newcomer.peer_url in member["peerURLs"]:
-                    await self._door.ask("cluster/member/remove", ID=member["ID"])
-            added = await self._door.ask("cluster/member/add", peerURLs=[newcomer.peer_url], isLearner=True)
+                    await self._connection.ask("cluster/member/remove", ID=member["ID"])
+            added = await self._connection.ask(
+                "cluster/member/add", peerURLs=[newcomer.peer_url], isLearner=True
+            )
         names = {member["peerURLs"][0]: member.get("name", member["ID"]) for member in added["members"]}
         return [f"{name}={url}" for url, name in {**names, newcomer.peer_url: newcomer.name}.items()]
 
     async def _tend_members(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            self._gossiper.has_quorum = await self._door.has_quorum()
+            self._gossiper.has_quorum = await self._connection.has_quorum()
             if self._gossiper.has_quorum:
                 with suppress(EtcdError):
                     await self._tend()
 
     async def _tend(self) -> None:
         """Drop the members of removed machines, and give a learner its vote once it has caught up."""
-        members = (await self._door.ask("cluster/member/list"))["members"]
+        members = (await self._connection.ask("cluster/member/list"))["members"]
         learners = [member["ID"] for member in members if member.get("isLearner")]
         self._learners.observe(learners, time.monotonic())
         removed = [member["ID"] for member in members if member.get("name") in self._gossiper.roster.removed]
         for member in (*removed, *self._learners.past(STUCK_LEARNER_S)):
-            await self._door.ask("cluster/member/remove", ID=member)
+            await self._connection.ask("cluster/member/remove", ID=member)
         for learner in learners:
-            await self._door.ask("cluster/member/promote", ID=learner)  # Refused until it has caught up.
+            await self._connection.ask(
+                "cluster/member/promote", ID=learner
+            )  # Refused until it has caught up.

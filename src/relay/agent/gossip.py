@@ -6,8 +6,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from relay.agent.folder import Folder
-from relay.agent.holdings import Holdings
+from relay.agent.model_files import ModelFiles
+from relay.agent.state_folder import StateFolder
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Roster
@@ -26,10 +26,10 @@ class Heard(NamedTuple):
 class Gossiper:
     def __init__(
         self,
-        folder: Folder,
+        folder: StateFolder,
         name: str,
         registrars: Registrars,
-        holdings: Holdings,
+        model_files: ModelFiles,
         on_change: Callable[[Roster, Roster], None],
     ) -> None:
         self.name = name
@@ -38,13 +38,13 @@ class Gossiper:
         # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
         self._is_caught_up = name not in self.roster.gateways
         self.has_compared = asyncio.Event()  # With one other gateway since we started, or there is none.
-        self._holdings = holdings
+        self._model_files = model_files
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
 
     @property
     def gossip(self) -> Gossip:
-        return Gossip(self.roster, self.has_quorum, self._holdings.replica.charter.stamp, self._is_caught_up)
+        return Gossip(self.roster, self.has_quorum, self._model_files.replica.spec.stamp, self._is_caught_up)
 
     @property
     def others(self) -> list[str]:

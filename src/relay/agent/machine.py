@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from relay.agent.folder import Folder, Identity
 from relay.agent.network import Listeners
+from relay.agent.state_folder import Identity, StateFolder
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.options import ApiOptions, ComputeOptions, arguments, flags
@@ -25,7 +25,7 @@ class Api:
 
 @dataclass(frozen=True, slots=True)
 class Machine:
-    folder: Folder
+    folder: StateFolder
     identity: Identity
     listeners: Listeners
     worker_port: int
@@ -49,7 +49,7 @@ class Machine:
         return [*RELAY, "worker", *own, *arguments(self.compute), *self._common(replica)]
 
     def gateway_command(self, replica: Replica, api: Api) -> list[str]:
-        layout = replica.charter.layout
+        layout = replica.spec.layout
         own = flags(
             name=self.identity.name + GATEWAY_SUFFIX,
             tls_dir=self.folder.gateway.directory,
@@ -62,6 +62,6 @@ class Machine:
         return [*RELAY, "gateway", *own, *arguments(api.options), *self._common(replica)]
 
     def _common(self, replica: Replica) -> list[str]:
-        charter = replica.charter
-        files = {option: replica.path(name) for option, name in charter.file_options.items()}
-        return flags(site=self.identity.site, replica=self.folder.replica, **charter.options, **files)
+        spec = replica.spec
+        files = {option: replica.path(name) for option, name in spec.file_options.items()}
+        return flags(site=self.identity.site, replica=self.folder.replica, **spec.options, **files)

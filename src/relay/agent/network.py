@@ -55,7 +55,7 @@ class Listeners:
         return join_address({"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.bind, self.bind), port)
 
     def claim(self, first_port: int, host: str | None = None, *, last: int | None = None) -> int:
-        """The first free port from `first_port` on, or rather `last`, which others may remember."""
+        """Claim the port `last`, which others may remember, or else the first free one from `first_port`."""
         deadline_s = time.monotonic() + RELEASE_S
         while last and time.monotonic() < deadline_s:
             with suppress(OSError):

@@ -1,4 +1,4 @@
-"""Why this machine's gateway is not serving. It can say itself, unless the trouble is etcd."""
+"""Works out why this machine's gateway is not serving: by asking it, or from etcd's state if etcd is down."""
 
 import asyncio
 import time
@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import httpx
 
 from relay.agent.child import Child
-from relay.agent.etcd_door import EtcdDoor
+from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.gossip import Gossiper
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.keys import own_headers
@@ -23,7 +23,7 @@ class Readiness:
         self.problem: str | None = STARTING
         self._url, self._gossiper, self._etcd, self._outside_etcd = url, gossiper, etcd, outside_etcd
 
-    async def watch(self, door: EtcdDoor) -> None:
+    async def watch(self, connection: EtcdConnection) -> None:
         """For ever."""
         began_s, operator = time.monotonic(), own_headers(self._url)
         # The API's certificate names the host that its clients use, which we may not.
@@ -32,7 +32,7 @@ class Readiness:
         ) as http:
             while True:
                 problem = await self._ask_gateway(http)
-                if problem and time.monotonic() - began_s > PATIENCE_S and not await door.has_quorum():
+                if problem and time.monotonic() - began_s > PATIENCE_S and not await connection.has_quorum():
                     problem = self._why_no_quorum()
                 self.problem = problem
                 await asyncio.sleep(EVERY_S)

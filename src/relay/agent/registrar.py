@@ -1,6 +1,6 @@
 """The HTTPS server on a gateway's machine by which other machines join, fetch the model and reach etcd.
 
-A caller is who its certificate says. Only the way to a first or a fresh certificate is open without one.
+A caller is identified by its certificate. Only the routes that lead to a certificate are open without one.
 """
 
 import asyncio
@@ -15,15 +15,15 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import etcd_guard
-from relay.agent.admissions import Admissions, NotYetError, removal_notice
-from relay.agent.etcd_door import EtcdDoor
+from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
-from relay.agent.folder import Folder
 from relay.agent.gossip import Gossiper
+from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.network import listen_on
+from relay.agent.state_folder import StateFolder
 from relay.control.etcd import EtcdError
 from relay.control.joining.client import REFUSED
-from relay.control.joining.messages import Application, Gossip, News, Readmission
+from relay.control.joining.messages import EtcdRejoin, Gossip, JoinRequest, News
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
@@ -32,7 +32,7 @@ from relay.transport.tcp import allow_many_connections, ask_for_bbr
 from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
-MAX_APPLICATION_BYTES = 8192  # Anyone at all may send one.
+MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 HANDSHAKE_S = 5.0
 STRANGER_S = 12.0  # How long a connection with no certificate may last. An admission takes less.
 IDLE_CONNECTION_S = 75.0
@@ -51,10 +51,15 @@ class Host(Protocol):
 
 class Registrar:
     def __init__(
-        self, host: Host, folder: Folder, gossiper: Gossiper, door: EtcdDoor, member: EtcdMember | None
+        self,
+        host: Host,
+        folder: StateFolder,
+        gossiper: Gossiper,
+        connection: EtcdConnection,
+        member: EtcdMember | None,
     ) -> None:
-        self._host, self._gossiper, self._door, self._member = host, gossiper, door, member
-        self._admissions = Admissions(folder, gossiper)
+        self._host, self._gossiper, self._connection, self._member = host, gossiper, connection, member
+        self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.at(folder.registrar_authority)
 
     @asynccontextmanager
@@ -63,7 +68,7 @@ class Registrar:
         app.router.add_get("/authority", self._show_authority)
         app.router.add_post("/enrol", self._enrol)
         app.router.add_get("/news", self._news)
-        app.router.add_get("/charter", self._charter)
+        app.router.add_get("/spec", self._spec)
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
         app.router.add_post("/gossip", self._gossip)
@@ -97,10 +102,10 @@ class Registrar:
         return web.Response(body=self._authority.pem)
 
     async def _enrol(self, request: web.Request) -> web.Response:
-        body = await request.clone(client_max_size=MAX_APPLICATION_BYTES).read()
-        application = msgspec.json.decode(body, type=Application)
+        body = await request.clone(client_max_size=MAX_JOIN_REQUEST_BYTES).read()
+        join_request = msgspec.json.decode(body, type=JoinRequest)
         try:
-            return _json(await self._admissions.admit(application, self._host.replica.charter.layout.sites))
+            return _json(await self._joins.admit(join_request, self._host.replica.spec.layout.sites))
         except UserError as error:
             self._host.on_refusal(request.remote or "?", str(error))
             raise
@@ -109,14 +114,14 @@ class Registrar:
         self._caller(request)
         return _json(self._host.news())
 
-    async def _charter(self, request: web.Request) -> web.Response:
+    async def _spec(self, request: web.Request) -> web.Response:
         self._caller(request)
-        return _json(self._host.replica.charter)
+        return _json(self._host.replica.spec)
 
     async def _file(self, request: web.Request) -> web.StreamResponse:
         self._caller(request)
         replica, name = self._host.replica, request.match_info["name"]
-        if name not in replica.charter.files:
+        if name not in replica.spec.files:
             raise web.HTTPNotFound(text=f"the cluster has no file {name}")
         return web.FileResponse(replica.path(name))
 
@@ -124,9 +129,9 @@ class Registrar:
         holder, call = self._caller(request), request.match_info["call"]
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
         if call != "watch":
-            return web.Response(body=await self._door.call(call, body))
+            return web.Response(body=await self._connection.call(call, body))
         response = web.StreamResponse()
-        async with await self._door.open(call, body, timeout_s=None) as events:
+        async with await self._connection.open(call, body, timeout_s=None) as events:
             with suppress(aiohttp.ClientError, OSError, UserError):
                 await response.prepare(request)
                 async for chunk in events.content.iter_any():
@@ -143,11 +148,14 @@ class Registrar:
         self._caller(request, gateway=True)
         if self._member is None:
             raise EtcdError("this cluster uses its operator's own etcd")
-        return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=Readmission)))
+        return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))
 
 
 async def _accept(listener: socket.socket, context: ssl.SSLContext, server: web.Server) -> asyncio.Server:
-    """Anyone can connect, and workers' leases pass this way, so a stranger cannot stay and use up sockets."""
+    """Serve on `listener`.
+
+    A connection with no certificate is soon dropped, so strangers cannot use up sockets.
+    """
     loop = asyncio.get_running_loop()
 
     def drop_stranger(connection: web.RequestHandler) -> None:

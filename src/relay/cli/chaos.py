@@ -40,7 +40,7 @@ def chaos(
         list[str] | None, Option(help="With --url or --check: a gateway's URL whose connections may break.")
     ] = None,
     profile: options.Profile = "harbourline",
-    speculation: options.SpeculationConfig = "adaptive",
+    speculation: options.Speculation = "adaptive",
     rings: options.Rings = 1,
     standby: options.Standby = False,
     model: options.Model = None,

@@ -34,7 +34,7 @@ def gateway(
 
     from relay import logs
     from relay.control.joining.replica import open_replica
-    from relay.gateway.api.served import ServedModel
+    from relay.gateway.api.served_model import ServedModel
     from relay.gateway.keys import ApiKeys
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve

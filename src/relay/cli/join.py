@@ -38,12 +38,12 @@ def join(
         raise UserError("only a gateway has an API; add --gateway, or leave out the API's options")
     with open_terminal() as terminal:
         terminal.wait("Starting")
-        from relay.agent import starting
+        from relay.agent import startup
         from relay.agent.preflight import check_api
         from relay.control.joining.token import parse_token
 
         check_api(api)
-        starting.join(parse_token(token), model, gateway, port, api, node, compute, terminal)
+        startup.join(parse_token(token), model, gateway, port, api, node, compute, terminal)
 
 
 def token(
@@ -56,26 +56,26 @@ def token(
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
     """Print a token that admits any number of machines, until it expires."""
-    from relay.agent import operating
-    from relay.agent.folder import gateways_folder
+    from relay.agent import admin
+    from relay.agent.state_folder import gateways_folder
     from relay.control.joining.token import parse_token
 
     folder = gateways_folder(state_dir)
     if revoke:
-        operating.revoke(folder, parse_token(revoke))
+        admin.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
-        typer.echo(operating.new_token(folder, hours, gateway=gateway))
+        typer.echo(admin.new_token(folder, hours, gateway=gateway))
 
 
 def remove(
     node: Annotated[str, Argument(help="As `relay status` lists it.")], state_dir: GatewaysFolder = None
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""
-    from relay.agent import operating
-    from relay.agent.folder import gateways_folder
+    from relay.agent import admin
+    from relay.agent.state_folder import gateways_folder
 
-    operating.remove(gateways_folder(state_dir), node)
+    admin.remove(gateways_folder(state_dir), node)
     typer.echo(
         f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
     )

@@ -32,7 +32,7 @@ def serve(
     """Serve a model from this machine, or with --stages from this one and those that join it."""
     with open_terminal() as terminal:
         terminal.wait(f"Opening {model}")
-        from relay.agent import starting
+        from relay.agent import startup
         from relay.agent.preflight import check_api, check_serving, find_model
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
@@ -44,4 +44,4 @@ def serve(
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
-        starting.serve(checkpoint, layout, serving, api, node, compute, credentials, terminal)
+        startup.serve(checkpoint, layout, serving, api, node, compute, credentials, terminal)

@@ -88,8 +88,8 @@ class Links:
         return self._dialers[peer].unsent_bytes if peer and peer in self._dialers else 0
 
     def report(self, peer: Peer | None) -> LinkReport | None:
-        figures = self._dialers[peer].figures if peer and peer in self._dialers else None
-        return LinkReport(*figures) if figures else None
+        stats = self._dialers[peer].stats if peer and peer in self._dialers else None
+        return LinkReport(*stats) if stats else None
 
     def beat(self, now_s: float) -> None:
         for peer, link in self._open.items():
@@ -115,7 +115,7 @@ class Links:
             return connection.abort()
         if peer.name in self._credentials.removed():
             return connection.abort()
-        is_cold = peer in self._warm and connection.figures is None  # Datagrams start with a wide window.
+        is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(time.monotonic()), WarmUp() if is_cold else None)
         self._open[peer] = link
         hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)

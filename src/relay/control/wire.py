@@ -6,8 +6,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.control.packing import pack, unpack
 from relay.control.plan import Peer, Plan
+from relay.control.row_compression import pack, unpack
 from relay.fields import Seconds
 from relay.ring.messages import (
     Admission,
@@ -29,7 +29,7 @@ class Hello(Struct, frozen=True, tag=True):
     peer: Peer
     role: Literal["worker", "gateway"]
     fingerprint: str
-    to: Peer  # A later life at the same address must not answer for this one.
+    to: Peer  # So that a restarted process at the same address does not answer for this peer.
 
 
 class Beat(Struct, frozen=True, tag=True, omit_defaults=True):

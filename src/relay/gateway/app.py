@@ -11,10 +11,10 @@ from pydantic.json_schema import models_json_schema
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
-from relay.gateway.api.intake import Intake
+from relay.gateway.api.fairness import TurnGate
+from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.routes import ROUTES, Api
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.shares import TurnGate
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.browsers import BrowserGate
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Cluster
@@ -27,7 +27,7 @@ from relay.gateway.monitoring.routes import monitoring_router
 
 def build_app(
     model: ServedModel,
-    intake: Intake,
+    preprocessor: Preprocessor,
     cluster: Cluster,
     keys: ApiKeys | None,
     allowed_origins: Sequence[str],
@@ -48,7 +48,7 @@ def build_app(
 
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
-    app.include_router(Api(model, intake, cluster, RequestMetrics(registry, model.name)).router())
+    app.include_router(Api(model, preprocessor, cluster, RequestMetrics(registry, model.name)).router())
     app.include_router(monitoring_router(cluster, model.name, model.fingerprint, registry))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)

@@ -61,15 +61,15 @@ def _ring_is_down(plan: Plan, view: View) -> Problem:
     if lost := [spec.worker.name for spec in plan.stages if spec.worker not in alive]:
         advice = "if no spare takes over, add one that has the memory for those layers"
         return Problem(f"a stage is lost; {advice}", f"ring {plan.ring} has lost {', '.join(lost)}; {advice}")
-    timers = [
+    unheard = [
         f"{_where(member)} does not hear {each.suspect.name} ({each.suspect.address})"
         for member in view.members.values()
         for each in member.suspicions
         if each.generation == plan.generation
     ]
-    if timers:
+    if unheard:
         advice = "check that every machine is up, and that its port is open to the others for TCP and UDP"
-        return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(timers)}; {advice}")
+        return Problem(f"a stage cannot be reached; {advice}", f"{'; '.join(unheard)}; {advice}")
     assigned = {spec.worker for spec in plan.stages}
     if loading := [
         each.peer.name for each in view.members.values() if each.peer in assigned and each.loading

@@ -12,8 +12,8 @@ import uvicorn
 from fastapi import FastAPI
 
 from relay.errors import UserError
-from relay.gateway.api.routes import open_intake
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.routes import open_preprocessor
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.app import build_app
 from relay.gateway.connections import IDLE_S, BoundedConnection
 from relay.gateway.keys import ApiKeys
@@ -66,12 +66,12 @@ async def serve(
     """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
     allow_many_connections()
     return_freed_memory()  # Before the helpers fork, or they would hold on to it.
-    intake = open_intake(model)
+    preprocessor = open_preprocessor(model)
     any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
     log.info("joining the cluster", model=model.name, etcd=settings.etcd)
     async with Rings.joined(settings, checkpoint, model.fingerprint) as rings, asyncio.TaskGroup() as tasks:
         origins = listed(api.allowed_origins)
-        server = _Server(build_app(model, intake, rings, keys, origins, any_host=any_host), api)
+        server = _Server(build_app(model, preprocessor, rings, keys, origins, any_host=any_host), api)
 
         async def stop(limit_s: float) -> None:
             log.info("draining", limit_s=limit_s)

@@ -66,13 +66,13 @@ class Checkpoint:
         return contents
 
     def digests(self) -> Digests:
-        """Of each tensor. Unless `open_checkpoint` was given them, the first call ever reads them all."""
+        """Each tensor's SHA-256. Unless they were given or cached, this reads the whole model."""
         if self._digests is None:
             self._digests = tensor_digests(self.tensors)
         return self._digests
 
     def digest(self) -> str:
-        """Names the weights and the shape."""
+        """A short name for the weights and the configuration together."""
         tensors = [(name, self.tensors[name].kind, self.digests()[name]) for name in sorted(self.tensors)]
         return hashlib.sha256(msgspec.json.encode((self.config, tensors))).hexdigest()[:16]
 

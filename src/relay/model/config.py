@@ -1,4 +1,4 @@
-"""The shape of a model: one decoder layer, with the options that its architecture chose.
+"""A model's configuration: its sizes, and the options of its decoder layer that its architecture chose.
 
 Tensors go by their GGUF names, which say what a tensor does whatever the architecture.
 """
@@ -49,23 +49,23 @@ class Experts(Struct, frozen=True):
 # Defaults are left out of a checkpoint's digest, so a new option does not rename existing models.
 class Config(Struct, frozen=True, omit_defaults=True):
     layers: int
-    width: int
-    mlp_width: int  # Of one expert, if there are several.
-    heads: int
-    key_heads: int
-    head_width: int
-    vocabulary: int
-    context: int
-    end_of_text: tuple[int, ...]
+    width: int  # `hidden_size`, in Hugging Face's words.
+    mlp_width: int  # `intermediate_size`; of one expert, if there are several.
+    heads: int  # `num_attention_heads`.
+    key_heads: int  # `num_key_value_heads`.
+    head_width: int  # `head_dim`.
+    vocabulary: int  # `vocab_size`.
+    context: int  # `max_position_embeddings`.
+    end_of_text: tuple[int, ...]  # `eos_token_id`.
     norm_epsilon: float = 1e-5
     rope: Rope = Rope()
-    tied: bool = True  # The embedding is the output matrix too.
+    tied: bool = True  # The embedding is the LM head too.
     qkv_bias: bool = False
     qk_norm: bool = False  # Each head's queries and keys are normed before they are rotated.
     post_norms: bool = False  # What attention and the MLP add to a row is normed first.
     activation: Literal["silu", "gelu_tanh"] = "silu"
     scaled_embedding: bool = False  # By the square root of the width.
-    score_divisor_squared: float | None = None  # By default the head's width.
+    score_divisor_squared: float | None = None  # Gemma's `query_pre_attn_scalar`; by default `head_width`.
     window: SlidingWindow | None = None
     experts: Experts | None = None
 
@@ -107,7 +107,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
         }
 
     def shapes_of(self, layers: range, *, ends: bool = False) -> Shapes:
-        """The tensors that a range needs. With `ends`, those of both the model's ends too, as drafters do."""
+        """The tensors that these layers need. `ends` adds the embedding and the LM head, for a drafter."""
         first, last = ends or 0 in layers, ends or self.layers - 1 in layers
         layer, table = self.layer_shapes, (self.vocabulary, self.width)
         return {

@@ -14,7 +14,7 @@ class Source(NamedTuple):
 
     config: Config
     tensors: dict[str, StoredTensor]  # Each of `config.shapes`.
-    header_extents: tuple[Extent, ...]  # All that opening it, and its tokenizer, read.
+    header_extents: tuple[Extent, ...]  # The bytes that opening it, and its tokenizer, read.
     tokenizer: Callable[[], Tokenizer]
     chat_template: str | None
     special_tokens: dict[str, str]  # Such as `eos_token`: the variables that a chat template expects.

@@ -1,4 +1,4 @@
-"""The bytes that each token stands for. With these, turning a stream into text is a join."""
+"""The bytes that each token stands for, so that detokenizing is only joining them."""
 
 import re
 
@@ -14,21 +14,21 @@ _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 
 
 def token_bytes_of(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:
-    """A model may have more tokens than its tokenizer; those spell nothing."""
+    """One entry for each of the model's tokens. Those that the tokenizer lacks are empty."""
     byte_level = tokenizer.decoder is not None and tokenizer.decoder.decode([chr(0x100)]) == "\0"
-    spell = _spell_byte_level if byte_level else _spell_sentence_piece
+    decode = _bytes_of_byte_level if byte_level else _bytes_of_sentence_piece
     added = {token: entry.content.encode() for token, entry in tokenizer.get_added_tokens_decoder().items()}
-    return [added.get(token) or spell(tokenizer.id_to_token(token) or "") for token in range(vocabulary)]
+    return [added.get(token) or decode(tokenizer.id_to_token(token) or "") for token in range(vocabulary)]
 
 
-def _spell_byte_level(piece: str) -> bytes:
+def _bytes_of_byte_level(piece: str) -> bytes:
     try:
         return piece.translate(_TO_LATIN_1).encode("latin-1")
     except UnicodeEncodeError:
         return piece.encode()
 
 
-def _spell_sentence_piece(piece: str) -> bytes:
+def _bytes_of_sentence_piece(piece: str) -> bytes:
     if byte := _FALLBACK_BYTE.fullmatch(piece):
         return bytes.fromhex(byte[1])
     return piece.replace(_SPACE_MARK, " ").encode()

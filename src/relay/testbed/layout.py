@@ -48,7 +48,7 @@ class Layout:
             Node(f"gateway-{number}", "gateway", self.sites[0], LOOPBACK, gateway_port, ports.reserve())
             for number, gateway_port in enumerate(gateway_ports, start=1)
         ]
-        specs = Counter(islice(cycle(self.sites), stages))
+        stages_at = Counter(islice(cycle(self.sites), stages))
         per_stage = options.rings * (2 if options.standby else 1)
         self.workers = [
             Node(
@@ -60,7 +60,7 @@ class Layout:
                 ports.reserve(),
             )
             for site in self.sites
-            for number in range(specs[site] * per_stage + options.spares)
+            for number in range(stages_at[site] * per_stage + options.spares)
         ]
 
     @property

@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from relay.agent.folder import Folder
+from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
 from relay.gateway.monitoring.status import Node
 from relay.options import flags
@@ -26,7 +26,7 @@ WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two bus
 
 @dataclass
 class Machine:
-    folder: Folder
+    folder: StateFolder
     command: list[str]
     log: Path  # What its operator sees.
     url: str  # If it is a gateway.
@@ -107,4 +107,4 @@ class Machines:
         command = [*RELAY, *arguments[:2], *defaults, *arguments[2:]]
         log.unlink(missing_ok=True)
         process = self._group.spawn(command, log, self._environment)
-        return Machine(Folder(folder), command, log, f"http://{LOOPBACK}:{port}", process)
+        return Machine(StateFolder(folder), command, log, f"http://{LOOPBACK}:{port}", process)

@@ -19,7 +19,7 @@ from relay.transport import tcp, udp
 from relay.transport.backoff import Backoff
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
-from relay.transport.datagrams.link import Figures
+from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
 from relay.transport.link_shell import HAS_DATAGRAMS, LinkShell, Port, Route
 from relay.transport.tls import Credentials, Holder, holder_of
@@ -65,12 +65,12 @@ class Connection(asyncio.Protocol):
         return waiting_bytes + self._transport.get_write_buffer_size()
 
     @property
-    def figures(self) -> Figures | None:
-        return self._shell.link.figures if self._shell else None
+    def stats(self) -> LinkStats | None:
+        return self._shell.link.stats if self._shell else None
 
     @property
     def has_used_datagrams(self) -> bool:
-        return self._shell is not None and self._shell.link.figures.data_packets > 0
+        return self._shell is not None and self._shell.link.stats.data_packets > 0
 
     @property
     def holder(self) -> Holder:
@@ -242,8 +242,8 @@ class Dialer:
         return self._queued_bytes + (self._connection.unsent_bytes if self._connection else 0)
 
     @property
-    def figures(self) -> Figures | None:
-        return self._connection.figures if self._connection else None
+    def stats(self) -> LinkStats | None:
+        return self._connection.stats if self._connection else None
 
     def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         """While not connected, the newest frames wait and the oldest are lost."""

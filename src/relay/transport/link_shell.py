@@ -41,7 +41,7 @@ class Port:
 
 class Route(NamedTuple):
     port: Port
-    peer: udp.Address | None  # Known to a dialer. A listener answers whence the newest packet came.
+    peer: udp.Address | None  # None for a listener, which answers to wherever the newest packet came from.
 
 
 class LinkShell:

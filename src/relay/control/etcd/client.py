@@ -55,7 +55,7 @@ class Etcd:
 
     @property
     def is_there(self) -> bool:
-        """Whether any endpoint has shown itself, which tells a slow etcd from a wrong address."""
+        """Whether any endpoint has ever responded, which tells a slow etcd from a wrong address."""
         return any(endpoint.is_there for endpoint in self._endpoints)
 
     async def read(self, prefix: bytes) -> Snapshot:

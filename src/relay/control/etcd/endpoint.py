@@ -63,7 +63,7 @@ class Endpoint:
         return parse(response.text, reply)
 
     def _end_watches(self) -> None:
-        """A dead watch is as silent as an idle one, so it shares the fate of the calls beside it."""
+        """A dead watch looks like an idle one, so watches are restarted when a call fails."""
         for deadline in self._watch_deadlines:
             if not deadline.expired():
                 deadline.reschedule(0)

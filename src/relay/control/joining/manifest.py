@@ -24,7 +24,7 @@ Progress = Callable[[int, int], None]  # Takes the bytes done, and the bytes in 
 class Piece(Struct, frozen=True, array_like=True):
     start: int
     stop: int
-    is_tensor: bool  # Every machine needs all the others.
+    is_tensor: bool  # If not, every machine needs it.
     sha256: bytes
 
     @property

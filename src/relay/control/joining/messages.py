@@ -12,7 +12,7 @@ from relay.options import SITE_PATTERN
 FileName = Annotated[str, Meta(pattern=r"^(?!.*(^|/)\.\.(/|$))[^/]")]  # It cannot lead out of a folder.
 
 
-class Application(Struct, frozen=True):
+class JoinRequest(Struct, frozen=True):
     """Asks for a certificate. A machine that is already on the roster needs no token."""
 
     request: bytes  # A certificate signing request, which proves that the sender has the key.
@@ -23,12 +23,12 @@ class Application(Struct, frozen=True):
     address: str = ""  # Where it is listening, to be called back.
 
 
-class Admission(Struct, frozen=True):
+class JoinResponse(Struct, frozen=True):
     name: str
     certificate: bytes
     authority: bytes
     gateways: list[str]  # Their registrars' addresses.
-    secrets: dict[FileName, bytes] = {}  # A gateway's: the files of the signing authority.
+    secrets: dict[FileName, bytes] = {}  # For a gateway only: the certificate authorities' files.
     roster: Roster | None = None  # Likewise.
 
 
@@ -40,7 +40,7 @@ class Layout(Struct, frozen=True):
     etcd: tuple[str, ...]  # The operator's own, if any.
 
 
-class Charter(Struct, frozen=True):
+class ClusterSpec(Struct, frozen=True):
     """What a cluster serves, and how. `relay serve` writes it, and every other machine copies it."""
 
     stamp: int
@@ -52,21 +52,21 @@ class Charter(Struct, frozen=True):
     file_options: dict[str, FileName]
     layout: Layout
 
-    def takes_new_processes(self, later: "Charter") -> bool:
-        """Any change does, but for a new drafter, which a worker takes as it runs."""
+    def needs_restart_for(self, later: "ClusterSpec") -> bool:
+        """Any change needs a restart, except a new drafter, which a running worker picks up."""
         return self._but_for_drafter() != later._but_for_drafter()
 
-    def _but_for_drafter(self) -> "Charter":
+    def _but_for_drafter(self) -> "ClusterSpec":
         return replace(self, stamp=0, files={n: file for n, file in self.files.items() if n != self.drafter})
 
 
 class News(Struct, frozen=True):
-    """What every machine asks for."""
+    """What every agent polls a gateway for."""
 
     gateways: list[str]  # Their registrars' addresses.
     removed: list[str]  # Nodes.
-    charter_stamp: int  # Of the latest,
-    charter_at: str  # which this gateway has.
+    spec_stamp: int  # The stamp of the latest cluster spec...
+    spec_at: str  # ...and the address of a gateway that has it.
     problem: str | None  # Why the cluster is not serving.
 
 
@@ -75,11 +75,11 @@ class Gossip(Struct, frozen=True):
 
     roster: Roster
     has_quorum: bool = False  # The sender's member of etcd can commit.
-    charter_stamp: int = 0
+    spec_stamp: int = 0
     is_caught_up: bool = False  # It has heard from every other gateway since it started.
 
 
-class Readmission(Struct, frozen=True):
+class EtcdRejoin(Struct, frozen=True):
     """Asks that a member of etcd be forgotten, and a learner added in its place."""
 
     name: str

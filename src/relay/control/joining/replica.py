@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File, Piece, Progress
-from relay.control.joining.messages import Charter
+from relay.control.joining.messages import ClusterSpec
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.stored import Extent
@@ -37,9 +37,9 @@ Named = tuple[str, Piece]  # A piece, and its file's name.
 
 
 class Replica(Struct, frozen=True):
-    """Where a machine keeps what the charter names. Its agent writes this down for its worker and gateway."""
+    """Where a machine keeps each file of the cluster spec. The agent saves this for its nodes to read."""
 
-    charter: Charter
+    spec: ClusterSpec
     paths: dict[str, str]
     is_whole: bool
 
@@ -65,7 +65,7 @@ class Fetcher:
     def lay_out(self, progress: Progress) -> None:
         """Fetch all but the tensors, or all if the replica is to be whole."""
         pieces = []
-        for name, file in self._replica.charter.files.items():
+        for name, file in self._replica.spec.files.items():
             if file.has_tensors:
                 _make_sparse(self._replica.path(name), file.size_bytes)
                 pieces += [
@@ -78,7 +78,7 @@ class Fetcher:
     def supply(self, extents: Iterable[Extent], progress: Progress) -> None:
         """Have these ranges of the files, which must be ranges of tensors."""
         names = {Path(path): name for name, path in self._replica.paths.items()}
-        files = self._replica.charter.files
+        files = self._replica.spec.files
         wanted = [
             (names[path], piece)
             for path, start, stop in extents
@@ -139,7 +139,7 @@ class Fetcher:
 def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:
     """With a worker's `credentials`, tensors that are not there yet are fetched before they are read."""
     replica = Replica.load(path)
-    checkpoint = open_checkpoint(replica.path(replica.charter.model), replica.charter.digests)
+    checkpoint = open_checkpoint(replica.path(replica.spec.model), replica.spec.digests)
     if credentials and not replica.is_whole:
         fetcher = Fetcher(replica, Registrars(credentials.registrar_context()), credentials.gateways)
         checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())

@@ -1,8 +1,8 @@
 """Who belongs to a cluster. Every gateway keeps a copy on disk, and they merge their copies.
 
 It is not in etcd, because it is what etcd is rebuilt from, and the only record that cannot be recomputed.
-Merging never loses a removal or a revocation, in whatever order and however often copies meet. So an old
-disk cannot let a machine back in, and one surviving gateway is enough.
+It is a CRDT: merging never loses a removal or a revocation, in whatever order copies meet. So an old disk
+cannot let a machine back in, and one surviving gateway is enough.
 """
 
 from collections.abc import Mapping

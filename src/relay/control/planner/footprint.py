@@ -79,9 +79,9 @@ def _output_work(config: Config) -> float:
     return config.vocabulary * config.width / ((multiplied_weights(config) + config.layer_weights) / 2)
 
 
-def _draft_model(decision: Checkpoint, served: Config) -> End:
-    config = decision.config
-    return End(model_bytes(decision), slot_bytes(config, config.layers), work_in_layers(config, served))
+def _draft_model(draft: Checkpoint, served: Config) -> End:
+    config = draft.config
+    return End(model_bytes(draft), slot_bytes(config, config.layers), work_in_layers(config, served))
 
 
 def _distilled(checkpoint: Checkpoint, stages: int) -> End:

@@ -62,12 +62,12 @@ def _spread(decision: Decision, available: Sequence[Member]) -> list[Member]:
 
 def _wait_s(decision: Decision, chosen: Sequence[Member]) -> float:
     stages, named = decision.settings.stages, decision.settings.sites
-    specs = Counter(worker.peer.site for worker in chosen)
+    per_site = Counter(worker.peer.site for worker in chosen)
     fair_share = math.ceil(stages / (len(named) or stages))
-    if max(specs.values()) > fair_share or any(site not in specs for site in named[:stages]):
+    if max(per_site.values()) > fair_share or any(site not in per_site for site in named[:stages]):
         return AWAIT_SITES_S if named else SETTLE_S
-    has_one_tour = len(specs) <= 3 or set(specs) <= set(named)
-    return 0.0 if has_one_tour or decision.geography.is_measured(specs) else SETTLE_S
+    has_one_tour = len(per_site) <= 3 or set(per_site) <= set(named)
+    return 0.0 if has_one_tour or decision.geography.is_measured(per_site) else SETTLE_S
 
 
 def _in_ring_order(decision: Decision, chosen: Sequence[Member]) -> list[Member]:

@@ -1,7 +1,8 @@
 """The HTTP API: from a request's body to jobs, and from committed tokens to a reply.
 
-A request goes through these in order: `routes`, then `intake`, which hands its bytes to one of the `helpers`.
-There its dialect (`dialects/`) and `parsing` make an `Order`; a chat's prompt comes from `conversation`. An
-`exchange` takes the order through `admission` to the `Cluster`. Tokens come back through `choice` (text,
-`tools/`, and where it ends), the dialect's reply (JSON), `writers` and the `outbox`.
+1. `routes` hands the body to the `preprocessor`, which parses it in a `process_pool`. There its dialect
+   (`dialects/`) and `parsing` make a `ParsedRequest`. A chat's prompt comes from `conversation`.
+2. A `request_handler` takes the request through `admission` to the `Cluster`.
+3. Committed tokens come back through `choice`, which runs the `detokenizer` and the parser in `tools/`. The
+   dialect's reply turns them into JSON, which `writers` put in the `send_buffer`.
 """

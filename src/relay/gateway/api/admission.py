@@ -1,7 +1,7 @@
-"""How much of the cluster one tenant may have at once, and how fast its jobs reach a ring.
+"""Admission control: how much of the cluster one tenant may hold, and how fast its jobs reach a ring.
 
-A first stage reads every job that it is sent, even one that it must refuse, and verdicts wait meanwhile.
-So each tenant has only a few tokens' worth of jobs unanswered, and the rest queue here.
+A first stage must read every job that it is sent, even one that it refuses, and verdicts wait meanwhile. So
+each tenant may have only a few thousand tokens of jobs awaiting an answer, and the rest queue here.
 """
 
 from collections.abc import Iterator, Sequence
@@ -10,8 +10,8 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.gateway.api.order import Order
-from relay.gateway.api.shares import Ledger, Turns
+from relay.gateway.api.fairness import Ledger, Turns
+from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Cluster, Stream
 from relay.ring.messages import Job
@@ -24,43 +24,46 @@ UNANSWERED_SLOTS = 32
 SLOT_TOKENS = 256
 
 
-class Admissions:
+class AdmissionControl:
     def __init__(self, cluster: Cluster) -> None:
         self.unsent_bytes = Ledger()
         self._cluster = cluster
         self._choices, self._prompt_tokens = Ledger(), Ledger()
         self._unanswered = Turns(UNANSWERED_SLOTS)
 
-    def check_share(self, order: Order) -> None:
+    def check_share(self, request: ParsedRequest) -> None:
         rings = max(1, len(self._cluster.view.plans))
         if (
-            self._choices.held(order.tenant) >= rings * MAX_OPEN_CHOICES
-            or self._prompt_tokens.held(order.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
+            self._choices.held(request.tenant) >= rings * MAX_OPEN_CHOICES
+            or self._prompt_tokens.held(request.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
-    def check_room(self, order: Order) -> None:
-        """Choices are admitted together, each charged its whole prompt, so no retry could help."""
+    def check_room(self, request: ParsedRequest) -> None:
+        """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
         slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self._cluster.view.plans.values())
-        if 0 < slots < order.prompt_tokens * len(order.seeds):
+        if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
 
-    def fit(self, order: Order) -> Order:
-        """On small machines a ring's whole KV cache may be shorter than the model's context."""
+    def fit(self, request: ParsedRequest) -> ParsedRequest:
+        """Lower `max_tokens` to the largest ring's KV cache, which may be shorter than the context."""
         pages = max((plan.capacity_pages for plan in self._cluster.view.plans.values()), default=0)
-        prompt = order.prompts[0]
+        prompt = request.prompts[0]
         room = pages * PAGE_SLOTS - len(prompt.job.prompt)
-        if not (order.cuts_to_fit and len(order.resumed) < room < prompt.job.max_tokens):
-            return order
-        job, ending = replace(prompt.job, max_tokens=room), replace(prompt.ending, max_tokens=room)
-        return replace(order, prompts=(replace(prompt, job=job, ending=ending),))
+        if not (request.cuts_to_fit and len(request.resumed) < room < prompt.job.max_tokens):
+            return request
+        job, stop_criteria = (
+            replace(prompt.job, max_tokens=room),
+            replace(prompt.stop_criteria, max_tokens=room),
+        )
+        return replace(request, prompts=(replace(prompt, job=job, stop_criteria=stop_criteria),))
 
     @contextmanager
-    def counting(self, order: Order) -> Iterator[None]:
-        tokens = order.prompt_tokens + len(order.resumed) + len(order.prompts[0].job.prediction)
+    def counting(self, request: ParsedRequest) -> Iterator[None]:
+        tokens = request.prompt_tokens + len(request.resumed) + len(request.prompts[0].job.prediction)
         with (
-            self._choices.holding(order.tenant, len(order.prompts) * len(order.seeds)),
-            self._prompt_tokens.holding(order.tenant, tokens),
+            self._choices.holding(request.tenant, len(request.prompts) * len(request.seeds)),
+            self._prompt_tokens.holding(request.tenant, tokens),
         ):
             yield
 

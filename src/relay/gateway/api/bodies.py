@@ -100,7 +100,7 @@ class Body(BaseModel):
 
     @model_validator(mode="before")
     @classmethod
-    def _drop_idle_fields(cls, fields: object) -> object:
+    def _drop_harmless_fields(cls, fields: object) -> object:
         if not isinstance(fields, dict):
             return fields
         known = cls.__pydantic_fields__
@@ -112,12 +112,12 @@ class Body(BaseModel):
         }
 
     def given(self, part: type["Body"]) -> JsonObject:
-        """Those of its fields that `part` defines, for another dialect's body."""
+        """Those of this body's fields that `part` defines too, for building another dialect's body."""
         return {name: getattr(self, name) for name in part.model_fields}
 
 
-class History(Body):
-    """Something that a client was sent and now sends back. Clients add notes of their own to those."""
+class LenientBody(Body):
+    """Something that a client was sent and now sends back. Clients add fields to those, which we ignore."""
 
     model_config = ConfigDict(extra="ignore")
 
@@ -138,7 +138,7 @@ def _refusal(error: ValidationError) -> ApiError:
     return bad_field(str(field), problem["msg"])
 
 
-class TextPart(History):
+class TextPart(LenientBody):
     type: Literal["text"]
     text: str
 
@@ -150,18 +150,18 @@ def flatten(content: Content) -> str:
     return content if isinstance(content, str) else "\n".join(part.text for part in content)
 
 
-class CalledFunction(History):
+class CalledFunction(LenientBody):
     name: str
     arguments: str | JsonObject = "{}"
 
 
-class ToolCall(History):
+class ToolCall(LenientBody):
     id: str = ""
     type: Literal["function"] = "function"
     function: CalledFunction
 
 
-class Message(History):
+class Message(LenientBody):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: Content = ""
     name: Name | None = None
@@ -217,7 +217,7 @@ class Prediction(Body):
     content: Content
 
 
-class Resume(History):
+class Resume(LenientBody):
     """An error's `committed` can be sent back as it is."""
 
     token_ids: TokenIds

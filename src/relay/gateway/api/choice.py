@@ -1,4 +1,4 @@
-"""One of a request's outputs: what a ring is asked for, and what has come of it so far."""
+"""One of a request's `n` outputs: its job, and the text and tool calls that its tokens have made so far."""
 
 import hashlib
 from collections.abc import Iterator, Sequence
@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
-from relay.gateway.api.order import Order, Prompt
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.parsed_request import ParsedRequest, Prompt
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.parser import Delta, OutputParser, joined
 from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
@@ -19,7 +19,7 @@ PIECE_TOKENS = 16  # With twenty log-probabilities each, about a millisecond of 
 
 
 class Piece(NamedTuple):
-    """A choice's latest output."""
+    """What a few new tokens add to a choice."""
 
     tokens: Sequence[int]
     deltas: Sequence[Delta]
@@ -34,19 +34,22 @@ class Piece(NamedTuple):
 
 
 class Choice:
-    def __init__(self, index: int, seed: int, prompt: Prompt, order: Order, model: ServedModel) -> None:
+    def __init__(
+        self, index: int, seed: int, prompt: Prompt, request: ParsedRequest, model: ServedModel
+    ) -> None:
         self.index = index
         self.seed = seed  # A request for one choice with this seed gives the same output.
         self.job = replace(prompt.job, sampling=replace(prompt.job.sampling, seed=seed % 2**64))
-        token_bytes = model.plain_token_bytes if order.wording.skip_special_tokens else model.token_bytes
+        token_bytes = model.plain_token_bytes if request.options.skip_special_tokens else model.token_bytes
         self._token_bytes = model.token_bytes
-        self.output = Detokenizer(token_bytes, prompt.ending)
+        self.output = Detokenizer(token_bytes, prompt.stop_criteria)
         self.cached_tokens = self.reasoning_tokens = 0
-        self._parser = OutputParser(order.syntax) if order.syntax else None
-        self._call_salt = order.call_salt
+        self._parser = OutputParser(request.syntax) if request.syntax else None
+        self._call_salt = request.call_salt
         self._echo_chars = len(prompt.echo)
-        # What goes before its first piece: an echo, or the start of a call that a resumed stream was in.
-        self.lead = [Delta("text", prompt.echo)] if prompt.echo and not order.resumed else []
+        # Sent before the first piece: the echoed prompt, or the start of a tool call that a resumed stream
+        # was in.
+        self.lead = [Delta("text", prompt.echo)] if prompt.echo and not request.resumed else []
 
     @property
     def finish_reason(self) -> FinishReason | None:
@@ -54,7 +57,7 @@ class Choice:
 
     @property
     def calls(self) -> int:
-        """How many it has begun."""
+        """How many tool calls it has begun."""
         return self._parser.calls if self._parser else 0
 
     def call_id(self, call: int) -> str:
@@ -62,7 +65,7 @@ class Choice:
         return hashlib.sha256(b"%b/%d/%d" % (self._call_salt, self.job.sampling.seed, call)).hexdigest()[:24]
 
     def take(self, progress: Progress) -> Piece:
-        """What these tokens add. Any past the choice's end are dropped."""
+        """Detokenize and parse new tokens. Any past the choice's end are dropped."""
         offsets: list[int] = []
         deltas, self.lead = self.lead, []
         for token in progress.tokens:
@@ -84,7 +87,7 @@ class Choice:
             yield Piece(tokens, (), offsets, reports, (), is_prompt=True)
 
     def pass_over(self, resumed: Progress) -> None:
-        """Take tokens that the client has already."""
+        """Replay the tokens of a resumed stream, which the client already has."""
         for delta in self.take(resumed).deltas if resumed.tokens else ():
             self.lead = [*self.lead, delta] if delta.kind in ("call", "arguments") else []
 
@@ -97,6 +100,6 @@ class Choice:
         return deltas
 
 
-def make_choices(order: Order, model: ServedModel) -> list[Choice]:
-    pairs = product(order.prompts, order.seeds)
-    return [Choice(index, seed, prompt, order, model) for index, (prompt, seed) in enumerate(pairs)]
+def make_choices(request: ParsedRequest, model: ServedModel) -> list[Choice]:
+    pairs = product(request.prompts, request.seeds)
+    return [Choice(index, seed, prompt, request, model) for index, (prompt, seed) in enumerate(pairs)]

@@ -14,7 +14,7 @@ import pydantic_core
 
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
 from relay.gateway.api.chat_template import ChatTemplate, Turn
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK, CallFormat, Reasoning
 from relay.gateway.errors import ApiError, bad_field
 
@@ -45,15 +45,15 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
             f"'{model.name}' has no chat template; use /v1/completions, or serve it with --chat-template"
         )
         raise bad_field("messages", problem)
-    turns = model.disarm([_turn(message) for message in chat.messages])
-    tools = model.disarm([_described(tool.function) for tool in chat.tools])
+    turns = model.escape_special([_turn(message) for message in chat.messages])
+    tools = model.escape_special([_described(tool.function) for tool in chat.tools])
     if template.call_format is None:
         turns, tools = _tools_in_plain_words(turns, tools), []
     elif template.call_format is CallFormat.BARE_JSON:
         turns = list(_one_call_a_turn(turns))
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
-    variables = model.disarm(_variables(chat))
+    variables = model.escape_special(_variables(chat))
     text = _fit(template, turns, {**variables, **({"tools": tools} if tools else {})})
     if chat.continue_final_message:
         text = _cut(text)

@@ -1,24 +1,22 @@
-"""One choice's output as text, and where it ends.
+"""Incremental detokenization of one choice, with its stop tokens, stop strings and length limit.
 
-What must always hold: the text released and the finish reason are a function of the tokens taken so
-far, however they were grouped. So taking a client's tokens again restores a stream exactly, with the
-half-finished character and the possible stop string that were being held back.
+What must always hold: the text released and the finish reason depend only on the tokens taken so far, however
+they were grouped. So replaying a client's tokens restores a stream exactly, including a half-finished
+character or a possible stop string that was being held back.
 """
 
 import codecs
 from collections.abc import Sequence
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
-
-from relay.gateway.api.stop_strings import StringFinder
 
 FinishReason = Literal["stop", "length"]
 
 _Utf8Decoder = codecs.getincrementaldecoder("utf-8")
 
 
-class Ending(Struct, frozen=True):
+class StopCriteria(Struct, frozen=True):
     """When a choice is complete."""
 
     max_tokens: int
@@ -29,15 +27,15 @@ class Ending(Struct, frozen=True):
 
 
 class Detokenizer:
-    def __init__(self, token_bytes: Sequence[bytes], ending: Ending) -> None:
+    def __init__(self, token_bytes: Sequence[bytes], stop_criteria: StopCriteria) -> None:
         self.tokens: list[int] = []
         self.decoded_chars = 0
-        self.finish_reason: FinishReason | None = None if ending.max_tokens else "length"
-        self.stop_string: str | None = None  # That ended it.
+        self.finish_reason: FinishReason | None = None if stop_criteria.max_tokens else "length"
+        self.stop_string: str | None = None  # The one that ended the choice, if any did.
         self._token_bytes = token_bytes
-        self._ending = ending
+        self._stop_criteria = stop_criteria
         self._decoder = _Utf8Decoder("replace")
-        self._stops = StringFinder(ending.stops)
+        self._stops = StringFinder(stop_criteria.stops)
         self._released = bytearray()
 
     @property
@@ -53,14 +51,14 @@ class Detokenizer:
 
     def take_one(self, token: int) -> str:
         self.tokens.append(token)
-        spelling = self._token_bytes[token]
-        if token in self._ending.stop_tokens:
-            self.finish_reason, spelling = "stop", b""
-        elif len(self.tokens) == self._ending.max_tokens:
+        token_bytes = self._token_bytes[token]
+        if token in self._stop_criteria.stop_tokens:
+            self.finish_reason, token_bytes = "stop", b""
+        elif len(self.tokens) == self._stop_criteria.max_tokens:
             self.finish_reason = "length"
-        text = self._decoder.decode(spelling, final=self.finish_reason is not None)
+        text = self._decoder.decode(token_bytes, final=self.finish_reason is not None)
         self.decoded_chars += len(text)
-        if self._ending.stops and len(self.tokens) > self._ending.min_tokens:
+        if self._stop_criteria.stops and len(self.tokens) > self._stop_criteria.min_tokens:
             text = self._until_stop(text)
         self._released += text.encode()
         return text
@@ -69,5 +67,44 @@ class Detokenizer:
         before, self.stop_string, _ = self._stops.feed(text)
         if self.stop_string is not None:
             self.finish_reason = "stop"
-            return before + self.stop_string if self._ending.keep_stop else before
+            return before + self.stop_string if self._stop_criteria.keep_stop else before
         return before + self._stops.held if self.finish_reason else before
+
+
+class Found(NamedTuple):
+    before: str  # The text that can be released: up to the match, or up to what may yet begin one.
+    match: str | None = None
+    after: str = ""
+
+
+class StringFinder:
+    """Finds the first of some strings in a text that arrives in pieces, in linear time."""
+
+    def __init__(self, wanted: Sequence[str]) -> None:
+        self._wanted = wanted
+        self.held = ""  # It may turn out to be the start of a match.
+        # Where in `held` each string could still begin. These only move on, so no place is tried twice.
+        self._starts = [0] * len(wanted)
+
+    def feed(self, piece: str) -> Found:
+        text = self.held + piece
+        pairs = list(zip(self._wanted, self._starts, strict=True))
+        # The string that ends first wins, as it would if the text came a character at a time.
+        if matches := [(at + len(each), at) for each, start in pairs if (at := text.find(each, start)) >= 0]:
+            end, start = min(matches)
+            self.held, self._starts = "", [0] * len(self._wanted)
+            return Found(text[:start], text[start:end], text[end:])
+        starts = [_possible_start(each, text, start) for each, start in pairs]
+        cut = min(starts, default=len(text))
+        self.held, self._starts = text[cut:], [start - cut for start in starts]
+        return Found(text[:cut])
+
+
+def _possible_start(wanted: str, text: str, at: int) -> int:
+    """The first place, from `at` on, where the rest of `text` is a beginning of `wanted`."""
+    at = max(at, len(text) - len(wanted))
+    while (at := text.find(wanted[0], at)) >= 0:
+        if wanted.startswith(text[at:]):
+            return at
+        at += 1
+    return len(text)

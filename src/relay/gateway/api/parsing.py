@@ -1,4 +1,4 @@
-"""From a request's body to an order: a job for each prompt, checked against the model. Runs in a helper."""
+"""Turns a validated body into a `ParsedRequest`: a job for each prompt, checked against the model."""
 
 import hashlib
 import secrets
@@ -8,64 +8,68 @@ from dataclasses import dataclass
 from relay.backend.grammar import GrammarError
 from relay.backend.interface import Sampling
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, flatten
-from relay.gateway.api.detokenizer import Ending
-from relay.gateway.api.order import Order, Prompt, Wording
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.structured import Constraint
+from relay.gateway.api.detokenizer import StopCriteria
+from relay.gateway.api.parsed_request import ParsedRequest, Prompt, ReplyOptions
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.structured_output import OutputConstraint
 from relay.gateway.errors import bad_field, context_exceeded
 from relay.ring.messages import Job
 
-MAX_PROMPT_LOGPROBS = 2**16  # Of one prompt, rivals included. They reach the gateway in one message.
+MAX_PROMPT_LOGPROBS = 2**16  # For one prompt, top logprobs included. They reach the gateway in one message.
 DRAWN_SEED_BITS = 53  # Any more, and a JavaScript client would send back another seed to resume with.
 
 
 @dataclass(frozen=True, slots=True)
-class Ask:
-    """What completions and chat word differently."""
+class DialectFields:
+    """The settings that completions and chat take from different fields of their bodies."""
 
     prompts: Sequence[Sequence[int]]
     prompt_field: str
     max_tokens: int | None
     logprobs: int | None
-    constraint: Constraint | None
+    constraint: OutputConstraint | None
     echoes_logprobs: bool = False
     cuts_to_fit: bool = False  # A limit on output that passes the context is lowered, not refused.
 
 
-def make_order(body: GenerationBody, ask: Ask, model: ServedModel, tenant: str | None) -> Order:
-    _check(body, ask, model)
+def parse_generation(
+    body: GenerationBody, dialect: DialectFields, model: ServedModel, tenant: str | None
+) -> ParsedRequest:
+    _check(body, dialect, model)
     resumed = tuple(body.resume.token_ids) if body.resume else ()
-    if ask.constraint:
-        _check_grammar(ask.constraint, resumed, model)
+    if dialect.constraint:
+        _check_grammar(dialect.constraint, resumed, model)
     seed = secrets.randbits(DRAWN_SEED_BITS) if body.seed is None else body.seed
     prediction = model.encode(flatten(body.prediction.content))[: model.context] if body.prediction else []
     prompts: list[Prompt] = []
-    for whole in ask.prompts:
-        tokens = _truncated(whole, body, ask, model.context)
-        ending = _ending(body, _token_limit(len(tokens), ask, model.context), model)
+    for whole in dialect.prompts:
+        tokens = _truncated(whole, body, dialect, model.context)
+        stop_criteria = _stop_criteria(body, _token_limit(len(tokens), dialect, model.context), model)
         job = Job(
             tenant=body.user if tenant is None else tenant,
             prompt=tokens,
-            max_tokens=max(ending.max_tokens, 1),  # A prompt's scores come with the first token.
-            sampling=_sampling(body, ask, seed, ending, len(tokens)),
+            max_tokens=max(stop_criteria.max_tokens, 1),  # A prompt's scores come with the first token.
+            sampling=_sampling(body, dialect, seed, stop_criteria, len(tokens)),
             prediction=tuple(prediction),
             speculate=body.speculation == "on",
             trace=body.trace,
         )
-        prompts.append(Prompt(job, ending))
-    return Order(tuple(prompts), _seeds(seed, body.n), _wording(body, ask), resumed, ask.cuts_to_fit)
+        prompts.append(Prompt(job, stop_criteria))
+    return ParsedRequest(
+        tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed, dialect.cuts_to_fit
+    )
 
 
-def _check(body: GenerationBody, ask: Ask, model: ServedModel) -> None:
+def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:
     model.check_name(body.model)
     model.check_tokens("logit_bias", map(int, body.logit_bias))
     model.check_tokens("stop_token_ids", body.stop_token_ids)
-    for prompt in ask.prompts:
-        model.check_tokens(ask.prompt_field, prompt)
-    choices = len(ask.prompts) * body.n
+    for prompt in dialect.prompts:
+        model.check_tokens(dialect.prompt_field, prompt)
+    choices = len(dialect.prompts) * body.n
     if choices > MAX_CHOICES:
         raise bad_field("n", f"a request may have {MAX_CHOICES} choices over all its prompts")
-    if body.prediction and len(ask.prompts) > 1:
+    if body.prediction and len(dialect.prompts) > 1:
         raise bad_field("prediction", "is for one prompt; send each prompt alone")
     if body.resume is None:
         return
@@ -81,7 +85,7 @@ def _check(body: GenerationBody, ask: Ask, model: ServedModel) -> None:
         raise bad_field("seed", "is needed to resume; every chunk of the stream carried it")
 
 
-def _check_grammar(constraint: Constraint, resumed: Sequence[int], model: ServedModel) -> None:
+def _check_grammar(constraint: OutputConstraint, resumed: Sequence[int], model: ServedModel) -> None:
     try:
         model.grammars.check(constraint.grammar)
     except GrammarError as error:
@@ -93,27 +97,29 @@ def _check_grammar(constraint: Constraint, resumed: Sequence[int], model: Served
         raise bad_field("resume", f"it does not follow {constraint.field}: {error}") from None
 
 
-def _truncated(prompt: Sequence[int], body: GenerationBody, ask: Ask, context: int) -> tuple[int, ...]:
+def _truncated(
+    prompt: Sequence[int], body: GenerationBody, dialect: DialectFields, context: int
+) -> tuple[int, ...]:
     """As in vLLM: its last tokens, and with -1 as many as leave room for the output."""
     if (kept := body.truncate_prompt_tokens) is None:
         return tuple(prompt)
     if kept == -1:
-        kept = context - (ask.max_tokens or 1)
+        kept = context - (dialect.max_tokens or 1)
     if not 0 < kept <= context:
         raise bad_field("truncate_prompt_tokens", f"must leave between 1 and {context} tokens")
     return tuple(prompt[-kept:])
 
 
-def _token_limit(prompt_tokens: int, ask: Ask, context: int) -> int:
+def _token_limit(prompt_tokens: int, dialect: DialectFields, context: int) -> int:
     if prompt_tokens == 0:
-        raise bad_field(ask.prompt_field, "must hold at least one token")
+        raise bad_field(dialect.prompt_field, "must hold at least one token")
     if (room := context - prompt_tokens) < 1:
-        raise context_exceeded(ask.prompt_field, context, prompt_tokens)
-    if ask.max_tokens is None:
+        raise context_exceeded(dialect.prompt_field, context, prompt_tokens)
+    if dialect.max_tokens is None:
         return room
-    if ask.max_tokens > room and not ask.cuts_to_fit:
+    if dialect.max_tokens > room and not dialect.cuts_to_fit:
         raise context_exceeded("max_tokens", context, prompt_tokens, f"Ask for at most {room}.")
-    return min(ask.max_tokens, room)
+    return min(dialect.max_tokens, room)
 
 
 def _seeds(seed: int, count: int) -> tuple[int, ...]:
@@ -122,7 +128,9 @@ def _seeds(seed: int, count: int) -> tuple[int, ...]:
     return seed, *(int.from_bytes(digest) % 2**DRAWN_SEED_BITS for digest in digests)
 
 
-def _sampling(body: GenerationBody, ask: Ask, seed: int, ending: Ending, prompt_tokens: int) -> Sampling:
+def _sampling(
+    body: GenerationBody, dialect: DialectFields, seed: int, stop_criteria: StopCriteria, prompt_tokens: int
+) -> Sampling:
     biases = {int(token): bias for token, bias in body.logit_bias.items()}
     return Sampling(
         seed=seed % 2**64,
@@ -134,18 +142,18 @@ def _sampling(body: GenerationBody, ask: Ask, seed: int, ending: Ending, prompt_
         frequency_penalty=body.frequency_penalty,
         repetition_penalty=body.repetition_penalty,
         logit_bias=tuple(sorted(biases.items())),
-        logprobs=ask.logprobs,
-        prompt_logprobs=_prompt_logprobs(body, ask, prompt_tokens),
-        grammar=ask.constraint.grammar if ask.constraint else None,
-        stop_tokens=tuple(sorted(ending.stop_tokens)) if body.min_tokens else (),
+        logprobs=dialect.logprobs,
+        prompt_logprobs=_prompt_logprobs(body, dialect, prompt_tokens),
+        grammar=dialect.constraint.grammar if dialect.constraint else None,
+        stop_tokens=tuple(sorted(stop_criteria.stop_tokens)) if body.min_tokens else (),
         stop_from=prompt_tokens + body.min_tokens if body.min_tokens else 0,
     )
 
 
-def _prompt_logprobs(body: GenerationBody, ask: Ask, prompt_tokens: int) -> int | None:
+def _prompt_logprobs(body: GenerationBody, dialect: DialectFields, prompt_tokens: int) -> int | None:
     if body.prompt_logprobs is not None and (body.stream or body.resume):
         raise bad_field("prompt_logprobs", "is only for a whole reply that is not resumed")
-    asked = [body.prompt_logprobs, ask.logprobs if ask.echoes_logprobs and not body.resume else None]
+    asked = [body.prompt_logprobs, dialect.logprobs if dialect.echoes_logprobs and not body.resume else None]
     count = max((each for each in asked if each is not None), default=None)
     if count is not None and prompt_tokens * (count + 1) > MAX_PROMPT_LOGPROBS:
         field = "logprobs" if body.prompt_logprobs is None else "prompt_logprobs"
@@ -153,10 +161,10 @@ def _prompt_logprobs(body: GenerationBody, ask: Ask, prompt_tokens: int) -> int 
     return count
 
 
-def _ending(body: GenerationBody, max_tokens: int, model: ServedModel) -> Ending:
+def _stop_criteria(body: GenerationBody, max_tokens: int, model: ServedModel) -> StopCriteria:
     if body.min_tokens > max_tokens:
         raise bad_field("min_tokens", f"is more than the {max_tokens} tokens that the output may have")
-    return Ending(
+    return StopCriteria(
         max_tokens,
         stop_tokens=frozenset(body.stop_token_ids).union(() if body.ignore_eos else model.end_tokens),
         stops=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
@@ -165,13 +173,13 @@ def _ending(body: GenerationBody, max_tokens: int, model: ServedModel) -> Ending
     )
 
 
-def _wording(body: GenerationBody, ask: Ask) -> Wording:
-    return Wording(
+def _reply_options(body: GenerationBody, dialect: DialectFields) -> ReplyOptions:
+    return ReplyOptions(
         stream=body.stream,
         include_usage=body.stream_options.include_usage,
         continuous_usage=body.stream_options.continuous_usage_stats,
         prompt_logprobs=body.prompt_logprobs,
-        echoes_logprobs=ask.echoes_logprobs,
+        echoes_logprobs=dialect.echoes_logprobs,
         tokens_as_ids=body.return_tokens_as_token_ids,
         return_token_ids=body.return_token_ids,
         skip_special_tokens=body.skip_special_tokens,

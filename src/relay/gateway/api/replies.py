@@ -1,4 +1,4 @@
-"""What every dialect's reply has to do: word the choices' pieces as events, or keep them for one body."""
+"""The base of every dialect's reply, which turns pieces of output into events, or keeps them for one body."""
 
 import secrets
 import time
@@ -9,9 +9,9 @@ from typing import Any, ClassVar
 import msgspec
 
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.order import Order
-from relay.gateway.api.pacing import paced
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.fairness import time_sliced
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 Json = dict[str, Any]
@@ -30,13 +30,13 @@ def named_event(data: Json) -> bytes:
 class Reply(ABC):
     id_prefix: ClassVar[str]
 
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
         self.headers = {"x-request-id": self.id, "request-id": self.id}
-        if order.wording.ignored:
-            self.headers["x-relay-ignored"] = ", ".join(order.wording.ignored)
+        if request.options.ignored:
+            self.headers["x-relay-ignored"] = ", ".join(request.options.ignored)
         self._created = int(time.time())
-        self._order, self._choices, self._model = order, choices, model
+        self._request, self._choices, self._model = request, choices, model
 
     def first_events(self) -> bytes:
         return b""
@@ -53,7 +53,7 @@ class Reply(ABC):
 
     @abstractmethod
     def keep(self, choice: Choice, piece: Piece) -> int:
-        """Note a piece for `whole`. Returns about how many bytes that took."""
+        """Store a piece for `whole`. Returns about how many bytes that took."""
 
     @abstractmethod
     def whole(self) -> Iterable[bytes]:
@@ -63,15 +63,15 @@ class Reply(ABC):
         return error.body(committed)
 
     async def settle(self) -> None:
-        """Work out, without haste, whatever the reply's end will need."""
+        """Compute whatever the end of the reply will need, without holding up the event loop."""
 
     async def committed(self) -> Json:
         """What an error carries, so that its stream can be resumed."""
         prefixes = [
             msgspec.Raw(encode({"text": choice.output.text, "token_ids": choice.output.tokens}))
-            async for choice in paced(self._choices, self._order.tenant)
+            async for choice in time_sliced(self._choices, self._request.tenant)
         ]
-        fields: Json = {"committed": prefixes[0], "seed": self._order.seeds[0]}
+        fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
         fields["system_fingerprint"] = self._model.system_fingerprint
         if len(prefixes) > 1:
             fields["choices"] = [
@@ -82,8 +82,8 @@ class Reply(ABC):
 
     @property
     def _cached_tokens(self) -> int:
-        """Of the prompts. Each counts once, as its first choice found it."""
-        return sum(choice.cached_tokens for choice in self._choices[:: len(self._order.seeds)])
+        """The prompts' prefix-cache hits. Each prompt counts once, as its first choice found it."""
+        return sum(choice.cached_tokens for choice in self._choices[:: len(self._request.seeds)])
 
     @property
     def _reasoning_tokens(self) -> int:

@@ -1,4 +1,4 @@
-"""The routes for clients. Each body goes through `Intake`, and each order then to an `Exchange`."""
+"""The routes for clients. A body goes through the `Preprocessor`, and then to a `RequestHandler`."""
 
 import time
 from collections.abc import Awaitable, Callable
@@ -8,53 +8,55 @@ from typing import Any, NamedTuple
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
 
-from relay.gateway.api.admission import Admissions
+from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.bodies import Body
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects import chat, completions, infill, messages, response_events, responses, tokens
-from relay.gateway.api.exchange import Exchange
-from relay.gateway.api.intake import Intake
-from relay.gateway.api.order import Answer, Order
-from relay.gateway.api.outbox import HeldAnswer
+from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
+from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.replies import Json, Reply
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.request_handler import RequestHandler
+from relay.gateway.api.send_buffer import DirectResponse
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.request_metrics import RequestMetrics
 
 
 class Route(NamedTuple):
     body: type[Body]
-    understand: Callable[[Any, ServedModel, str | None], Order | Answer]
-    reply: type[Reply] | None = None  # If it makes orders.
+    parse: Callable[[Any, ServedModel, str | None], ParsedRequest | DirectReply]
+    reply: type[Reply] | None = None  # None if `parse` returns a `DirectReply`.
 
-    def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> Order | Answer:
-        return self.understand(self.body.parse(content), model, tenant)
+    def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> ParsedRequest | DirectReply:
+        return self.parse(self.body.parse(content), model, tenant)
 
 
 ROUTES = {
     "/v1/completions": Route(
-        completions.CompletionBody, completions.order_completion, completions.CompletionReply
+        completions.CompletionBody, completions.parse_completion, completions.CompletionReply
     ),
-    "/v1/chat/completions": Route(chat.ChatBody, chat.order_chat, chat.ChatReply),
-    "/v1/responses": Route(responses.ResponsesBody, responses.order_response, response_events.ResponseReply),
+    "/v1/chat/completions": Route(chat.ChatBody, chat.parse_chat, chat.ChatReply),
+    "/v1/responses": Route(responses.ResponsesBody, responses.parse_response, response_events.ResponseReply),
     "/v1/responses/input_tokens": Route(responses.InputTokensBody, responses.count_input_tokens),
-    "/v1/messages": Route(messages.MessagesBody, messages.order_message, messages.MessageReply),
+    "/v1/messages": Route(messages.MessagesBody, messages.parse_message, messages.MessageReply),
     "/v1/messages/count_tokens": Route(messages.CountTokensBody, messages.count_tokens),
-    "/infill": Route(infill.InfillBody, infill.order_infill, infill.InfillReply),
+    "/infill": Route(infill.InfillBody, infill.parse_infill, infill.InfillReply),
     "/tokenize": Route(tokens.TokenizeBody, tokens.tokenize),
     "/detokenize": Route(tokens.DetokenizeBody, tokens.detokenize),
 }
 
 
-def open_intake(model: ServedModel) -> Intake:
+def open_preprocessor(model: ServedModel) -> Preprocessor:
     """It forks, so call this before the process has threads or much memory."""
-    return Intake(model, {path: route.prepare for path, route in ROUTES.items()})
+    return Preprocessor(model, {path: route.prepare for path, route in ROUTES.items()})
 
 
 class Api:
-    def __init__(self, model: ServedModel, intake: Intake, cluster: Cluster, metrics: RequestMetrics) -> None:
-        self._model, self._intake, self._metrics = model, intake, metrics
-        self._admissions = Admissions(cluster)
+    def __init__(
+        self, model: ServedModel, preprocessor: Preprocessor, cluster: Cluster, metrics: RequestMetrics
+    ) -> None:
+        self._model, self._preprocessor, self._metrics = model, preprocessor, metrics
+        self._admissions = AdmissionControl(cluster)
         self._started = int(time.time())
 
     def router(self) -> APIRouter:
@@ -62,7 +64,7 @@ class Api:
         router.get("/v1/models")(self.models)
         router.get("/v1/models/{name:path}")(self.model)
         for path, route in ROUTES.items():
-            name = route.understand.__name__
+            name = route.parse.__name__
             router.post(path, name=name, openapi_extra=_takes(route.body))(self._handler(path, route))
         return router
 
@@ -89,16 +91,18 @@ class Api:
     def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
         async def handle(request: Request) -> Response:
             arrived_s = time.monotonic()
-            order = await self._intake.take(path, request)
-            if isinstance(order, Answer):
-                return HeldAnswer(order.json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
+            parsed = await self._preprocessor.take(path, request)
+            if isinstance(parsed, DirectReply):
+                return DirectResponse(
+                    parsed.json, self._admissions.unsent_bytes, request.scope.get("tenant", "")
+                )
             assert route.reply is not None
-            self._admissions.check_share(order)
-            self._admissions.check_room(order)
-            order = self._admissions.fit(order)
-            choices = make_choices(order, self._model)
-            reply = route.reply(order, choices, self._model)
-            return Exchange(order, choices, reply, self._admissions, self._metrics, arrived_s)
+            self._admissions.check_share(parsed)
+            self._admissions.check_room(parsed)
+            parsed = self._admissions.fit(parsed)
+            choices = make_choices(parsed, self._model)
+            reply = route.reply(parsed, choices, self._model)
+            return RequestHandler(parsed, choices, reply, self._admissions, self._metrics, arrived_s)
 
         return handle
 

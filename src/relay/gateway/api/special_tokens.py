@@ -23,9 +23,8 @@ class SpecialTokens:
             token: entry for token, entry in tokenizer.get_added_tokens_decoder().items() if entry.special
         }
         self.ids = special.keys()
-        late = (
-            entry for entry in special.values() if entry.normalized
-        )  # These it would look for afterwards.
+        # The tokenizer would look for these after normalizing, when the mark has gone.
+        late = (entry for entry in special.values() if entry.normalized)
         tokenizer.add_special_tokens(
             [
                 AddedToken(e.content, lstrip=e.lstrip, rstrip=e.rstrip, normalized=False, special=True)
@@ -40,12 +39,14 @@ class SpecialTokens:
         )
         self._first_chars = re.compile("|".join(firsts) or "(?!)")
 
-    def disarm(self, value: _Json) -> _Json:
+    def escape_special(self, value: _Json) -> _Json:
         """A copy of a JSON value, in which no string holds a special token."""
         if isinstance(value, str):
             return cast(_Json, self._first_chars.sub(rf"\g<0>{_BREAK}", value))
         if isinstance(value, list):
-            return cast(_Json, [self.disarm(item) for item in value])
+            return cast(_Json, [self.escape_special(item) for item in value])
         if isinstance(value, dict):
-            return cast(_Json, {self.disarm(key): self.disarm(item) for key, item in value.items()})
+            return cast(
+                _Json, {self.escape_special(key): self.escape_special(item) for key, item in value.items()}
+            )
         return value

@@ -8,9 +8,9 @@ from collections.abc import Iterable, Mapping
 from typing import Protocol
 
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.outbox import Outbox
-from relay.gateway.api.pacing import paced
+from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.replies import Reply, encode
+from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.errors import ApiError
 
 _EVENT_HEADERS = {
@@ -31,32 +31,32 @@ class Writer(Protocol):
 
 
 class EventWriter:
-    def __init__(self, reply: Reply, outbox: Outbox) -> None:
-        self._reply, self._outbox = reply, outbox
-        outbox.open(200, {**_EVENT_HEADERS, **reply.headers})
-        outbox.put(reply.first_events())
+    def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
+        self._reply, self._buffer = reply, buffer
+        buffer.open(200, {**_EVENT_HEADERS, **reply.headers})
+        buffer.put(reply.first_events())
 
     def put(self, choice: Choice, piece: Piece) -> None:
-        self._outbox.put(self._reply.events(choice, piece))
+        self._buffer.put(self._reply.events(choice, piece))
 
     async def finish(self) -> None:
-        self._outbox.put(self._reply.last_events())
+        self._buffer.put(self._reply.last_events())
 
     async def fail(self, error: ApiError) -> None:
-        self._outbox.put(self._reply.error_events(error, await self._reply.committed()))
+        self._buffer.put(self._reply.error_events(error, await self._reply.committed()))
 
 
 class WholeWriter:
     """Sends nothing until the end, because the status depends on how the choices end."""
 
-    def __init__(self, reply: Reply, outbox: Outbox) -> None:
-        self._reply, self._outbox = reply, outbox
+    def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
+        self._reply, self._buffer = reply, buffer
 
     def put(self, choice: Choice, piece: Piece) -> None:
-        self._outbox.hold(self._reply.keep(choice, piece))
+        self._buffer.hold(self._reply.keep(choice, piece))
 
     async def finish(self) -> None:
-        self._outbox.release()  # What was kept is counted again as it is put.
+        self._buffer.release()  # What was kept is counted again as it is put.
         await self._respond(200, {}, self._reply.whole())
 
     async def fail(self, error: ApiError) -> None:
@@ -65,8 +65,8 @@ class WholeWriter:
 
     async def _respond(self, status: int, headers: Mapping[str, str], parts: Iterable[bytes]) -> None:
         length = 0
-        async for part in paced(parts, self._outbox.tenant):
-            self._outbox.put(part)
+        async for part in time_sliced(parts, self._buffer.tenant):
+            self._buffer.put(part)
             length += len(part)
         content = {"content-type": "application/json", "content-length": str(length)}
-        self._outbox.open(status, {**headers, **content, **self._reply.headers})
+        self._buffer.open(status, {**headers, **content, **self._reply.headers})

@@ -1,4 +1,4 @@
-"""What an architecture says of itself: how it differs from Llama, in each of the two formats."""
+"""What defines an architecture: how it differs from Llama, in GGUF files and in Hugging Face folders."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -33,11 +33,12 @@ HUGGING_FACE_NAMES = {
 class Architecture:
     gguf_name: str  # Its `general.architecture`.
     model_types: tuple[str, ...]  # Its `model_type` in `config.json`.
-    # Each is given what all architectures have in common, and the file's own fields.
+    # Each takes a `Config` filled in as for Llama, and the file's own metadata. It returns the adjusted
+    # `Config`.
     from_gguf: Callable[[Config, Fields], Config]
     from_hugging_face: Callable[[Config, Fields], Config]
     defaults: Fields = field(default_factory=dict)  # For what `config.json` may leave out.
-    names: Mapping[str, str] = field(default_factory=dict)  # Where `HUGGING_FACE_NAMES` does not hold.
+    names: Mapping[str, str] = field(default_factory=dict)  # Tensor names that differ from those above.
     gguf_adjacent_pairs: bool = False  # See `StoredTensor` for these two.
     gains_less_one: bool = False
 

@@ -83,8 +83,8 @@ class Bench:
                 cluster, _ = stack.enter_context(packet_cluster(options))
             else:
                 cluster = stack.enter_context(local_cluster(options))
-            specs = {node["name"]: _role(node["role"], node["stage"]) for node in cluster.status()}
-            roles = {node.pid: specs.get(node.name, node.kind) for node in cluster.nodes() if node.pid}
+            stage_roles = {node["name"]: _role(node["role"], node["stage"]) for node in cluster.status()}
+            roles = {node.pid: stage_roles.get(node.name, node.kind) for node in cluster.nodes() if node.pid}
             yield Gateways(tuple(cluster.gateway_urls)), roles
             shutil.copytree(cluster.log("up").parent, self.out / f"{trial.name}-logs", dirs_exist_ok=True)
 

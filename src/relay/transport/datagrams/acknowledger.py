@@ -1,4 +1,4 @@
-"""When a receiver answers. Every ack wakes both processes, so it sends few, unless one can end a wait."""
+"""When a receiver sends acks. Each wakes both processes, so they are rare unless a repair is needed."""
 
 import math
 
@@ -26,7 +26,7 @@ class Acknowledger:
         return self._acked_s + (_URGENT_PAUSE_S if self._receiver.is_held_up else _PAUSE_S)
 
     def on_packet(self, number: int, packet_bytes: int, now_s: float) -> None:
-        """Any but an ack."""
+        """Call for every packet that is not itself an ack."""
         self._unacked += 1
         self._received_bytes += packet_bytes
         if number >= self._newest:

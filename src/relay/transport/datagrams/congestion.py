@@ -1,8 +1,8 @@
-"""How much may be in flight, and how fast it may leave. It tells a full link from one that loses at random.
+"""Congestion control: how much may be in flight, and how fast it may leave.
 
-Two signs do that. A full link has a queue, which shows in the one-way delay. And the loss of a full link
-goes away when we send less, so whatever is still lost just after we have backed off is the path's own.
-Loss beyond that shrinks the window, as TCP's does. With no queue the window grows quickly, except near
+It tells congestion from random loss by two signs. A full link has a queue, which shows in the one-way delay.
+And congestion loss goes away when we send less, so whatever is still lost just after a back-off is random.
+Loss beyond that shrinks the congestion window, as in TCP. With no queue the window grows quickly, except near
 where it last met a limit. With a queue that has overflowed it grows more slowly than TCP's, or not at all.
 
 It decides once a *round*: a round trip's worth of acks.
@@ -13,8 +13,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple
 
-from relay.transport.datagrams.bottleneck import Bottleneck
-from relay.transport.datagrams.least_delay import LeastDelay
+from relay.transport.datagrams.path_estimates import BaseDelay, Bottleneck
 
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
 MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 48 << 10, 64 << 20
@@ -31,7 +30,8 @@ _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
 _MAX_RANDOM_LOSS = 0.25
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
-# With no queue of ours to confirm it, a round must lose this much more: a policer, or a very short buffer.
+# Without a queue of ours, loss counts as congestion only this far above the usual. That catches policers and
+# very short buffers.
 _UNCONFIRMED_SHARE, _UNCONFIRMED_PACKETS = 0.03, 8
 
 
@@ -50,7 +50,7 @@ class Round:
 
 
 class _BackOff(NamedTuple):
-    """How things were before it, in case it turns out to have been needless."""
+    """The state before a back-off, which is restored if the loss turns out to be random."""
 
     window_bytes: int
     limit_bytes: float
@@ -65,7 +65,7 @@ class Congestion:
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
         self.bottleneck = Bottleneck()
         self._round = Round(now_s)
-        self._least_delay = LeastDelay(now_s)
+        self._base_delay = BaseDelay(now_s)
         self._random_loss = 0.0
         self._limit_bytes = math.inf  # What the path held when it last overflowed.
         self._backed_off_s = -math.inf
@@ -111,15 +111,15 @@ class Congestion:
         self._round.peak_bytes = max(self._round.peak_bytes, flying_bytes)
 
     def on_fates(self, packets: int, lost_runs: list[int], sent_s: float) -> None:
-        if sent_s > self._backed_off_s:  # What was sent before that has been answered for.
+        if sent_s > self._backed_off_s:  # Losses from before the last back-off have been acted on.
             self._round.packets += packets
             self._round.lost_runs += lost_runs
 
     def on_ack(self, round_trip_s: float, delay_s: float, acked_bytes: int, now_s: float) -> Round | None:
         """`delay_s` is one way, plus the difference between the clocks. Returns a round as it ends."""
         self.round_trip_s += (round_trip_s - self.round_trip_s) / (8 if self.round_trip_s else 1)
-        self._least_delay.observe(delay_s, now_s)
-        if not self._is_near_limit and delay_s - self._least_delay.seconds < QUEUE_S:
+        self._base_delay.observe(delay_s, now_s)
+        if not self._is_near_limit and delay_s - self._base_delay.seconds < QUEUE_S:
             self._grow(acked_bytes, self._round)  # TCP's slow start.
         if not self._round.packets:
             self._round.began_s = now_s
@@ -128,8 +128,8 @@ class Congestion:
         if now_s - self._round.began_s < max(self.round_trip_s, _MIN_ROUND_S):
             return None
         ended, self._round = self._round, Round(now_s)
-        self.queue_s = max(median_low(ended.delays_s) - self._least_delay.seconds, 0)
-        self._judge(ended, now_s)
+        self.queue_s = max(median_low(ended.delays_s) - self._base_delay.seconds, 0)
+        self._end_round(ended, now_s)
         return ended
 
     def restart(self, now_s: float) -> None:
@@ -138,7 +138,7 @@ class Congestion:
         self._round, self._limit_bytes, self._on_trial = Round(now_s), math.inf, None
         self.bottleneck = Bottleneck()
 
-    def _judge(self, ended: Round, now_s: float) -> None:
+    def _end_round(self, ended: Round, now_s: float) -> None:
         trial, self._on_trial = self._on_trial, None
         if trial and self.queue_s <= QUEUE_S and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
             # The loss has outlasted our backing off, so it is the path's own.
@@ -186,7 +186,7 @@ class Congestion:
         got_through_bytes = min(ended.peak_bytes, self.window_bytes) * (1 - ended.lost_share)
         # One burst may have overflowed a path that can hold much more, if it is fed evenly.
         got_through_bytes = max(got_through_bytes, self.bottleneck.recent_bytes_per_s * self.round_trip_s)
-        if max(ended.delays_s) - self._least_delay.seconds > 2 * QUEUE_S:
+        if max(ended.delays_s) - self._base_delay.seconds > 2 * QUEUE_S:
             self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         self._on_trial = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)

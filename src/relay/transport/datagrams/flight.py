@@ -20,6 +20,8 @@ class Burst(NamedTuple):
 
 
 class Fates(NamedTuple):
+    """What became of some packets: how many there were, and the length of each run of lost ones."""
+
     packets: int
     lost_runs: list[int]
     sent_s: float  # Of the earliest.
@@ -38,7 +40,7 @@ class Flight:
         self.flying_bytes += burst.sent_bytes
 
     def pass_up_to(self, newest: int) -> float | None:
-        """That packet has come. Returns when it was sent, unless an earlier ack has told of it."""
+        """Note that packet `newest` has arrived. Returns when it was sent, or None for an old ack."""
         while self._flying and (burst := self._flying[0]).first <= newest:
             if newest + 1 < burst.stop:
                 return burst.sent_s
@@ -51,7 +53,7 @@ class Flight:
         return None
 
     def settle(self, newest: int, gaps: int, newest_sent_s: float) -> Fates | None:
-        """The fates of the packets that have had their time. Bit n of `gaps` is packet `newest - n`."""
+        """The fates of packets that are past their time for reordering. Bit n of `gaps` is `newest - n`."""
         settled = []
         while self._passed and self._passed[0].sent_s <= newest_sent_s - REORDER_S:
             if newest - (burst := self._passed.popleft()).first < WINDOW_PACKETS // 2:

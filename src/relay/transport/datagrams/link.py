@@ -1,10 +1,10 @@
-"""One end of a link: frames in order, by datagrams while those get through, and else by its TLS stream.
+"""One end of a link: delivers frames in order, by datagrams while those get through, and else over TLS.
 
-Every block is kept until the other end has delivered it. Whenever the way changes, those that are kept
-are sent again by the new way, and the receiver drops what it has twice. So a frame is lost only with the
+Every block is kept until the other end has delivered it. When the link switches between UDP and TLS, the kept
+blocks are sent again by the new route, and the receiver drops duplicates. So a frame is lost only with the
 whole connection.
 
-The shell calls `poll` after anything else, and at `wake_s`.
+The shell calls `poll` after every other call, and at `wake_s`.
 """
 
 import math
@@ -30,8 +30,8 @@ class Output:
     bursts: list[list[bytes]] = field(default_factory=list)  # The packets of each are of one size.
 
 
-class Figures(NamedTuple):
-    """Of what this end sends."""
+class LinkStats(NamedTuple):
+    """Statistics of the direction in which this end sends."""
 
     packet_bytes: int  # Zero while the stream carries it.
     round_trip_s: float
@@ -68,22 +68,22 @@ class Link:
 
     @property
     def packets_heard(self) -> int:
-        """Rises only with a true packet that is newer than all before it."""
+        """Rises only with an authentic packet that is newer than all before it."""
         return self._opener.next_number
 
     @property
-    def figures(self) -> Figures:
+    def stats(self) -> LinkStats:
         sender, totals, packet_bytes = self._sender, self._sender.totals, self._prober.packet_bytes
         round_trip_s = sender.congestion.round_trip_s if packet_bytes else self._stream_round_trip_s
         counts = totals.data_packets, totals.parity_packets, totals.lost_packets, totals.resent_blocks
-        return Figures(packet_bytes, round_trip_s, sender.loss.share if packet_bytes else 0, *counts)
+        return LinkStats(packet_bytes, round_trip_s, sender.loss.share if packet_bytes else 0, *counts)
 
     @property
     def wake_s(self) -> float:
         sender = self._sender
         release_s = sender.congestion.release_s if self._has_burst else math.inf
         return min(
-            self._prober.wake_s, self._acknowledger.wake_s, sender.stalled_s, sender.nudge_s, release_s
+            self._prober.wake_s, self._acknowledger.wake_s, sender.stalled_s, sender.tail_probe_s, release_s
         )
 
     def send(self, frame: bytes, priority: Priority) -> None:
@@ -149,8 +149,10 @@ class Link:
             self._send_records(output, stream_room_bytes, now_s)
         if now_s >= self._acknowledger.wake_s:
             output.bursts.append(self._sealer.seal([formats.encode_ack(self._acknowledger.make(now_s))]))
-        nudge = [0] if now_s >= self._sender.nudge_s else []
-        output.bursts += [self._sender.send_probe(size, now_s) for size in self._prober.due(now_s) + nudge]
+        tail_probe = [0] if now_s >= self._sender.tail_probe_s else []
+        output.bursts += [
+            self._sender.send_probe(size, now_s) for size in self._prober.due(now_s) + tail_probe
+        ]
         return output
 
     def last_records(self, now_s: float) -> list[bytes]:

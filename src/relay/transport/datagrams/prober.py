@@ -1,4 +1,4 @@
-"""Whether datagrams get through, and how large. Padded probes ask, so no ICMP is needed (as in RFC 8899)."""
+"""Path MTU discovery by padded probes, as in RFC 8899. It also finds whether UDP gets through at all."""
 
 import math
 
@@ -7,7 +7,7 @@ SIZES_BYTES = (1200, 1252, 1352, 1392, 1432, 1452, 1472, 8952)
 
 _MIN_PAUSE_S = 0.025
 _MAX_PAUSE_DOWN_S, _MAX_PAUSE_UP_S = 2.0, 60.0
-_DOWN_PAUSE_SHARE = 1 / 32  # Of the outage so far: all that we add to it.
+_DOWN_PAUSE_SHARE = 1 / 32  # While UDP is down, probes are this share of the outage so far apart.
 _FIRST_SEARCH_PAUSE_S = 0.5
 
 

@@ -53,7 +53,7 @@ class Opener:
         self._ciphers: dict[int, AESGCM] = {}
 
     def open(self, packet: bytes) -> tuple[int, bytes] | None:
-        """Its number and plaintext, the first time that a true packet is seen."""
+        """The packet's number and plaintext. None unless it is authentic and has not been seen before."""
         nonce, number = packet[:_NONCE_BYTES], int.from_bytes(packet[ID_BYTES:_NONCE_BYTES])
         ahead = number - self.next_number
         if len(packet) < OVERHEAD_BYTES or ahead >= self._key_packets:

@@ -13,7 +13,7 @@ from relay.transport.datagrams.sealing import OVERHEAD_BYTES, Sealer
 _MAX_PARITY_SHARDS = parity.MAX_SHARDS - parity.MAX_DATA_SHARDS
 _MIN_STALL_S = 0.4  # Half the silence after which a stage is suspected.
 _STALL_ROUND_TRIPS = 3.5  # Time for a block, and for two repairs.
-_NUDGE_MARGIN_S = 0.05
+_TAIL_PROBE_MARGIN_S = 0.05
 
 
 @dataclass(slots=True)
@@ -64,10 +64,10 @@ class Sender:
         return self._progress_s + patience_s if self._blocks else math.inf
 
     @property
-    def nudge_s(self) -> float:
+    def tail_probe_s(self) -> float:
         """When to ask for an ack. If the last packets sent were lost, the receiver knows of no gap."""
         is_waiting = self._blocks or self.flying_bytes
-        return self._sent_s + self.congestion.round_trip_s + _NUDGE_MARGIN_S if is_waiting else math.inf
+        return self._sent_s + self.congestion.round_trip_s + _TAIL_PROBE_MARGIN_S if is_waiting else math.inf
 
     def add_block(self, number: int, data: bytes, packet_bytes: int, now_s: float) -> None:
         if not self._blocks:

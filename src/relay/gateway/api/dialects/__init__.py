@@ -1,1 +1,4 @@
-"""The APIs that clients speak. Each has a body, a `prepare` that makes an `Order` of it, and a `Reply`."""
+"""The APIs that clients speak. Each has a `Body`, a function that parses it, and a `Reply`.
+
+The function returns a `ParsedRequest`. `relay.gateway.api.routes` lists the three for each route.
+"""

@@ -8,14 +8,14 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from relay.gateway.api.blocks import Block, Blocks
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.order import Order
+from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Json, Reply, named_event
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 
 
 class BlockReply(Reply):
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
-        super().__init__(order, choices, model)
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(request, choices, model)
         (self._choice,) = choices
         self._blocks = Blocks()
 

@@ -19,11 +19,11 @@ from relay.gateway.api.bodies import (
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.conversation import Rendered, render
 from relay.gateway.api.dialects.chunks import ChunkedReply
-from relay.gateway.api.order import Order
-from relay.gateway.api.parsing import Ask, make_order
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.structured import Constraint, constraint_of
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.structured_output import OutputConstraint, constraint_of
 from relay.gateway.api.tools import grammars, schemas
 from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.errors import bad_field
@@ -59,12 +59,12 @@ class ChatBody(Conversation, GenerationBody):
     include_reasoning: bool = True
 
 
-def order_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Order:
+def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     if body.top_logprobs and not body.logprobs:
         raise bad_field("top_logprobs", "needs logprobs to be true")
     model.check_name(body.model)
     tools, rendered = _callable(body), render(body, model)
-    ask = Ask(
+    dialect = DialectFields(
         [rendered.tokens],
         "messages",
         max_tokens=body.max_completion_tokens or body.max_tokens,
@@ -72,12 +72,12 @@ def order_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Order:
         constraint=_constraint(body, tools, rendered),
         cuts_to_fit=True,
     )
-    order = make_order(body, ask, model, tenant)
+    request = parse_generation(body, dialect, model, tenant)
     last = body.messages[-1]
     echo = flatten(last.content) if body.echo and last.role == "assistant" else ""
     return replace(
-        order.worded(include_reasoning=body.include_reasoning),
-        prompts=(replace(order.prompts[0], echo=echo),),
+        request.with_options(include_reasoning=body.include_reasoning),
+        prompts=(replace(request.prompts[0], echo=echo),),
         syntax=_syntax(body, tools, rendered),
         call_salt=hashlib.sha256(encode(rendered.tokens)).digest(),
     )
@@ -106,18 +106,20 @@ def _must_call(body: ChatBody) -> bool:
     return body.tool_choice not in ("none", "auto")
 
 
-def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Constraint | None:
+def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
     form, answer = rendered.call_format, constraint_of(body)
     if tools and (answer or _must_call(body)):
         one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
         instead = answer.grammar if answer and not _must_call(body) else None
         grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
-        answer = Constraint(answer.field if answer and instead else "tools", grammar)
+        answer = OutputConstraint(answer.field if answer and instead else "tools", grammar)
     elif any(tool.strict for tool in tools) or 0 < len(tools) < len({t.function.name for t in body.tools}):
-        answer = Constraint("tools", grammars.optional_calls(form, tools))
+        answer = OutputConstraint("tools", grammars.optional_calls(form, tools))
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
-    return answer and Constraint(answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning))
+    return answer and OutputConstraint(
+        answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning)
+    )
 
 
 def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Syntax | None:
@@ -136,7 +138,7 @@ class ChatReply(ChunkedReply):
     chunk_object = "chat.completion.chunk"
 
     def first_events(self) -> bytes:
-        if self._order.resumed:  # A client joins a call's deltas by their index, so it needs no repeat.
+        if self._request.resumed:  # A client joins a call's deltas by their index, so it needs no repeat.
             self._choices[0].lead.clear()
         return b""
 
@@ -166,7 +168,7 @@ class ChatReply(ChunkedReply):
 
     def _reasoning(self, text: str) -> Json:
         """Under both of the names that clients look for."""
-        is_wanted = text and self._order.wording.include_reasoning
+        is_wanted = text and self._request.options.include_reasoning
         return {"reasoning": text, "reasoning_content": text} if is_wanted else {}
 
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]:

@@ -8,10 +8,10 @@ from typing import ClassVar
 from relay.backend.interface import Logprobs
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.order import Order
-from relay.gateway.api.prediction import count_accepted
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.predicted_outputs import count_accepted
 from relay.gateway.api.replies import Json, Reply, encode, event
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 
 
 class _GrowingList:
@@ -33,17 +33,17 @@ class _GrowingList:
 class ChunkedReply(Reply):
     whole_object: ClassVar[str]
     chunk_object: ClassVar[str]
-    prompt_is_shared: ClassVar[bool] = False  # Its fields then go beside the choices, as vLLM has them.
+    prompt_is_shared: ClassVar[bool] = False  # If so, the prompt's fields go beside the choices, as in vLLM.
 
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
-        super().__init__(order, choices, model)
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(request, choices, model)
         self._heading: Json = {
             "id": self.id,
-            "object": self.chunk_object if order.wording.stream else self.whole_object,
+            "object": self.chunk_object if request.options.stream else self.whole_object,
             "created": self._created,
             "model": model.name,
             "system_fingerprint": model.system_fingerprint,
-            "seed": order.seeds[0],
+            "seed": request.seeds[0],
         }
         self._kept_logprobs: dict[int, dict[str, _GrowingList]] = defaultdict(dict)
         self._kept_traces: dict[int, _GrowingList] = defaultdict(_GrowingList)
@@ -62,23 +62,23 @@ class ChunkedReply(Reply):
         chunk = {**self._heading, "choices": [fields]}
         if choice.index not in self._begun:
             (chunk if self.prompt_is_shared else fields).update(self._prompt_ids(choice))
-        if self._order.wording.continuous_usage:
+        if self._request.options.continuous_usage:
             chunk["usage"] = self._usage()
         self._begun.add(choice.index)
         return event(chunk)
 
     def last_events(self) -> bytes:
         usage = {**self._heading, "choices": [], "usage": self._usage()}
-        return (event(usage) if self._order.wording.include_usage else b"") + b"data: [DONE]\n\n"
+        return (event(usage) if self._request.options.include_usage else b"") + b"data: [DONE]\n\n"
 
     def keep(self, choice: Choice, piece: Piece) -> int:
         kept_bytes = self._kept[choice.index].extend(piece.deltas)
         kept_bytes += self._kept_traces[choice.index].extend(piece.trace)
-        if piece.is_prompt and self._order.wording.prompt_logprobs is not None:
+        if piece.is_prompt and self._request.options.prompt_logprobs is not None:
             ranked = [self._ranked(*pair) for pair in zip(piece.tokens, piece.logprobs, strict=True)]
             kept_bytes += self._kept_prompt_logprobs[choice.index].extend(ranked)
         if choice.job.sampling.logprobs is not None and (
-            not piece.is_prompt or self._order.wording.echoes_logprobs
+            not piece.is_prompt or self._request.options.echoes_logprobs
         ):
             columns = self._kept_logprobs[choice.index]
             for name, items in self._logprobs(choice, piece).items():
@@ -91,7 +91,7 @@ class ChunkedReply(Reply):
         yield b',"choices":['
         for choice in self._choices:
             fields = self._choice(
-                choice, choice.output.tokens[len(self._order.resumed) :], self._message(choice)
+                choice, choice.output.tokens[len(self._request.resumed) :], self._message(choice)
             )
             yield (b"," if choice.index else b"") + _left_open(fields)
             yield from () if self.prompt_is_shared else self._prompt_fields(choice)
@@ -103,7 +103,7 @@ class ChunkedReply(Reply):
     async def settle(self) -> None:
         outputs = (choice.output.tokens for choice in self._choices)
         if prediction := self._choices[0].job.prediction:
-            self._accepted_predictions = await count_accepted(prediction, outputs, self._order.tenant)
+            self._accepted_predictions = await count_accepted(prediction, outputs, self._request.tenant)
 
     def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
@@ -111,19 +111,19 @@ class ChunkedReply(Reply):
             fields["finish_reason"] = "tool_calls"
         if choice.output.stop_string is not None:
             fields["stop_reason"] = choice.output.stop_string
-        if self._order.wording.return_token_ids:
+        if self._request.options.return_token_ids:
             fields["token_ids"] = tokens
-        if len(self._order.seeds) > 1:
+        if len(self._request.seeds) > 1:
             fields["seed"] = choice.seed
         return fields
 
     def _prompt_ids(self, choice: Choice) -> Json:
-        return {"prompt_token_ids": choice.job.prompt} if self._order.wording.return_token_ids else {}
+        return {"prompt_token_ids": choice.job.prompt} if self._request.options.return_token_ids else {}
 
     def _prompt_fields(self, choice: Choice) -> Iterator[bytes]:
         if ids := self._prompt_ids(choice):
             yield b"," + encode(ids)[1:-1]
-        if self._order.wording.prompt_logprobs is not None:
+        if self._request.options.prompt_logprobs is not None:
             yield from (b',"prompt_logprobs":', *self._kept_prompt_logprobs.pop(choice.index).parts())
 
     def _ranked(self, token: int, logprobs: Logprobs | None) -> Json | None:
@@ -133,11 +133,11 @@ class ChunkedReply(Reply):
         ranks = {rival: rank for rank, (rival, _) in enumerate(logprobs.likeliest, 1)}
         return {
             str(each): {"logprob": value, "rank": ranks.get(each), "decoded_token": self._label(each)}
-            for each, value in rivals(token, logprobs, self._order.wording.prompt_logprobs)
+            for each, value in top_logprobs(token, logprobs, self._request.options.prompt_logprobs)
         }
 
     def _usage(self) -> Json:
-        prompt_tokens, completion_tokens = self._order.prompt_tokens, self._output_tokens
+        prompt_tokens, completion_tokens = self._request.prompt_tokens, self._output_tokens
         usage: Json = {
             "prompt_tokens": prompt_tokens,
             "completion_tokens": completion_tokens,
@@ -153,25 +153,25 @@ class ChunkedReply(Reply):
         return (usage | {"completion_tokens_details": details}) if details else usage
 
     def _label(self, token: int) -> str:
-        if self._order.wording.tokens_as_ids:
+        if self._request.options.tokens_as_ids:
             return f"token_id:{token}"
         # Escaped, not replaced, so that two fragments of characters do not get one label.
         return self._model.token_bytes[token].decode(errors="backslashreplace")
 
     @abstractmethod
     def _delta(self, choice: Choice, piece: Piece) -> Json:
-        """What a chunk says."""
+        """The dialect's own fields of a choice in a chunk."""
 
     @abstractmethod
     def _message(self, choice: Choice) -> Json:
-        """What a whole choice says."""
+        """The dialect's own fields of a choice in a whole reply."""
 
     @abstractmethod
     def _logprobs(self, choice: Choice, piece: Piece) -> Mapping[str, Sequence[object]]: ...
 
 
-def rivals(token: int, logprobs: Logprobs, count: int | None) -> Sequence[tuple[int, float]]:
-    """So many of the likeliest tokens, and this one."""
+def top_logprobs(token: int, logprobs: Logprobs, count: int | None) -> Sequence[tuple[int, float]]:
+    """The `count` likeliest tokens, and the one that was drawn."""
     return *logprobs.likeliest[:count], (token, logprobs.drawn)
 
 

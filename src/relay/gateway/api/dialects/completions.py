@@ -7,15 +7,15 @@ from typing import Annotated, cast
 from msgspec.structs import replace
 from pydantic import Field
 
-from relay.gateway.api import fill_in
+from relay.gateway.api import fim
 from relay.gateway.api.bodies import MAX_CHOICES, GenerationBody, LogprobCount, TokenIds
 from relay.gateway.api.choice import Choice, Piece
-from relay.gateway.api.dialects.chunks import ChunkedReply, rivals
-from relay.gateway.api.order import Order
-from relay.gateway.api.parsing import Ask, make_order
+from relay.gateway.api.dialects.chunks import ChunkedReply, top_logprobs
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.structured import constraint_of
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.errors import bad_field
 
 MAX_HIDDEN_STATES = 512  # In one request. Each takes kilobytes, and waits here until it is read.
@@ -35,46 +35,50 @@ class CompletionBody(GenerationBody):
     add_special_tokens: bool = True
 
 
-def order_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> Order:
+def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     if body.max_tokens == 0 and not body.echo:
         raise bad_field("max_tokens", "must be at least 1, unless the prompt is echoed")
     is_batch = isinstance(body.prompt, list) and body.prompt and not isinstance(body.prompt[0], int)
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
     echoes_logprobs = body.echo and body.logprobs is not None
-    ask = Ask(encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs)
-    order = make_order(body, ask, model, tenant)
+    dialect = DialectFields(
+        encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs
+    )
+    request = parse_generation(body, dialect, model, tenant)
     if body.return_hidden_states:
-        order = _with_hidden_states(order, body)
+        request = _with_hidden_states(request, body)
     if not body.echo:
-        return order
+        return request
     is_as_sent = body.truncate_prompt_tokens is None
     echoing = (
         replace(each, echo=sent if is_as_sent and isinstance(sent, str) else model.decode(each.job.prompt))
-        for sent, each in zip(prompts, order.prompts, strict=True)
+        for sent, each in zip(prompts, request.prompts, strict=True)
     )
-    return replace(order, prompts=tuple(echoing))
+    return replace(request, prompts=tuple(echoing))
 
 
-def _with_hidden_states(order: Order, body: CompletionBody) -> Order:
+def _with_hidden_states(request: ParsedRequest, body: CompletionBody) -> ParsedRequest:
     """For `relay distill --url`."""
-    if body.logprobs is None or len(order.prompts) * body.n * body.max_tokens > MAX_HIDDEN_STATES:
+    if body.logprobs is None or len(request.prompts) * body.n * body.max_tokens > MAX_HIDDEN_STATES:
         raise bad_field(
             "return_hidden_states", f"needs logprobs, and at most {MAX_HIDDEN_STATES} tokens in all"
         )
     prompts = (
         replace(each, job=replace(each.job, sampling=replace(each.job.sampling, reports_states=True)))
-        for each in order.prompts
+        for each in request.prompts
     )
-    return replace(order, prompts=tuple(prompts))
+    return replace(request, prompts=tuple(prompts))
 
 
 def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> Sequence[int]:
     # An empty suffix is the end of a file. Only a model that cannot fill in takes it for none.
-    if body.suffix or (body.suffix is not None and isinstance(prompt, str) and fill_in.marks_of(model)):
+    if body.suffix or (body.suffix is not None and isinstance(prompt, str) and fim.fim_tokens_of(model)):
         if not isinstance(prompt, str):
             raise bad_field("suffix", "needs the prompt as text, not as token ids")
-        prompt = fill_in.gap(fill_in.required_marks(model, "suffix"), *model.disarm([prompt, body.suffix]))
+        prompt = fim.gap(
+            fim.required_fim_tokens(model, "suffix"), *model.escape_special([prompt, body.suffix])
+        )
     return (
         model.encode(prompt, add_special_tokens=body.add_special_tokens)
         if isinstance(prompt, str)
@@ -99,7 +103,8 @@ class CompletionReply(ChunkedReply):
             "tokens": [self._label(token) for token in piece.tokens],
             "token_logprobs": [logprobs and logprobs.drawn for logprobs in piece.logprobs],
             "top_logprobs": [
-                logprobs and {self._label(each): value for each, value in rivals(token, logprobs, count)}
+                logprobs
+                and {self._label(each): value for each, value in top_logprobs(token, logprobs, count)}
                 for token, logprobs in zip(piece.tokens, piece.logprobs, strict=True)
             ],
             "text_offset": piece.offsets,

@@ -7,16 +7,16 @@ from typing import Annotated
 from msgspec.structs import replace
 from pydantic import Field
 
-from relay.gateway.api import fill_in
+from relay.gateway.api import fim
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.bodies import Body, JsonObject, SamplingBody, Stops
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.completions import CompletionBody
-from relay.gateway.api.order import Order
-from relay.gateway.api.parsing import Ask, make_order
+from relay.gateway.api.parsed_request import ParsedRequest
+from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, Reply, encode, event
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.structured import constraint_of
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
 
 _ANY_SEED = (-1, 2**32 - 1)
@@ -54,17 +54,19 @@ class InfillBody(SamplingBody):
     t_max_predict_ms: float = 0
 
 
-def order_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> Order:
-    marks = fill_in.required_marks(model, "input_suffix")
-    files = [fill_in.OtherFile(*model.disarm([file.filename, file.text])) for file in body.input_extra]
-    sides = model.disarm([body.input_prefix + body.prompt, body.input_suffix])
-    text = fill_in.repository(marks, files) + fill_in.gap(marks, *sides)
+def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
+    fim_tokens = fim.required_fim_tokens(model, "input_suffix")
+    files = [fim.OtherFile(*model.escape_special([file.filename, file.text])) for file in body.input_extra]
+    sides = model.escape_special([body.input_prefix + body.prompt, body.input_suffix])
+    text = fim.repository(fim_tokens, files) + fim.gap(fim_tokens, *sides)
     fields = {
         "prompt": text,
         "seed": None if body.seed in _ANY_SEED else body.seed,
         "repetition_penalty": body.repeat_penalty or body.repetition_penalty,
         "stop": body.stop,
-        "stop_token_ids": [model.token_named(m) for m in (marks.repository, marks.file, marks.padding) if m],
+        "stop_token_ids": [
+            model.token_named(m) for m in (fim_tokens.repository, fim_tokens.file, fim_tokens.padding) if m
+        ],
         "json_schema": body.json_schema,
         "grammar": body.grammar,
         "return_token_ids": body.return_tokens or body.stream,
@@ -72,20 +74,22 @@ def order_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> Or
     completion = CompletionBody.of(body.given(SamplingBody) | fields)
     limit = body.max_tokens if body.n_predict == -1 else body.n_predict
     prompt = model.encode(text, add_special_tokens=True)
-    ask = Ask([prompt], "input_prefix", limit, None, constraint_of(completion), cuts_to_fit=True)
-    order = make_order(completion, ask, model, tenant)
+    dialect = DialectFields(
+        [prompt], "input_prefix", limit, None, constraint_of(completion), cuts_to_fit=True
+    )
+    request = parse_generation(completion, dialect, model, tenant)
     ignored = tuple(
         name for name in ("samplers", "t_max_prompt_ms", "t_max_predict_ms") if getattr(body, name)
     )
     syntax = Syntax(min_indent=body.n_indent) if body.n_indent else None
-    return replace(order, syntax=syntax).worded(ignored=ignored)
+    return replace(request, syntax=syntax).with_options(ignored=ignored)
 
 
 class InfillReply(Reply):
     id_prefix = "infill-"
 
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
-        super().__init__(order, choices, model)
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(request, choices, model)
         (self._choice,) = choices
         self._kept = Blocks()
         self._began_s = time.monotonic()
@@ -103,7 +107,7 @@ class InfillReply(Reply):
         return self._kept.extend(piece.deltas)
 
     def whole(self) -> Iterable[bytes]:
-        tokens = self._choice.output.tokens[len(self._order.resumed) :]
+        tokens = self._choice.output.tokens[len(self._request.resumed) :]
         return [encode(self._chunk(self._kept.joined("text"), tokens) | self._summary())]
 
     def _note_time(self, piece: Piece) -> None:
@@ -114,10 +118,10 @@ class InfillReply(Reply):
         return {
             "index": 0,
             "content": content,
-            "tokens": tokens if self._order.wording.return_token_ids else (),
+            "tokens": tokens if self._request.options.return_token_ids else (),
             "stop": False,
             "tokens_predicted": self._output_tokens,
-            "tokens_evaluated": self._order.prompt_tokens,
+            "tokens_evaluated": self._request.prompt_tokens,
             "seed": self._choice.seed,
         }
 
@@ -135,7 +139,9 @@ class InfillReply(Reply):
             "tokens_cached": self._cached_tokens,
             "timings": {
                 "cache_n": self._cached_tokens,
-                **_timing("prompt", self._order.prompt_tokens - self._cached_tokens, first_s - self._began_s),
+                **_timing(
+                    "prompt", self._request.prompt_tokens - self._cached_tokens, first_s - self._began_s
+                ),
                 **_timing("predicted", self._output_tokens, now_s - first_s),
             },
         }

@@ -13,8 +13,8 @@ from relay.gateway.api.bodies import (
     Body,
     Content,
     Conversation,
-    History,
     JsonObject,
+    LenientBody,
     ModelBody,
     SamplingBody,
     Stops,
@@ -25,10 +25,10 @@ from relay.gateway.api.bodies import (
 )
 from relay.gateway.api.conversation import arguments_of, render
 from relay.gateway.api.dialects.block_events import BlockReply
-from relay.gateway.api.dialects.chat import ChatBody, order_chat
-from relay.gateway.api.order import Answer, Order
+from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 # Claude Code's first system block is for Anthropic's accounts. It varies, so no prompt would stay cached.
@@ -36,19 +36,19 @@ _BILLING_NOTE = "x-anthropic-billing-header:"
 _SIGNATURE = "relay"  # Clients keep only thinking that has one. We never check it.
 
 
-class ThinkingPart(History):
+class ThinkingPart(LenientBody):
     type: Literal["thinking", "redacted_thinking"]
     thinking: str = ""
 
 
-class ToolUsePart(History):
+class ToolUsePart(LenientBody):
     type: Literal["tool_use"]
     id: str
     name: str
     input: JsonObject
 
 
-class FoundToolPart(History):
+class FoundToolPart(LenientBody):
     type: Literal["tool_reference"]
     tool_name: str
 
@@ -57,7 +57,7 @@ class FoundToolPart(History):
         return f"You can call {self.tool_name}."
 
 
-class ToolResultPart(History):
+class ToolResultPart(LenientBody):
     type: Literal["tool_result"]
     tool_use_id: str
     content: str | list[Annotated[TextPart | FoundToolPart, Field(discriminator="type")]] = ""
@@ -67,7 +67,7 @@ class ToolResultPart(History):
 Part = Annotated[TextPart | ThinkingPart | ToolUsePart | ToolResultPart, Field(discriminator="type")]
 
 
-class MessageParam(History):
+class MessageParam(LenientBody):
     role: Literal["user", "assistant", "system"]
     content: str | Annotated[list[Part], Field(fail_fast=True)]
 
@@ -128,7 +128,7 @@ class CountTokensBody(ModelBody):
     chat_template_kwargs: JsonObject = {}
 
 
-class Metadata(History):
+class Metadata(LenientBody):
     user_id: str = ""
 
 
@@ -138,12 +138,14 @@ class MessagesBody(CountTokensBody, SamplingBody):
     metadata: Metadata = Metadata()
 
 
-def count_tokens(body: CountTokensBody, model: ServedModel, _tenant: str | None) -> Answer:
+def count_tokens(body: CountTokensBody, model: ServedModel, _tenant: str | None) -> DirectReply:
     model.check_name(body.model)
-    return Answer(encode({"input_tokens": len(render(Conversation.of(_conversation(body)), model).tokens)}))
+    return DirectReply(
+        encode({"input_tokens": len(render(Conversation.of(_conversation(body)), model).tokens)})
+    )
 
 
-def order_message(body: MessagesBody, model: ServedModel, tenant: str | None) -> Order:
+def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     form, choice = body.output_config.format or body.output_format, body.tool_choice
     named = {"type": "function", "function": {"name": choice.name}}
     fields = {
@@ -154,9 +156,11 @@ def order_message(body: MessagesBody, model: ServedModel, tenant: str | None) ->
         "parallel_tool_calls": not choice.disable_parallel_tool_use,
         "response_format": form and {"type": "json_schema", "json_schema": {"schema": form.definition}},
     }
-    order = order_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
-    thinks = order.syntax and order.syntax.reasoning != "none"
-    return order.worded(ignored=("thinking.budget_tokens",) if thinks and body.thinking.budget_tokens else ())
+    request = parse_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
+    thinks = request.syntax and request.syntax.reasoning != "none"
+    return request.with_options(
+        ignored=("thinking.budget_tokens",) if thinks and body.thinking.budget_tokens else ()
+    )
 
 
 def _conversation(body: CountTokensBody) -> JsonObject:
@@ -282,7 +286,7 @@ class MessageReply(BlockReply):
 
     def _usage(self) -> Json:
         return {
-            "input_tokens": self._order.prompt_tokens - self._cached_tokens,  # Anthropic counts them apart.
+            "input_tokens": self._request.prompt_tokens - self._cached_tokens,  # Anthropic counts them apart.
             "cache_read_input_tokens": self._cached_tokens,
             "cache_creation_input_tokens": 0,
             "output_tokens": self._output_tokens,

@@ -11,9 +11,9 @@ from relay.gateway.api.choice import Choice
 from relay.gateway.api.conversation import arguments_of
 from relay.gateway.api.dialects.block_events import BlockReply
 from relay.gateway.api.dialects.responses import CUSTOM_INPUT
-from relay.gateway.api.order import Order, ToolAlias
+from relay.gateway.api.parsed_request import ParsedRequest, ToolAlias
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 _ID_PREFIXES = {"reasoning": "rs", "text": "msg", "call": "fc"}
@@ -23,9 +23,9 @@ _PART_TYPES = {"reasoning": "reasoning_text", "text": "output_text"}
 class ResponseReply(BlockReply):
     id_prefix = "resp_"
 
-    def __init__(self, order: Order, choices: Sequence[Choice], model: ServedModel) -> None:
-        super().__init__(order, choices, model)
-        self._echoed = msgspec.json.decode(order.wording.echoed_fields, type=dict[str, msgspec.Raw])
+    def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
+        super().__init__(request, choices, model)
+        self._echoed = msgspec.json.decode(request.options.echoed_fields, type=dict[str, msgspec.Raw])
         self._numbers = count()
 
     def first_events(self) -> bytes:
@@ -95,7 +95,7 @@ class ResponseReply(BlockReply):
         return f"{_ID_PREFIXES[block.kind]}_{self.id.removeprefix(self.id_prefix)}{block.index:04x}"
 
     def _alias(self, block: Block) -> ToolAlias:
-        return self._order.wording.tool_aliases.get(block.name) or ToolAlias(
+        return self._request.options.tool_aliases.get(block.name) or ToolAlias(
             block.name, None, is_custom=False
         )
 
@@ -136,11 +136,11 @@ class ResponseReply(BlockReply):
 
     def _usage(self) -> Json:
         return {
-            "input_tokens": self._order.prompt_tokens,
+            "input_tokens": self._request.prompt_tokens,
             "input_tokens_details": {"cached_tokens": self._cached_tokens, "cache_write_tokens": 0},
             "output_tokens": self._output_tokens,
             "output_tokens_details": {"reasoning_tokens": self._reasoning_tokens},
-            "total_tokens": self._order.prompt_tokens + self._output_tokens,
+            "total_tokens": self._request.prompt_tokens + self._output_tokens,
         }
 
 

@@ -10,8 +10,8 @@ from relay.gateway.api.bodies import (
     Body,
     Conversation,
     Function,
-    History,
     JsonObject,
+    LenientBody,
     ModelBody,
     Name,
     NamedSchema,
@@ -21,10 +21,10 @@ from relay.gateway.api.bodies import (
     ToolName,
 )
 from relay.gateway.api.conversation import render
-from relay.gateway.api.dialects.chat import ChatBody, order_chat
-from relay.gateway.api.order import Answer, Order, ToolAlias
+from relay.gateway.api.dialects.chat import ChatBody, parse_chat
+from relay.gateway.api.parsed_request import DirectReply, ParsedRequest, ToolAlias
 from relay.gateway.api.replies import encode
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import bad_field
 
 CUSTOM_INPUT = "input"  # A custom tool is shown to the model as a function with this one parameter.
@@ -35,7 +35,7 @@ _CUSTOM_PARAMETERS = {
 }
 
 
-class ItemText(History):
+class ItemText(LenientBody):
     type: Literal["input_text", "output_text", "reasoning_text", "summary_text", "text"]
     text: str
 
@@ -43,19 +43,19 @@ class ItemText(History):
 Texts = str | Annotated[list[Annotated[ItemText, Field(discriminator="type")]], Field(fail_fast=True)]
 
 
-class MessageItem(History):
+class MessageItem(LenientBody):
     type: Literal["message"]
     role: Literal["system", "developer", "user", "assistant"]
     content: Texts
 
 
-class ReasoningItem(History):
+class ReasoningItem(LenientBody):
     type: Literal["reasoning"]
     content: Texts = ""
     summary: Texts = ""
 
 
-class CallItem(History):
+class CallItem(LenientBody):
     type: Literal["function_call", "custom_tool_call"]
     call_id: str
     name: str
@@ -64,7 +64,7 @@ class CallItem(History):
     input: str | None = None  # Of a custom tool.
 
 
-class CallOutputItem(History):
+class CallOutputItem(LenientBody):
     type: Literal["function_call_output", "custom_tool_call_output"]
     call_id: str
     output: Texts
@@ -100,7 +100,7 @@ class ToolNamespace(Body):
     tools: list[Annotated[FunctionTool | CustomTool, Field(discriminator="type")]]
 
 
-class WebSearch(History):
+class WebSearch(LenientBody):
     """Codex offers this beside its own tools, unasked. Any other that OpenAI would run is refused."""
 
     type: Literal["web_search"]
@@ -155,13 +155,13 @@ class ResponsesBody(InputTokensBody, SamplingBody):
     stream_options: StreamOptions = StreamOptions()
 
 
-def count_input_tokens(body: InputTokensBody, model: ServedModel, _tenant: str | None) -> Answer:
+def count_input_tokens(body: InputTokensBody, model: ServedModel, _tenant: str | None) -> DirectReply:
     model.check_name(body.model)
     count = len(render(Conversation.of(_conversation(body)), model).tokens)
-    return Answer(encode({"object": "response.input_tokens", "input_tokens": count}))
+    return DirectReply(encode({"object": "response.input_tokens", "input_tokens": count}))
 
 
-def order_response(body: ResponsesBody, model: ServedModel, tenant: str | None) -> Order:
+def parse_response(body: ResponsesBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     if "message.output_text.logprobs" in body.include:
         raise bad_field(
             "include", "only completions and chat have log-probabilities", "unsupported_parameter"
@@ -174,14 +174,16 @@ def order_response(body: ResponsesBody, model: ServedModel, tenant: str | None) 
         "parallel_tool_calls": body.parallel_tool_calls,
         "response_format": {"type": form.type, "json_schema": schema},
     }
-    order = order_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
+    request = parse_chat(ChatBody.of(body.given(SamplingBody) | _conversation(body) | fields), model, tenant)
     tools = list(_client_tools(body.tools))
     aliases = {_flat(t.name, space): ToolAlias(t.name, space, t.type == "custom") for space, t in tools}
     ignored = {"tools.web_search" for tool in body.tools if isinstance(tool, WebSearch)}
     ignored |= {
         "tools.format" for _, t in tools if isinstance(t, CustomTool) and t.format.get("type") != "text"
     }
-    return order.worded(echoed_fields=_echoed(body), tool_aliases=aliases, ignored=tuple(sorted(ignored)))
+    return request.with_options(
+        echoed_fields=_echoed(body), tool_aliases=aliases, ignored=tuple(sorted(ignored))
+    )
 
 
 def _conversation(body: InputTokensBody) -> JsonObject:

@@ -6,9 +6,9 @@ from pydantic import Field
 
 from relay.gateway.api.bodies import Conversation, Message, ModelBody, TokenIds
 from relay.gateway.api.conversation import render
-from relay.gateway.api.order import Answer
+from relay.gateway.api.parsed_request import DirectReply
 from relay.gateway.api.replies import Json, encode
-from relay.gateway.api.served import ServedModel
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import bad_field
 
 
@@ -22,7 +22,7 @@ class DetokenizeBody(ModelBody):
     tokens: TokenIds
 
 
-def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Answer:
+def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> DirectReply:
     model.check_name(body.model)
     if (body.prompt is None) != bool(body.messages):
         raise bad_field("prompt", "send either this or messages")
@@ -36,10 +36,10 @@ def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Ans
         answer["token_strs"] = [
             model.token_bytes[token].decode(errors="backslashreplace") for token in tokens
         ]
-    return Answer(encode(answer))
+    return DirectReply(encode(answer))
 
 
-def detokenize(body: DetokenizeBody, model: ServedModel, _tenant: str | None) -> Answer:
+def detokenize(body: DetokenizeBody, model: ServedModel, _tenant: str | None) -> DirectReply:
     model.check_name(body.model)
     model.check_tokens("tokens", body.tokens)
-    return Answer(encode({"prompt": model.decode(body.tokens)}))
+    return DirectReply(encode({"prompt": model.decode(body.tokens)}))

@@ -1,2 +1,4 @@
-"""Tool calls and reasoning: how a model writes them (`syntax`), reading them back as they stream (`parser`),
-and making a model write them (`grammars`)."""
+"""Tool calls and reasoning.
+
+`syntax` says how each model writes them, `parser` reads them as they stream, and `grammars` forces them.
+"""

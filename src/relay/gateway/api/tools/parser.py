@@ -1,4 +1,4 @@
-"""Parts a model's output into reasoning, text and tool calls, as it streams.
+"""Splits a model's output into reasoning, text and tool calls, as it streams.
 
 What must always hold: the parts are a function of the text, however it is cut. What looks like the start of
 a call but never names a tool is passed on as text, so that nothing is lost.

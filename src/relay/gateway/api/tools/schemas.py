@@ -10,7 +10,7 @@ _TYPE_OF = {str: "string", bool: "boolean", int: "integer", float: "number", typ
 
 
 def properties(schema: Schema) -> dict[str, Schema]:
-    """Each with its reference followed."""
+    """The schema's properties, with their `$ref`s resolved."""
     declared = schema.get("properties")
     return (
         {name: _resolved(each, schema) for name, each in declared.items()}
@@ -24,7 +24,7 @@ def parameter_types(schema: Schema) -> dict[str, frozenset[str]]:
 
 
 def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
-    """The JSON types that it allows. None at all means that it does not say."""
+    """The JSON types that the schema allows. An empty set means that it does not say."""
     if declared := schema.get("type"):
         return frozenset(map(str, declared if isinstance(declared, list) else [declared]))
     if values := constants(schema):

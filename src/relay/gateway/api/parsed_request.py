@@ -1,13 +1,13 @@
-"""A request once it has been understood: plain data, the same whichever dialect it came in.
+"""A parsed request: plain data, the same whichever dialect it came in.
 
-A helper process makes it, and the event loop serves it.
+It is made in the process pool, and served on the event loop.
 """
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.fields import Tokens
-from relay.gateway.api.detokenizer import Ending
+from relay.gateway.api.detokenizer import StopCriteria
 from relay.gateway.api.tools.syntax import Syntax
 from relay.ring.messages import Job
 
@@ -20,7 +20,7 @@ class ToolAlias(Struct, frozen=True):
     is_custom: bool  # It takes free text, not JSON.
 
 
-class Wording(Struct, frozen=True):
+class ReplyOptions(Struct, frozen=True):
     """What the client asked of the reply's form. None of it changes a token."""
 
     stream: bool = False
@@ -28,34 +28,36 @@ class Wording(Struct, frozen=True):
     continuous_usage: bool = False
     return_token_ids: bool = False
     tokens_as_ids: bool = False
-    prompt_logprobs: int | None = None  # As vLLM's field. With `echo`, a job scores its prompt without it.
+    # vLLM's field. `echo` with `logprobs` scores the prompt too, but leaves this None.
+    prompt_logprobs: int | None = None
     echoes_logprobs: bool = False
     skip_special_tokens: bool = True
     include_reasoning: bool = True
     echoed_fields: bytes = b"{}"  # A JSON object of what the reply repeats from the request.
     tool_aliases: dict[str, ToolAlias] = {}
-    ignored: tuple[str, ...] = ()  # What was asked for and is not done. A header names it.
+    ignored: tuple[str, ...] = ()  # Requested features that Relay ignores. A response header names them.
 
 
 class Prompt(Struct, frozen=True):
-    """One of a request's prompts, as the job of its first choice."""
+    """One of a request's prompts. Its other choices copy `job` with their own seeds."""
 
     job: Job
-    ending: Ending
+    stop_criteria: StopCriteria
     echo: str = ""  # It goes before each choice's text.
 
 
-class Order(Struct, frozen=True, tag=True):
+class ParsedRequest(Struct, frozen=True, tag=True):
     prompts: tuple[Prompt, ...]
-    seeds: tuple[int, ...]  # Of each prompt's choices. The first is the request's, as the client wrote it.
-    wording: Wording
+    seeds: tuple[int, ...]  # One for each of the `n` choices. The first is the request's own seed.
+    options: ReplyOptions
     resumed: Tokens = ()
-    cuts_to_fit: bool = False  # Its one prompt's limit on output may be lowered to what a ring can hold.
+    cuts_to_fit: bool = False  # `max_tokens` may be lowered to what a ring's KV cache can hold.
     syntax: Syntax | None = None  # None if the output is only text.
-    call_salt: bytes = b""  # Of the prompt, so that tool calls' ids differ between turns with one seed.
+    # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
+    call_salt: bytes = b""
 
-    def worded(self, **changes: object) -> "Order":
-        return replace(self, wording=replace(self.wording, **changes))
+    def with_options(self, **changes: object) -> "ParsedRequest":
+        return replace(self, options=replace(self.options, **changes))
 
     @property
     def tenant(self) -> str:
@@ -67,7 +69,7 @@ class Order(Struct, frozen=True, tag=True):
         return sum(len(prompt.job.prompt) for prompt in self.prompts)
 
 
-class Answer(Struct, frozen=True, tag=True):
-    """The whole reply to a request that needs no ring."""
+class DirectReply(Struct, frozen=True, tag=True):
+    """The whole reply to a request that needs no ring, such as `/tokenize`."""
 
     json: bytes

@@ -1,18 +1,18 @@
-"""Asks a gateway for the news, and writes what this machine's nodes must know into files that they watch.
+"""Polls a gateway for news of the cluster, and writes it into files that this machine's nodes watch.
 
-That is where the gateways are, who has been removed, and each new certificate, charter and drafter. While
-no gateway answers nothing changes, and the nodes go on as they were.
+The news is where the gateways are, who has been removed, and whether there is a new cluster spec or drafter.
+Certificates are renewed here too. While no gateway answers, the nodes go on as they were.
 """
 
 import asyncio
 from contextlib import closing, suppress
 
 from relay.agent import enrolment
-from relay.agent.holdings import Holdings
 from relay.agent.machine import Machine
-from relay.agent.narration import Narrator
+from relay.agent.model_files import ModelFiles
+from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.control.joining.messages import Charter, News
+from relay.control.joining.messages import ClusterSpec, News
 from relay.disk import write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
@@ -23,10 +23,17 @@ TIMEOUT_S = 3.0
 RETRY_S = 5.0  # After the news has come, but could not be acted on.
 
 
-class Follower:
-    def __init__(self, machine: Machine, holdings: Holdings, narrator: Narrator, terminal: Terminal) -> None:
+class NewsPoller:
+    def __init__(
+        self, machine: Machine, model_files: ModelFiles, printer: StatusPrinter, terminal: Terminal
+    ) -> None:
         self.is_cut_off = False
-        self._machine, self._holdings, self._narrator, self._terminal = machine, holdings, narrator, terminal
+        self._machine, self._model_files, self._printer, self._terminal = (
+            machine,
+            model_files,
+            printer,
+            terminal,
+        )
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
         self._registrars = Registrars(self._credentials.registrar_context(), TIMEOUT_S)
 
@@ -38,7 +45,7 @@ class Follower:
                     await self._take(await asyncio.to_thread(self._ask))
                 except NoAnswerError as error:
                     self.is_cut_off = True
-                    self._narrator.on_news(f"no gateway answers this machine ({error})")
+                    self._printer.on_news(f"no gateway answers this machine ({error})")
                 except RefusedError:
                     raise
                 except (UserError, OSError) as error:
@@ -59,15 +66,15 @@ class Follower:
 
     async def _take(self, news: News) -> None:
         self.is_cut_off = False
-        self._narrator.on_news(news.problem)
+        self._printer.on_news(news.problem)
         self._note_removed(news.removed)
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, news.gateways)
-        if news.charter_stamp > self._holdings.replica.charter.stamp:
-            charter = await asyncio.to_thread(self._registrars.ask, news.charter_at, "charter", Charter)
-            await self._holdings.adopt(charter, self._terminal)
+        if news.spec_stamp > self._model_files.replica.spec.stamp:
+            spec = await asyncio.to_thread(self._registrars.ask, news.spec_at, "spec", ClusterSpec)
+            await self._model_files.adopt(spec, self._terminal)
         else:
-            await self._holdings.look_for_new_drafter()
+            await self._model_files.look_for_new_drafter()
 
     def _note_removed(self, nodes: list[str]) -> None:
         """The list only grows, so a gateway that is behind cannot let a node back in."""

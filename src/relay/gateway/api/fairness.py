@@ -1,11 +1,18 @@
-"""Each tenant's share of what a gateway holds. A tenant that uses up its own is the only one to notice."""
+"""Shares a gateway's memory and event loop between tenants, so that a greedy tenant slows only itself."""
 
 import asyncio
-from collections.abc import AsyncIterator, Hashable, Iterator
+import time
+from collections.abc import AsyncIterator, Hashable, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from starlette.types import ASGIApp, Receive, Scope, Send
+
+TURN_S = 0.001
+
+
+_Item = TypeVar("_Item")
 
 
 class Ledger:
@@ -18,7 +25,7 @@ class Ledger:
         return self._held.get(owner, 0)
 
     def is_over_share(self, owner: Hashable, total: int) -> bool:
-        """`total` is divided among those who hold any, and one more who may come."""
+        """A fair share is `total` divided among the present holders and one newcomer."""
         return self.held(owner) > total // (len(self._held) + 1)
 
     def add(self, owner: Hashable, amount: int) -> None:
@@ -38,12 +45,12 @@ class Ledger:
 
 class _Queue:
     def __init__(self, slots: int) -> None:
-        self.front = asyncio.Lock()  # Or two that each need several slots could hold half, for ever.
+        self.front = asyncio.Lock()  # Without it, two takers could each hold half of the slots for ever.
         self.slots = asyncio.Semaphore(slots)
 
 
 class Turns:
-    """A queue for each owner, in front of slots of its own."""
+    """A fair semaphore for each owner, with `slots` slots each."""
 
     def __init__(self, slots: int) -> None:
         self._slots = slots
@@ -80,3 +87,17 @@ class TurnGate:
             async with self._turns.take(scope.get("tenant")):
                 await asyncio.sleep(0)
         await self._app(scope, receive, send)
+
+
+_pauses = Turns(1)
+
+
+async def time_sliced(items: Iterable[_Item], tenant: str) -> AsyncIterator[_Item]:
+    """Iterate, yielding to the event loop whenever the caller has held it for `TURN_S`."""
+    began_s = time.perf_counter()
+    for item in items:
+        yield item
+        if time.perf_counter() - began_s > TURN_S:
+            async with _pauses.take(tenant):  # Each tenant gets one slice in each pass of the loop.
+                await asyncio.sleep(0)
+            began_s = time.perf_counter()

@@ -1,7 +1,7 @@
-"""Helper processes, for work whose cost a stranger chooses: parsing, templates, tokenizing and schemas.
+"""A pool of *helper* processes, for work whose cost a client chooses, such as templates and tokenizing.
 
-A thread would share the interpreter's lock with every stream, and could not be stopped. A helper has limits
-of processor time and memory, and the kernel ends it if it passes one.
+A thread would share the GIL with every stream, and could not be stopped. A helper has limits of processor
+time and memory, and the kernel ends it if it passes one.
 
 Helpers are forked from one idle parent, itself forked as the gateway starts. So a new one takes milliseconds,
 and shares the tokenizer's memory. Each of these processes exits when its socket to the gateway closes.
@@ -42,7 +42,7 @@ class _Helper(NamedTuple):
     writer: asyncio.StreamWriter
 
 
-class Helpers:
+class ProcessPool:
     def __init__(self, work: Work) -> None:
         self._work = work
         self._parent = _fork_parent(work)

@@ -1,7 +1,7 @@
-"""One request's life, in any dialect: admission, its tokens on their way out, and its end.
+"""Serves one parsed request, in any dialect: admits its choices, streams their tokens, and ends the reply.
 
-What must always hold: a refusal comes before the 200; after it, the client gets a complete reply or
-an error with the committed prefix; and however the exchange ends, every stream is closed.
+What must always hold: a refusal comes before the 200. After the 200, the client gets either a complete reply
+or an error with the committed prefix. However the request ends, every stream is closed.
 """
 
 import asyncio
@@ -13,12 +13,12 @@ import structlog
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from relay.gateway.api.admission import Admissions
+from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.choice import PIECE_TOKENS, Choice, Piece
-from relay.gateway.api.order import Order
-from relay.gateway.api.outbox import Outbox
-from relay.gateway.api.pacing import paced
+from relay.gateway.api.fairness import time_sliced
+from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
+from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, Reason, Stream, StreamError
@@ -29,27 +29,27 @@ KEEP_ALIVE_S = 5.0
 log = structlog.get_logger()
 
 
-class Exchange(Response):
-    """A response only in that FastAPI hands it the connection."""
+class RequestHandler(Response):
+    """It is a `Response` only so that FastAPI hands it the connection."""
 
     def __init__(
         self,
-        order: Order,
+        request: ParsedRequest,
         choices: Sequence[Choice],
         reply: Reply,
-        admissions: Admissions,
+        admissions: AdmissionControl,
         metrics: RequestMetrics,
         arrived_s: float,
     ) -> None:
         super().__init__()
-        self._order, self._choices, self._reply = order, choices, reply
+        self._request, self._choices, self._reply = request, choices, reply
         self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
         self._outcome = "disconnected"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         try:
-            with self._admissions.counting(self._order):
+            with self._admissions.counting(self._request):
                 async with asyncio.TaskGroup() as tasks:
                     serving = tasks.create_task(_until_cancelled(self._serve(scope, receive, send)))
                     # The body has been read, so the next message says that the reply or the client has gone.
@@ -64,26 +64,26 @@ class Exchange(Response):
         if refusal := await self._for_each_choice(self._admit(choice) for choice in self._choices):
             await refusal.response()(scope, receive, send)
             return
-        outbox = Outbox(send, self._admissions.unsent_bytes, self._order.tenant)
+        buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(outbox.deliver())
-                await self._write(outbox)
+                tasks.create_task(buffer.deliver())
+                await self._write(buffer)
         finally:
-            outbox.release()
+            buffer.release()
 
-    async def _write(self, outbox: Outbox) -> None:
-        writer = (EventWriter if self._order.wording.stream else WholeWriter)(self._reply, outbox)
-        if error := await self._for_each_choice(self._relay(each, writer, outbox) for each in self._choices):
+    async def _write(self, buffer: SendBuffer) -> None:
+        writer = (EventWriter if self._request.options.stream else WholeWriter)(self._reply, buffer)
+        if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
             await writer.fail(error)
         else:
             await self._reply.settle()
             await writer.finish()
             self._outcome = "complete"
-        outbox.close()
+        buffer.close()
 
     async def _for_each_choice(self, steps: Iterable[Coroutine[None, None, None]]) -> ApiError | None:
-        """Run their steps side by side. If one fails they all do."""
+        """Run one coroutine for each choice. The first failure cancels the rest, and is returned."""
         try:
             async with asyncio.TaskGroup() as tasks:
                 for step in steps:
@@ -111,8 +111,8 @@ class Exchange(Response):
         )
 
     async def _admit(self, choice: Choice) -> None:
-        resumed = self._order.resumed
-        async for part in paced(_in_parts(Progress(resumed, (), ())), self._order.tenant):
+        resumed = self._request.resumed
+        async for part in time_sliced(_in_parts(Progress(resumed, (), ())), self._request.tenant):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
@@ -120,18 +120,18 @@ class Exchange(Response):
             stream = self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
-    async def _relay(self, choice: Choice, writer: Writer, outbox: Outbox) -> None:
+    async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
         if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
             writer.put(choice, choice.take(Progress((), (), ())))
             return
         stream = self._streams[choice.index]
         stopwatch = Stopwatch(self._metrics, len(choice.job.prompt), self._arrived_s)
-        progress = await self._first_progress(choice, stream, writer, outbox)
+        progress = await self._first_progress(choice, stream, writer, buffer)
         while True:
             for number, part in enumerate(_in_parts(progress)):
                 if number:
                     await asyncio.sleep(0)
-                outbox.check_share()
+                buffer.check_share()
                 piece = choice.take(part)
                 writer.put(choice, piece)
                 stopwatch.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
@@ -141,7 +141,7 @@ class Exchange(Response):
             progress = await stream.read(KEEP_ALIVE_S)
 
     async def _first_progress(
-        self, choice: Choice, stream: Stream, writer: Writer, outbox: Outbox
+        self, choice: Choice, stream: Stream, writer: Writer, buffer: SendBuffer
     ) -> Progress:
         """If the prompt is to be scored, that comes with the first token, and is written before it."""
         progress = await stream.read(KEEP_ALIVE_S)
@@ -150,8 +150,8 @@ class Exchange(Response):
         while not progress.tokens:
             writer.put(choice, Piece((), (), (), (), (), is_prompt=True))
             progress = await stream.read(KEEP_ALIVE_S)
-        async for piece in paced(choice.scored_prompt(progress.prompt_logprobs), self._order.tenant):
-            outbox.check_share()
+        async for piece in time_sliced(choice.scored_prompt(progress.prompt_logprobs), self._request.tenant):
+            buffer.check_share()
             writer.put(choice, piece)
         return progress
 
@@ -165,8 +165,8 @@ class Exchange(Response):
             "request ended",
             request_id=self._reply.id,
             outcome=self._outcome,
-            tenant=self._order.tenant,
-            prompt_tokens=self._order.prompt_tokens,
+            tenant=self._request.tenant,
+            prompt_tokens=self._request.prompt_tokens,
             completion_tokens=sum(len(choice.output.tokens) for choice in self._choices),
             duration_s=round(time.monotonic() - self._arrived_s, 3),
         )
@@ -180,14 +180,14 @@ async def _until_cancelled(work: Coroutine[None, None, None]) -> None:
 
 
 def _break_cycles(error: BaseException | None) -> None:
-    """What a `TaskGroup` raises refers to itself, and would keep a whole reply until a full collection."""
+    """A `TaskGroup`'s errors form reference cycles, which would keep a whole reply in memory."""
     while error:
         traceback.clear_frames(error.__traceback__)
         error = error.__context__
 
 
 def _in_parts(progress: Progress) -> Iterator[Progress]:
-    """At least one part, even of nothing."""
+    """Cut progress into parts of `PIECE_TOKENS`. Empty progress gives one empty part."""
     for start in range(0, max(len(progress.tokens), 1), PIECE_TOKENS):
         part = slice(start, start + PIECE_TOKENS)
         yield Progress(progress.tokens[part], progress.logprobs[part], () if start else progress.trace)

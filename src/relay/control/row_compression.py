@@ -26,5 +26,5 @@ def unpack(packed: bytes, number_bytes: int) -> bytes:
         raise ProtocolError(f"rows do not unpack: {error}") from None
     if not decoder.eof or len(decoder.unused_data) != len(last) * (number_bytes - 1):
         raise ProtocolError("packed rows are of the wrong size")
-    planes = np.frombuffer(decoder.unused_data + last, np.uint8).reshape(number_bytes, len(last))
-    return np.stack(list(planes), axis=1).tobytes()
+    columns = np.frombuffer(decoder.unused_data + last, np.uint8).reshape(number_bytes, len(last))
+    return np.stack(list(columns), axis=1).tobytes()

@@ -1,4 +1,4 @@
-"""The model as a gateway knows it: a name, limits, and the way between text and tokens. No weights."""
+"""The model as a gateway knows it: its names, limits, tokenizer and chat template, but no weights."""
 
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -27,7 +27,7 @@ class ServedModel:
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
         specials = SpecialTokens(self._tokenizer)
-        self.disarm = specials.disarm
+        self.escape_special = specials.escape_special
         # The parser needs its tags, even where a tokenizer counts them special.
         hidden = specials.ids - set(map(self.token_named, (THINK, END_THINK, CALL, END_CALL)))
         self.plain_token_bytes = [

@@ -28,7 +28,7 @@ def site_of(name: str) -> str:
     return name.rpartition("-")[0]
 
 
-class Folder:
+class StateFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own.
@@ -37,7 +37,7 @@ class Folder:
         self.logs = path / "logs"
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
-        self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd shows this too.
+        self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
         self.secrets = path / "secrets"  # Every gateway has the same.
         self.node_authority = self.secrets / "nodes"
         self.registrar_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
@@ -55,7 +55,7 @@ class Folder:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
 
     def last_port(self, node_port: int) -> int | None:
-        """The worker's last port. The first that is free may be a gateway's on this host, also restarting."""
+        """The port that the worker had last time. Reusing it avoids taking that of a restarting neighbour."""
         file = self.path / f"port-from-{node_port}"
         return int(file.read_text()) if file.exists() else None
 
@@ -74,10 +74,10 @@ class Folder:
 
 
 @contextmanager
-def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[Folder]:
-    """By default the first of this kind that is free, so that several agents can share a host.
+def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
+    """Lock a state folder: by default the first free one of this kind, so that agents can share a host.
 
-    One in which no machine was ever admitted is not left behind.
+    The folder is removed afterwards if no machine was ever admitted in it.
     """
     with ExitStack() as stack:
         candidates = (state_home() / f"{kind}-{number}" for number in itertools.count(1))
@@ -88,7 +88,7 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[Folder]:
         else:
             path = stack.enter_context(claimed(state_dir))
         try:
-            yield Folder(path)
+            yield StateFolder(path)
         finally:
             if [entry.name for entry in path.iterdir()] == ["lock"]:
                 (path / "lock").unlink()
@@ -96,10 +96,10 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[Folder]:
                     path.rmdir()
 
 
-def gateways_folder(state_dir: Path | None) -> Folder:
+def gateways_folder(state_dir: Path | None) -> StateFolder:
     """For an operator's commands. By default, that of the gateway that last started on this machine."""
     paths = [state_dir] if state_dir else state_home().glob("*/")
-    found = [folder for folder in map(Folder, paths) if folder.roster.current_gateways]
+    found = [folder for folder in map(StateFolder, paths) if folder.roster.current_gateways]
     if not found:
         raise UserError(
             f"no gateway has started in {state_dir or state_home()}; run this on the machine of "

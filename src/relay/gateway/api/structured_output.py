@@ -11,7 +11,7 @@ from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutpu
 from relay.gateway.errors import bad_field
 
 
-class Constraint(NamedTuple):
+class OutputConstraint(NamedTuple):
     field: str  # To blame if the grammar is bad.
     grammar: str
 
@@ -27,7 +27,7 @@ _SYNONYMS = {
 }
 
 
-def constraint_of(body: GenerationBody) -> Constraint | None:
+def constraint_of(body: GenerationBody) -> OutputConstraint | None:
     asked = [*_in_response_format(body)]
     if body.structured_outputs:
         asked += _in_structured_outputs(body.structured_outputs, "structured_outputs")
@@ -39,26 +39,26 @@ def constraint_of(body: GenerationBody) -> Constraint | None:
     return asked[0] if asked else None
 
 
-def _in_response_format(body: GenerationBody) -> Iterator[Constraint]:
+def _in_response_format(body: GenerationBody) -> Iterator[OutputConstraint]:
     if (form := body.response_format) is None or form.type == "text":
         return
     if form.type == "json_schema" and form.json_schema is None:
         raise bad_field("response_format", "its field 'json_schema' is required")
     schema = form.json_schema.definition if form.json_schema else form.definition
-    yield Constraint("response_format", json_grammar({"type": "object"} if schema is None else schema))
+    yield OutputConstraint("response_format", json_grammar({"type": "object"} if schema is None else schema))
 
 
-def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[Constraint]:
+def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[OutputConstraint]:
     if asked.json_schema is not None:
-        yield Constraint(field, json_grammar(_schema(asked.json_schema, field)))
+        yield OutputConstraint(field, json_grammar(_schema(asked.json_schema, field)))
     if asked.json_object:
-        yield Constraint(field, json_grammar({"type": "object"}))
+        yield OutputConstraint(field, json_grammar({"type": "object"}))
     if asked.regex is not None:
-        yield Constraint(field, regex_grammar(asked.regex))
+        yield OutputConstraint(field, regex_grammar(asked.regex))
     if asked.choice is not None:
-        yield Constraint(field, choice_grammar(asked.choice))
+        yield OutputConstraint(field, choice_grammar(asked.choice))
     if asked.grammar is not None:
-        yield Constraint(field, _lark(asked.grammar, field))
+        yield OutputConstraint(field, _lark(asked.grammar, field))
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

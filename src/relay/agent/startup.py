@@ -10,17 +10,16 @@ from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
-from relay.agent import enrolment, following
+from relay.agent import enrolment, polling
+from relay.agent.admin import new_token
 from relay.agent.agent import run_agent
-from relay.agent.chartering import write_charter
-from relay.agent.copying import copy_files
-from relay.agent.folder import Folder, Identity, claimed_folder
-from relay.agent.holdings import Holdings
+from relay.agent.cluster_spec import write_spec
 from relay.agent.machine import Api, Machine
+from relay.agent.model_files import ModelFiles, copy_files
 from relay.agent.network import Listeners, listen_on, own_host, own_site
-from relay.agent.operating import new_token
+from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import Charter, Layout
+from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
@@ -52,9 +51,9 @@ def serve(
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
-        last = Replica.load(folder.replica).charter if folder.replica.exists() else None
-        replica = write_charter(checkpoint, serving, layout, last.stamp if last else 0, terminal)
-        if last and last.takes_new_processes(replica.charter):  # What etcd holds could only mislead them.
+        last = Replica.load(folder.replica).spec if folder.replica.exists() else None
+        replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
+        if last and last.needs_restart_for(replica.spec):  # What etcd holds could only mislead them.
             roster = folder.roster
             folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
@@ -68,7 +67,7 @@ def serve(
         folder.save_port(node.node_port, worker_port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
         invite = partial(_invite, folder, layout.stages * (2 if serving.standby else 1) - 1, terminal)
-        run_agent(machine, Holdings(folder, replica, is_origin=True), terminal, invite)
+        run_agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, invite)
 
 
 def join(
@@ -90,19 +89,19 @@ def join(
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
         folder.save_port(node.node_port, worker_port)
-        charter = _latest_charter(folder, identity, terminal)
+        spec = _latest_spec(folder, identity, terminal)
         _introduce(identity, listeners, folder, terminal)
-        replica = asyncio.run(copy_files(folder, charter, own_copy, terminal))
+        replica = asyncio.run(copy_files(folder, spec, own_copy, terminal))
         own_api = None
         if identity.is_gateway:
-            port = port or listeners.claim(charter.layout.port, api.host)
+            port = port or listeners.claim(spec.layout.port, api.host)
             own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
-        run_agent(machine, Holdings(folder, replica, is_origin=False, own_copy=own_copy), terminal)
+        run_agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal)
 
 
 def _get_admitted(
-    folder: Folder,
+    folder: StateFolder,
     token: Token,
     site: str | None,
     listeners: Listeners,
@@ -138,18 +137,18 @@ def _hold_api_port(listeners: Listeners, host: str, port: int) -> None:
         ) from None
 
 
-def _check_site(identity: Identity | None, site: str | None, folder: Folder) -> None:
+def _check_site(identity: Identity | None, site: str | None, folder: StateFolder) -> None:
     if identity and site not in (None, identity.site):
         raise UserError(
             f"{folder.path} is {identity.name}'s, in {identity.site}; for {site} choose another --state-dir"
         )
 
 
-def _introduce(identity: Identity, listeners: Listeners, folder: Folder, terminal: Terminal) -> None:
+def _introduce(identity: Identity, listeners: Listeners, folder: StateFolder, terminal: Terminal) -> None:
     terminal.say(f"This machine is {identity.name}, at {listeners.advertise}. Its state is in {folder.path}")
 
 
-def _invite(folder: Folder, wanted: int, terminal: Terminal) -> None:
+def _invite(folder: StateFolder, wanted: int, terminal: Terminal) -> None:
     if wanted:
         others = "the other machine" if wanted == 1 else f"each of the {wanted} other machines"
         terminal.say(
@@ -157,7 +156,7 @@ def _invite(folder: Folder, wanted: int, terminal: Terminal) -> None:
         )
 
 
-def _latest_charter(folder: Folder, identity: Identity, terminal: Terminal) -> Charter:
+def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) -> ClusterSpec:
     """A worker waits for a gateway. A gateway that has run before does not: it may be the first one back."""
     while True:
         terminal.wait("Asking the cluster what it serves")
@@ -165,10 +164,10 @@ def _latest_charter(folder: Folder, identity: Identity, terminal: Terminal) -> C
             if not identity.is_gateway:
                 with suppress(NoAnswerError):  # Unless it has expired, the last certificate will do.
                     enrolment.renew(folder.worker)
-            with closing(Registrars(folder.worker.registrar_context(), following.TIMEOUT_S)) as registrars:
-                return registrars.ask_any(folder.worker.gateways(), "charter", Charter)
+            with closing(Registrars(folder.worker.registrar_context(), polling.TIMEOUT_S)) as registrars:
+                return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:
             if identity.is_gateway and folder.replica.exists():
-                return Replica.load(folder.replica).charter
+                return Replica.load(folder.replica).spec
             terminal.wait(f"Waiting for a gateway to answer ({error})")
-            time.sleep(following.EVERY_S)
+            time.sleep(polling.EVERY_S)

@@ -1,4 +1,4 @@
-"""A registrar's answer to a machine that asks for a certificate."""
+"""The registrar's side of joining: checks a machine's token, names it, and signs its certificate."""
 
 import asyncio
 import hmac
@@ -9,9 +9,9 @@ from datetime import timedelta
 
 from msgspec.structs import replace
 
-from relay.agent.folder import Folder, site_of
 from relay.agent.gossip import Gossiper
-from relay.control.joining.messages import Admission, Application
+from relay.agent.state_folder import StateFolder, site_of
+from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import Roster
 from relay.control.joining.token import parse_token
 from relay.errors import UserError
@@ -28,7 +28,10 @@ def certificate_life() -> timedelta:
 
 
 def name_for(site: str, key_digest: str, secret: bytes) -> str:
-    """Gateways name machines without conferring. The secret stops a joiner from choosing another's name."""
+    """A name derived from the machine's key, so that gateways agree on it without conferring.
+
+    The secret stops a joiner from finding a key that gives another machine's name.
+    """
     return f"{site}-{hmac.new(secret, key_digest.encode(), 'sha256').hexdigest()[:NAME_DIGITS]}"
 
 
@@ -40,37 +43,37 @@ class NotYetError(Exception):
     """This gateway cannot tell whether to admit a machine. Another may, or it may later."""
 
 
-class Admissions:
-    def __init__(self, folder: Folder, gossiper: Gossiper) -> None:
+class JoinHandler:
+    def __init__(self, folder: StateFolder, gossiper: Gossiper) -> None:
         self._folder, self._gossiper = folder, gossiper
         self._authority = Authority.at(folder.node_authority)
 
-    async def admit(self, application: Application, sites: Sequence[str]) -> Admission:
+    async def admit(self, join_request: JoinRequest, sites: Sequence[str]) -> JoinResponse:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""
-        key = certificates.key_in_request(application.request)
+        key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
         if not await self._gossiper.catch_up():
             raise NotYetError(
                 "too few gateways are up to know who has been shut out; "
                 "start the others, or `relay remove` those that are gone for good"
             )
-        if application.token is not None:
-            self._check_token(application.token, gateway=application.gateway)
-            await _call_back(application.address)
+        if join_request.token is not None:
+            self._check_token(join_request.token, gateway=join_request.gateway)
+            await _call_back(join_request.address)
         roster = self._gossiper.roster
         name = next((name for name, known in roster.machines.items() if known == digest), None)
         if name is None:
-            if application.token is None:
+            if join_request.token is None:
                 raise NotYetError("this machine is not on the roster here")
             name = self._enter(
-                digest, application.site or _vacant_site(sites, roster) or application.hostname
+                digest, join_request.site or _vacant_site(sites, roster) or join_request.hostname
             )
             await self._gossiper.spread()
         if name in roster.removed:
             raise UserError(removal_notice(name))
         certificate = self._authority.sign(key, name, "worker", certificate_life())
-        admission = Admission(name, certificate, self._authority.pem, roster.addresses)
-        return self._with_secrets(admission) if application.gateway and application.token else admission
+        response = JoinResponse(name, certificate, self._authority.pem, roster.addresses)
+        return self._with_secrets(response) if join_request.gateway and join_request.token else response
 
     def _check_token(self, text: str, *, gateway: bool) -> None:
         token = parse_token(text)
@@ -87,10 +90,10 @@ class Admissions:
         self._gossiper.merge(Roster(machines={name: digest}))
         return name
 
-    def _with_secrets(self, admission: Admission) -> Admission:
+    def _with_secrets(self, response: JoinResponse) -> JoinResponse:
         root = self._folder.secrets
         secrets = {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*.pem")}
-        return replace(admission, secrets=secrets, roster=self._gossiper.roster)
+        return replace(response, secrets=secrets, roster=self._gossiper.roster)
 
 
 def _vacant_site(sites: Sequence[str], roster: Roster) -> str | None:
@@ -100,7 +103,7 @@ def _vacant_site(sites: Sequence[str], roster: Roster) -> str | None:
 
 
 async def _call_back(address: str) -> None:
-    """A machine that cannot be reached would be given a stage, and break its ring."""
+    """Check that the joiner can be reached. If it could not, it would break the ring that it was put in."""
     try:
         async with asyncio.timeout(CALL_BACK_TIMEOUT_S):
             (await tcp.connect(address, None)).socket.close()

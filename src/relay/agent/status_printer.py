@@ -1,4 +1,4 @@
-"""What an agent tells its operator: what has changed, and the one thing that most needs waiting for."""
+"""Tells the operator what has changed on this machine, and what it is waiting for."""
 
 from relay.agent.child import Event
 from relay.terminal import Terminal
@@ -6,12 +6,12 @@ from relay.terminal import Terminal
 STARTING = "Starting the worker; the first time, this compiles its kernels"
 
 
-class Narrator:
+class StatusPrinter:
     def __init__(self, terminal: Terminal, when_serving: str) -> None:
         self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
         self._terminal, self._when_serving = terminal, when_serving
         self._place = ""
-        self._own_wait: tuple[str, int, int] | None = None  # It comes first, since it may be why.
+        self._own_wait: tuple[str, int, int] | None = None  # Shown before `problem`, as it may be the cause.
 
     def on_news(self, problem: str | None) -> None:
         if problem is None and self.problem is not None:

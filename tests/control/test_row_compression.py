@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relay.control import wire
-from relay.control.packing import pack, unpack
+from relay.control.row_compression import pack, unpack
 from relay.ring.messages import Batch, ProtocolError
 
 

@@ -1,7 +1,7 @@
-"""The bytes of one reply on their way to its client, counted against its tenant's share.
+"""The bytes of one reply on their way to its client, counted against its tenant's share of memory.
 
 Tokens are turned into bytes as they arrive, however slowly the client reads. So a slow reader holds up
-nobody, what it costs is known exactly, and all that was put here leaves ahead of any error.
+nobody, its cost is known exactly, and everything that was buffered leaves ahead of any error.
 """
 
 import asyncio
@@ -11,14 +11,14 @@ from collections.abc import Mapping
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from relay.gateway.api.shares import Ledger
+from relay.gateway.api.fairness import Ledger
 from relay.gateway.errors import ApiError
 
-ALL_REPLIES_BYTES = 192 * 2**20  # Unread, or not yet whole. A tenant alone may have half.
-WRITE_BYTES = 64 * 2**10  # A reply that holds less than this is not the one that used the share up.
+ALL_REPLIES_BYTES = 192 * 2**20  # For all buffered replies. A tenant alone may have half.
+WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less than this is never refused.
 
 
-class Outbox:
+class SendBuffer:
     def __init__(self, send: Send, ledger: Ledger, tenant: str) -> None:
         self._send, self._ledger, self.tenant = send, ledger, tenant
         self._parts: deque[bytes] = deque()
@@ -83,21 +83,21 @@ class Outbox:
         return bytes(body)
 
 
-class HeldAnswer(Response):
-    """A reply that needed no ring. Tokens as JSON can be megabytes, so it too counts until it is read."""
+class DirectResponse(Response):
+    """Sends a `DirectReply`. It can be megabytes of JSON, so it too is counted until it is read."""
 
     def __init__(self, json: bytes, ledger: Ledger, tenant: str) -> None:
         super().__init__(json, media_type="application/json")
         self._ledger, self._tenant = ledger, tenant
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        outbox = Outbox(send, self._ledger, self._tenant)
+        buffer = SendBuffer(send, self._ledger, self._tenant)
         try:
-            outbox.put(bytes(self.body))
+            buffer.put(bytes(self.body))
             self.body = b""
-            outbox.check_share()
-            outbox.open(200, self.headers)
-            outbox.close()
-            await outbox.deliver()
+            buffer.check_share()
+            buffer.open(200, self.headers)
+            buffer.close()
+            await buffer.deliver()
         finally:
-            outbox.release()
+            buffer.release()

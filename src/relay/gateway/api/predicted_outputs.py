@@ -1,13 +1,13 @@
-"""How much of a predicted output came true.
+"""Counts `accepted_prediction_tokens`, for OpenAI's predicted outputs.
 
-The count depends only on the two texts. What the ring happened to draft varies with its load.
+The count depends only on the prediction and the output, since what the ring drafts varies with its load.
 """
 
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from relay.gateway.api.pacing import paced
+from relay.gateway.api.fairness import time_sliced
 
 ANCHOR_TOKENS = 3  # After a difference, this many tokens must agree for the prediction to be back in step.
 
@@ -19,7 +19,7 @@ async def count_accepted(
 ) -> int:
     """The predicted tokens that appear in an output, each counted once, summed over the outputs."""
     places: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
-    async for place in paced(range(len(prediction)), tenant):
+    async for place in time_sliced(range(len(prediction)), tenant):
         places[tuple(prediction[place : place + ANCHOR_TOKENS])].append(place)
     return sum([len(await _align(prediction, places, output, tenant)) for output in outputs])
 
@@ -28,7 +28,7 @@ async def _align(prediction: Sequence[int], places: Places, output: Sequence[int
     # In one pass: `difflib` is quadratic or worse on repetitive text, which a client can choose.
     accepted: set[int] = set()
     cursor = 0
-    async for position, token in paced(enumerate(output), tenant):
+    async for position, token in time_sliced(enumerate(output), tenant):
         if cursor == len(prediction) or prediction[cursor] != token:
             candidates = places.get(tuple(output[position : position + ANCHOR_TOKENS]))
             if not candidates:

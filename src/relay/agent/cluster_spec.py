@@ -1,4 +1,4 @@
-"""Writes a cluster's charter, on the machine that has the model."""
+"""Writes the `ClusterSpec`, on the machine of `relay serve`: the model's files, checksums and settings."""
 
 import time
 from collections import defaultdict
@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from relay.control.joining.manifest import File, describe_file
-from relay.control.joining.messages import Charter, Layout
+from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
 from relay.model.checkpoint import Checkpoint
@@ -18,10 +18,10 @@ from relay.options import ServingOptions
 from relay.terminal import Terminal
 
 
-def write_charter(
+def write_spec(
     checkpoint: Checkpoint, serving: ServingOptions, layout: Layout, last_stamp: int, terminal: Terminal
 ) -> Replica:
-    """This machine's replica is the original files, where they lie."""
+    """Returns the spec in a replica that points at the original files, which are not copied."""
     given = {option: value for option, value in asdict(serving).items() if isinstance(value, Path)}
     roots = {"model": checkpoint.path, **{option: path.absolute() for option, path in given.items()}}
     tensors: dict[Path, list[tuple[int, int]]] = defaultdict(list)
@@ -37,7 +37,7 @@ def write_charter(
     paths[named(*drafter)] = drafter[1]
     files = _describe({name: path for name, path in paths.items() if path.exists()}, tensors, terminal)
     terminal.wait("Checking the model's weights")
-    charter = Charter(
+    spec = ClusterSpec(
         stamp=next_stamp(last_stamp, time.time()),
         model=named("model", checkpoint.path),
         digests=checkpoint.digests(),
@@ -48,19 +48,19 @@ def write_charter(
         layout=layout,
     )
     paths |= {named(root, path): path for root, path in roots.items()}
-    return Replica(charter, {name: str(path) for name, path in paths.items()}, is_whole=True)
+    return Replica(spec, {name: str(path) for name, path in paths.items()}, is_whole=True)
 
 
 def with_new_drafter(replica: Replica) -> Replica:
-    """The same replica, unless the drafter's file has come, changed or gone since its charter was written."""
-    charter, path = replica.charter, replica.path(replica.charter.drafter)
-    files = {name: file for name, file in charter.files.items() if name != charter.drafter}
+    """The replica with a new spec if the drafter's file has appeared, changed or gone."""
+    spec, path = replica.spec, replica.path(replica.spec.drafter)
+    files = {name: file for name, file in spec.files.items() if name != spec.drafter}
     if path.exists():
-        files[charter.drafter] = describe_file(path, (), lambda _: None)
-    if files == charter.files:
+        files[spec.drafter] = describe_file(path, (), lambda _: None)
+    if files == spec.files:
         return replica
-    stamp = next_stamp(charter.stamp, time.time())
-    return replace(replica, charter=replace(charter, stamp=stamp, files=files))
+    stamp = next_stamp(spec.stamp, time.time())
+    return replace(replica, spec=replace(spec, stamp=stamp, files=files))
 
 
 def _files_at(path: Path) -> Iterator[Path]:

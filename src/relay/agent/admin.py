@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from relay.agent.folder import Folder
+from relay.agent.state_folder import StateFolder
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import Gossip
 from relay.control.joining.roster import Roster, machine_of
@@ -14,7 +14,7 @@ from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
 
 
-def new_token(folder: Folder, hours: float = TOKEN_HOURS, *, gateway: bool = False) -> Token:
+def new_token(folder: StateFolder, hours: float = TOKEN_HOURS, *, gateway: bool = False) -> Token:
     """It names this machine first, which is likelier than the rest to be up."""
     gateways = folder.roster.current_gateways
     addresses = [
@@ -27,13 +27,13 @@ def new_token(folder: Folder, hours: float = TOKEN_HOURS, *, gateway: bool = Fal
     return make_token(addresses, authority, secret, time.time() + 3600 * hours, gateway=gateway)
 
 
-def revoke(folder: Folder, token: Token) -> None:
+def revoke(folder: StateFolder, token: Token) -> None:
     if token.pin != pin_of(Authority.at(folder.registrar_authority).pem):
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
     _record(folder, Roster(revoked=frozenset({token.permission.id.hex()})))
 
 
-def remove(folder: Folder, node: str) -> None:
+def remove(folder: StateFolder, node: str) -> None:
     name, roster = machine_of(node), folder.roster
     if name not in roster.machines:
         known = ", ".join(sorted(roster.machines.keys() - roster.removed))
@@ -43,11 +43,11 @@ def remove(folder: Folder, node: str) -> None:
     _record(folder, Roster(removed=frozenset({name})))
 
 
-def _own_name(folder: Folder) -> str | None:
+def _own_name(folder: StateFolder) -> str | None:
     return identity.name if (identity := folder.identity) else None
 
 
-def _record(folder: Folder, change: Roster) -> None:
+def _record(folder: StateFolder, change: Roster) -> None:
     """Returns once most of the gateways have it on disk. The rest hear it from them."""
     roster = folder.roster.merge(change)
     others = [each.address for name, each in roster.current_gateways.items() if name != _own_name(folder)]

@@ -1,4 +1,4 @@
-"""How fast a path has delivered, by the receiver's clock. When its queue overflows, that is its capacity."""
+"""What congestion control knows of a path: its capacity, and its delay when it has no queue."""
 
 import math
 from collections import deque
@@ -6,9 +6,14 @@ from collections import deque
 _SAMPLE_S = 0.06  # Long beside jitter, and about what a router buffers.
 _RECENT_SAMPLES = 8
 _REMEMBERED_S = 30.0
+_SPAN_S = 15.0  # The least is remembered for this long, or up to twice as long.
+# A rise of more than this between two acks is a change of route. A queue of ours grows more gradually.
+_JUMP_S = 0.04
 
 
 class Bottleneck:
+    """How fast the path has delivered, by the receiver's clock. At an overflow, that is its capacity."""
+
     def __init__(self) -> None:
         self._samples: deque[float] = deque(maxlen=_RECENT_SAMPLES)
         self._mark = -math.inf, 0  # When the present sample began, and how many bytes had come.
@@ -40,3 +45,23 @@ class Bottleneck:
 
     def forget(self) -> None:
         self.bytes_per_s = self._forget_s = math.inf
+
+
+class BaseDelay:
+    """The least one-way delay lately, as in LEDBAT. It includes the offset between the two clocks."""
+
+    def __init__(self, now_s: float) -> None:
+        self._before_s = self._lately_s = self._latest_s = math.inf
+        self._span_ends_s = now_s + _SPAN_S
+
+    @property
+    def seconds(self) -> float:
+        return min(self._before_s, self._lately_s)
+
+    def observe(self, delay_s: float, now_s: float) -> None:
+        if now_s >= self._span_ends_s:
+            self._before_s, self._lately_s, self._span_ends_s = self._lately_s, math.inf, now_s + _SPAN_S
+        if (rise_s := delay_s - self._latest_s) > _JUMP_S:
+            # A longer route. If it was only a pause, the next sample brings the least down again.
+            self._before_s, self._lately_s = self._before_s + rise_s, self._lately_s + rise_s
+        self._lately_s, self._latest_s = min(self._lately_s, delay_s), delay_s

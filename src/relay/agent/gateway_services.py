@@ -1,26 +1,29 @@
-"""What a gateway's machine does beyond running its nodes: the registrar, the roster and etcd."""
+"""What a gateway's machine runs besides its nodes: the registrar, gossip, etcd and the sharing of keys."""
 
+import asyncio
 import ssl
 import time
 from collections.abc import Coroutine
 from contextlib import AsyncExitStack, closing
+from pathlib import Path
 
 from relay.agent import gossip
 from relay.agent.child import Child
 from relay.agent.enrolment import note_gateways
-from relay.agent.etcd_door import EtcdDoor
+from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.gossip import Gossiper
-from relay.agent.holdings import Holdings
 from relay.agent.machine import Api, Machine
+from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
-from relay.agent.shared_keys import share_keys
+from relay.agent.state_folder import StateFolder
 from relay.control.etcd.server import ENVIRONMENT
 from relay.control.joining.client import Registrars
 from relay.control.joining.messages import News
 from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Gateway, Roster, next_stamp
+from relay.control.joining.roster import Gateway, KeysFile, Roster, next_stamp
+from relay.disk import Watched
 from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.tcp import split_address
@@ -32,31 +35,32 @@ KEYS_MAY_BE_OLD = (
 )
 
 Chore = Coroutine[None, None, None]
+SETTLE_S = 0.5
 
 
-class GatewayDuties:
+class GatewayServices:
     """Implements the registrar's `Host`."""
 
     def __init__(
-        self, machine: Machine, api: Api, holdings: Holdings, terminal: Terminal, group: ProcessGroup
+        self, machine: Machine, api: Api, model_files: ModelFiles, terminal: Terminal, group: ProcessGroup
     ) -> None:
-        self._machine, self._api, self._holdings, self._terminal = machine, api, holdings, terminal
+        self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name
         self._registrars = Registrars(self._folder.gateway.registrar_context(), gossip.TIMEOUT_S)
-        self.gossiper = Gossiper(self._folder, self._name, self._registrars, holdings, self._on_roster)
+        self.gossiper = Gossiper(self._folder, self._name, self._registrars, model_files, self._on_roster)
         self._last_refusal = "", ""
         self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT)
-        self._outside_etcd = holdings.replica.charter.layout.etcd
+        self._outside_etcd = model_files.replica.spec.layout.etcd
         self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self._etcd, self._outside_etcd)
 
     @property
     def replica(self) -> Replica:
-        return self._holdings.replica
+        return self._model_files.replica
 
     def news(self) -> News:
         roster = self.gossiper.roster
-        stamps = [(each.charter_stamp, address) for address, each in self.gossiper.answering.items()]
-        stamp, address = max([(self.replica.charter.stamp, roster.gateways[self._name].address), *stamps])
+        stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
+        stamp, address = max([(self.replica.spec.stamp, roster.gateways[self._name].address), *stamps])
         return News(roster.addresses, roster.removed_nodes, stamp, address, self._readiness.problem)
 
     def on_refusal(self, caller: str, reason: str) -> None:
@@ -65,32 +69,32 @@ class GatewayDuties:
             self._terminal.say(f"Refused a machine at {caller}: {reason}")
 
     async def begin(self, stack: AsyncExitStack) -> list[Chore]:
-        """Returns once the registrar is listening, with what must then run for as long as `stack` is open."""
+        """Start the registrar. Returns the coroutines that must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
         is_new = self._name not in self.gossiper.roster.gateways
         registrar_port = self._announce()
         own_url = f"https://{LOOPBACK}:{stack.enter_context(closing(Ports())).reserve()}"
-        door = EtcdDoor(self._outside_etcd or [own_url], self._etcd_context())
-        stack.push_async_callback(door.close)
+        connection = EtcdConnection(self._outside_etcd or [own_url], self._etcd_context())
+        stack.push_async_callback(connection.close)
         member = None
         if not self._outside_etcd:
             member = EtcdMember(
-                folder, self.gossiper, self._registrars, door, self._etcd, own_url, listeners.bind
+                folder, self.gossiper, self._registrars, connection, self._etcd, own_url, listeners.bind
             )
-        registrar = Registrar(self, folder, self.gossiper, door, member)
+        registrar = Registrar(self, folder, self.gossiper, connection, member)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
         return [
             self.gossiper.run(),
-            self._readiness.watch(door),
+            self._readiness.watch(connection),
             share_keys(self._api.keys_to_share or folder.api_keys, folder, self.gossiper),
             folder.registrar.keep_fresh(),
             *([member.run(is_new=is_new)] if member else []),
         ]
 
     async def catch_up_on_keys(self) -> None:
-        """An old disk may hold a key that has since been deleted. Returns once a peer's edits are on ours."""
+        """Wait for another gateway's API keys, since an old disk may hold a key that has been deleted."""
         takes_shared_keys = self._api.options.api_keys == self._folder.api_keys
         if takes_shared_keys and self.gossiper.others and not self.gossiper.has_compared.is_set():
             self._terminal.say(KEYS_MAY_BE_OLD)
@@ -98,7 +102,7 @@ class GatewayDuties:
             self._terminal.say("Opening the API")
 
     def _announce(self) -> int:
-        """Returns the registrar's port: last time's if it is free, since tokens and machines know it."""
+        """Put this gateway on the roster. Returns the registrar's port: last time's, if that is free."""
         machine, gateways = self._machine, self.gossiper.roster.gateways
         before = gateways.get(self._name)
         last = [split_address(each)[1] for each in (before.address, before.peer_url)] if before else [0, 0]
@@ -124,3 +128,17 @@ class GatewayDuties:
             self._terminal.say(f"{name} has been removed")
         if len(roster.current_gateways) == 2 != len(before.current_gateways):
             self._terminal.say(TWO_GATEWAYS)
+
+
+async def share_keys(path: Path, folder: StateFolder, gossiper: Gossiper) -> None:
+    """Watch the API keys in `path`, and gossip each edit to the other gateways. Never returns."""
+    keys, shared = Watched(path, str), gossiper.roster.api_keys.text
+    while True:
+        seen = keys()
+        await asyncio.sleep(SETTLE_S)
+        if keys() == seen != shared:  # Twice the same, so not an edit that is half written.
+            shared, last = seen, gossiper.roster.api_keys
+            if seen != last.text:
+                change = Roster(api_keys=KeysFile(next_stamp(last.stamp, time.time()), seen))
+                # Writing it back to where it came from could undo the operator's next edit.
+                gossiper.merge(change, keys_are_on_disk=path == folder.api_keys)

@@ -1,6 +1,6 @@
-"""Taking a request in: its body arrives within its tenant's share, and a helper process makes sense of it.
+"""Reads a request's body within its tenant's share of memory, and has the process pool parse and tokenize it.
 
-What must always hold: the event loop never looks inside a body, so no body can hold it up.
+What must always hold: the event loop never parses a body, so no body can stall other streams.
 """
 
 import asyncio
@@ -13,10 +13,10 @@ import msgspec
 import structlog
 from starlette.requests import ClientDisconnect, Request
 
-from relay.gateway.api.helpers import Helpers, TooCostly
-from relay.gateway.api.order import Answer, Order
-from relay.gateway.api.served import ServedModel
-from relay.gateway.api.shares import Ledger, Turns
+from relay.gateway.api.fairness import Ledger, Turns
+from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
+from relay.gateway.api.process_pool import ProcessPool, TooCostly
+from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
 # Tokenizing takes nearly 200 times a text's size in memory, so a body gets only what the context can use.
@@ -31,13 +31,13 @@ HELPERS_FOR_A_LANE = 2  # A long body takes both, for the memory that it needs.
 _USER = re.compile(rb'"user"\s{0,8}:\s{0,8}"([^"]{0,256})"')
 
 # A route's work in a helper, given the body, the model and the tenant of the request's key.
-Prepare = Callable[[bytes, ServedModel, str | None], Order | Answer]
+Prepare = Callable[[bytes, ServedModel, str | None], ParsedRequest | DirectReply]
 
 log = structlog.get_logger()
 
 
 class _Lane(NamedTuple):
-    """Who shares with whom. Long bodies go apart, so that they crowd out no short one even without keys."""
+    """The unit of fairness. Long bodies have a lane of their own, so they never crowd out short ones."""
 
     tenant: str | bytes | None
     is_long: bool
@@ -51,17 +51,17 @@ class _Refusal(msgspec.Struct, tag=True):
 
 
 _decode_question = msgspec.msgpack.Decoder(tuple[str, str | None, bytes]).decode
-_decode_answer = msgspec.msgpack.Decoder(Order | Answer | _Refusal).decode
+_decode_answer = msgspec.msgpack.Decoder(ParsedRequest | DirectReply | _Refusal).decode
 
 
-class Intake:
+class Preprocessor:
     def __init__(self, model: ServedModel, routes: Mapping[str, Prepare]) -> None:
         self._limit_bytes = max(MIN_BODY_LIMIT_BYTES, model.context * BODY_BYTES_PER_POSITION)
-        self._helpers = Helpers(partial(_work, model, routes))
+        self._pool = ProcessPool(partial(_work, model, routes))
         self._bodies = Ledger()
         self._turns = Turns(HELPERS_FOR_A_LANE)
 
-    async def take(self, route: str, request: Request) -> Order | Answer:
+    async def take(self, route: str, request: Request) -> ParsedRequest | DirectReply:
         tenant: str | None = request.scope.get("tenant")
         declared_bytes = int(request.headers.get("content-length", self._limit_bytes))
         lane = _Lane(tenant, declared_bytes > SHORT_BODY_BYTES)
@@ -91,15 +91,17 @@ class Intake:
         if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
             raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
 
-    async def _prepare(self, route: str, tenant: str | None, content: bytearray) -> Order | Answer:
+    async def _prepare(
+        self, route: str, tenant: str | None, content: bytearray
+    ) -> ParsedRequest | DirectReply:
         is_long = len(content) > SHORT_BODY_BYTES
         lane = _Lane(tenant if tenant is not None or is_long else _claimed_user(content), is_long)
         async with self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1):
             try:
-                reply = await self._helpers.run(msgspec.msgpack.encode((route, tenant, content)))
+                reply = await self._pool.run(msgspec.msgpack.encode((route, tenant, content)))
             except TooCostly:
                 raise ApiError(*_TOO_COSTLY) from None
-        answer: Order | Answer | _Refusal = _decode_answer(reply)
+        answer: ParsedRequest | DirectReply | _Refusal = _decode_answer(reply)
         if isinstance(answer, _Refusal):
             raise ApiError(answer.status, answer.code, answer.message, answer.param)
         return answer
@@ -109,14 +111,14 @@ _TOO_COSTLY = (400, "too_costly", "This request takes too much time or memory to
 
 
 def _claimed_user(content: bytearray) -> bytes | None:
-    """Without keys `user` names the tenant. This guess at it decides only which queue a body waits in."""
+    """Without API keys, `user` names the tenant. This quick search only picks the body's queue."""
     return bytes(found[1]) if (found := _USER.search(content)) else None
 
 
 def _work(model: ServedModel, routes: Mapping[str, Prepare], question: bytes) -> bytes:
-    """Runs in a helper."""
+    """Runs in the process pool."""
     route, tenant, content = _decode_question(question)
-    answer: Order | Answer | _Refusal
+    answer: ParsedRequest | DirectReply | _Refusal
     try:
         answer = routes[route](content, model, tenant)
     except ApiError as error:

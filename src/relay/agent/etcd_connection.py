@@ -13,7 +13,7 @@ CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0
 
 
-class EtcdDoor:
+class EtcdConnection:
     def __init__(self, urls: Sequence[str], context: ssl.SSLContext) -> None:
         self._urls = [url.rstrip("/") for url in urls]
         self._session = aiohttp.ClientSession(

@@ -1,0 +1,103 @@
+"""This machine's copy of the model's files, kept in step with the latest cluster spec."""
+
+import asyncio
+import hashlib
+import shutil
+from contextlib import closing
+from functools import partial
+from pathlib import Path, PurePosixPath
+
+import msgspec
+
+from relay.agent.cluster_spec import with_new_drafter
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.client import Registrars
+from relay.control.joining.messages import ClusterSpec
+from relay.control.joining.replica import Fetcher, Replica
+from relay.disk import write_whole
+from relay.errors import UserError
+from relay.terminal import Terminal
+
+
+class ModelFiles:
+    def __init__(
+        self, folder: StateFolder, replica: Replica, *, is_origin: bool, own_copy: Path | None = None
+    ) -> None:
+        """The origin is the machine of `relay serve`, whose replica is the operator's own files."""
+        self._folder, self._is_origin, self._own_copy = folder, is_origin, own_copy
+        self._drafter_written_ns: int | None = 0
+        self.changed = asyncio.Event()  # Set when the worker and the gateway must be restarted.
+        self._use(replica)
+
+    async def adopt(self, spec: ClusterSpec, terminal: Terminal) -> None:
+        """Raises UserError, and then the last cluster spec still holds."""
+        before = self.replica
+        self._use(await copy_files(self._folder, spec, self._own_copy, terminal))
+        self._is_origin = False
+        if before.spec.needs_restart_for(spec) or before.paths != self.replica.paths:
+            terminal.say("The cluster's model or settings have changed")
+            self.changed.set()
+
+    async def look_for_new_drafter(self) -> None:
+        path = self.replica.path(self.replica.spec.drafter)
+        written_ns = path.stat().st_mtime_ns if path.exists() else None
+        if self._is_origin and written_ns != self._drafter_written_ns:
+            self._use(await asyncio.to_thread(with_new_drafter, self.replica))
+            self._drafter_written_ns = written_ns
+
+    def _use(self, replica: Replica) -> None:
+        write_whole(self._folder.replica, msgspec.json.encode(replica))
+        self.replica = replica
+
+
+async def copy_files(
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | None, terminal: Terminal
+) -> Replica:
+    """Fetch a spec's files. A worker's tensors wait until it has a stage. Raises UserError."""
+    replica = _place(folder, spec, own_copy)
+    what = (
+        f"Checking {own_copy}"
+        if own_copy
+        else "Fetching the model" + ("" if replica.is_whole else "'s tokenizer")
+    )
+    with closing(Registrars(folder.worker.registrar_context())) as registrars:
+        fetcher = Fetcher(replica, registrars, folder.worker.gateways)
+        try:
+            await asyncio.to_thread(fetcher.lay_out, partial(terminal.wait, what))
+        finally:
+            fetcher.cancelled = True
+    return replica
+
+
+def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Replica:
+    """Decide where each file goes, and delete those of any earlier model."""
+    is_gateway = folder.node_authority.exists()
+    root = folder.files / hashlib.sha256(msgspec.json.encode(spec.digests, order="sorted")).hexdigest()[:16]
+    for other in folder.files.glob("*"):
+        if other != root:
+            shutil.rmtree(other)  # The cluster has changed its model.
+    for name, file in spec.files.items():
+        if file.has_tensors:
+            original = own_copy and _counterpart(own_copy.absolute(), spec, name)
+            _link(root / name, original)
+    names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
+    return Replica(spec, {name: str(root / name) for name in names}, is_whole=is_gateway or bool(own_copy))
+
+
+def _counterpart(own_copy: Path, spec: ClusterSpec, name: str) -> Path:
+    """The file of the operator's own copy that should be the same as the cluster spec's `name`."""
+    if name == spec.model:
+        path = own_copy
+    else:
+        path = (own_copy if own_copy.is_dir() else own_copy.parent) / PurePosixPath(name).name
+    if not path.is_file() or path.stat().st_size != spec.files[name].size_bytes:
+        raise UserError(f"{path} is not a copy of the cluster's {name}; leave out --model")
+    return path
+
+
+def _link(path: Path, original: Path | None) -> None:
+    if original or path.is_symlink():
+        path.unlink(missing_ok=True)
+    if original:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.symlink_to(original)
