@@ -1,7 +1,7 @@
 # Whom to blame, and when
 
-**The problem.** The planner kept replacing healthy stages. A link that flapped cost three of them, and outages of 2, 3 and 8 s
-each cost one, although outages were excused in two places: workers marked a suspicion *doubtful* if a witness was silent too,
+**The problem.** The [planner](planning.md) kept replacing healthy stages, on the *suspicions* that their neighbours write to etcd when heartbeats stop. A link that flapped cost three of them, and outages of 2, 3 and 8 s
+each cost one, although outages were [excused in two places](failure-detection.md#false-alarms): workers marked a suspicion *doubtful* if a witness was silent too,
 and the planner counted withdrawn ones. A lost city's dead spares were tried first. And a stage that was merely very slow was never replaced.
 
 **The choice.** The planner lives in a gateway, so let it see for itself. A gateway now keeps a link to every worker, and
@@ -21,7 +21,7 @@ suspicion from a new one. What a gateway hears on its own links is never old.
 |---|---|
 | A longer wait for everyone | Without a twin it slows every real failover, which the issue forbids. |
 | Suspicions sent straight to gateways, not through etcd | Always fresh, but gateways would no longer see the same evidence, and `relay status` would lose it. Not built. |
-| **etcd accuses, and the gateway's own ears may veto** | Chosen. It costs a beat ten times a second and a ping four times, for each pair of gateway and worker. |
+| **etcd accuses, and what the gateway itself hears may veto** | Chosen. It costs a beat ten times a second and a ping four times, for each pair of gateway and worker. |
 
 The old stories of outages pass with their limits unchanged, and the witness, the doubtful flag and the count of false alarms are deleted.
 

@@ -1,7 +1,7 @@
 # A cheaper drafter
 
-**The problem.** The first stage bounded `steady`, and a third of its time went on the drafter, which ran as many weights as a
-whole layer. **The choice:** one drafter in place of two, which runs 0.46 of a layer and keeps the rest of its allowance in
+**The problem.** The first stage was the bottleneck for 300 streams of fresh code ([`steady`](README.md#the-setup-behind-the-figures)), and a third of its time went on the drafter, which ran as many weights as a
+whole layer. **The choice:** one drafter in place of [two](first-drafters.md), which runs 0.46 of a layer. It keeps the rest of the weights that our rules allow it (15% of the model's) in
 tables that are looked up. It is right less often, and wins only a little: the trade between cost and hit rate turned out to be nearly flat.
 
 | the toy's | share of a layer that it runs | hit rate, mean and median request | real time a row, one busy core |
@@ -31,7 +31,7 @@ The scripts are in the commit "Keep the scratch scripts behind the drafters that
 
 In virtual time, 0.01 of hit rate is worth 2.6% of `steady`'s speed and 0.1 of a layer costs 1.9%. So **0.1 of a layer must buy 0.007**.
 
-From a base of 0.495 of a layer, 1,200 steps of 2,048 tokens:
+Each run below changes one thing in a base drafter, and trains for 1,200 steps of 2,048 tokens. *Share* is its cost, in layers of the model.
 
 | change | share | agreement | | change | share | agreement |
 |---|---|---|---|---|---|---|

@@ -73,7 +73,6 @@ freed, reply and all. With the cycles broken, full collections can be rare.
 `relay attack --seconds 10 --parallel 2`, on four cities, at `76b8b3c`: one run, on 32 cores at a load of about 10,
 nearly all its own.
 
-
 ![The bystander's speed and waits, and the gateway's memory, under each attack](plots/attacks.png)
 
 [`attacks.csv`](plots/attacks.csv) has these numbers, with the event loop's lag (100 ms at p99, at worst) and the

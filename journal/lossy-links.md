@@ -47,8 +47,8 @@ times. Both are long, because the prompts alone overfill that link. The median w
 4.2 to 4.4. No stage was replaced, but in seven of the ten runs the gateway took the full link for a [slow
 stage](blame.md) for a while.
 
-Our first try at this table ran nine clusters side by side to save time. The load passed 150, from the kernels' spinning
-threads, and the figures meant nothing.
+Our first try at the second table ran nine clusters side by side to save time. The load passed 150, from the kernels'
+spinning threads, and the figures meant nothing.
 
 The same datagrams with no parity (`experiments/transports/no_parity/`) lost too. On a full ring on a badly overloaded
 machine they gave 6.4 and 5.2 tokens a second at 0.1% and 1%, and `--tcp-only` 7.6 and 4.3. Those say little, as the
@@ -58,7 +58,7 @@ load differed between them; the one-hop figures below are the better evidence.
 
 A full ring sends a batch of about 70 packets every 15 ms on each hop. At 1% loss, half of all batches lose a packet.
 TCP replaces it a round trip later (120 ms on the longest hop), and delivers nothing meanwhile, so eight batches wait
-for it. BBR cures the other half of the trouble, the collapsing window, and we landed it first. No setting cures the
+for it. BBR cures the other half of the trouble, the collapsing window, and we tried it first. No setting cures the
 wait. Only sending the repair *before* the loss is known does.
 
 ## Would an existing transport serve?
@@ -105,7 +105,7 @@ needs only the *number* of shards missing, and an ack is one byte a block.
 ## The design
 
 A sender cuts its messages into *blocks*, and each block into packets, or *shards*. It adds parity shards, and the
-receiver can rebuild the block from any full count of them:
+receiver can rebuild the block from any of them, as many as it has data shards:
 
 ```
 sent       d1 d2 d3 d4 d5 d6 p1 p2      six shards of data, and two of parity
@@ -120,8 +120,8 @@ received   d1 -- -- d4 -- d6 p1 p2      only five: the ack asks for one more sha
   kept go again by the other way. That one rule covers the first round trip of a link, blocked UDP, a shrinking MTU, a
   cut, and closing.
 - **Parity follows runs of loss, not its rate.** We count lost runs by length, and give each block the least parity that
-  fails one time in 5,000. So 1% costs 8% of parity when it is random, and 17% when it comes in fours. With no loss it
-  is one packet a batch.
+  fails one time in 5,000. So 1% costs about 8% of parity when it is random, and 17% when it comes in fours (21% in the
+  full ring's run above). With no loss it is one packet a batch.
 - **The GIL is never released.** The first stage's Python thread is the ring's bottleneck, and a call that releases the
   lock waits up to 0.5 ms to get it back. An answer of ten packets, read by ten `recv` calls, could take 5 ms. So
   `recvmmsg`, segmented `sendmsg` and ISA-L are called with the lock held. We expected to have to encrypt whole batches
@@ -176,8 +176,9 @@ spans of 5 s. One that had the delay from the start gave 2,870, 2,518 and 1,903.
 wait, so on and off should be alike. In virtual time with the real datagram protocol
 (`experiments/transports/virtual.py`) three seeds gave 7.0, 10.0 and 11.4 s against off's 9.8, 5.8 and 11.2. The spread
 is the first stage's estimate of a row's time on the link, which wanders between 100 and 180 µs where the truth is
-about 140. On real packets we have only two pairs, from the overloaded machine: 30 and 25 s against 28 and 27. The
-transport knows a full link's capacity, and should one day tell the scheduler.
+about 140. On real packets, our first two pairs were from the overloaded machine: 30 and 25 s against 28 and 27. The
+five later pairs are [above](#results). The transport knows a full link's capacity, and should one day tell the
+scheduler.
 
 ## Not done
 

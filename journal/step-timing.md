@@ -1,11 +1,11 @@
 # Where the last tenth could come from
 
-**The problem.** `steady` at 300 streams ran at 2.79 times speculation off in virtual time, and the aim was to pass 3 with real processes.
+**The problem.** 300 streams of fresh code ([`steady`](README.md#the-setup-behind-the-figures)) ran at 2.79 times speculation off in virtual time, and the aim was to pass 3 with real processes.
 The first stage was 97% busy and the others under two thirds, the draft tree grew only one level a step, and a loaded trip took 222 ms against 184.
 
-**The conclusion.** Scheduling has about 2% left to give. We built five ideas for it, and none gained more than 3%, even with drafts that were too good to be true.
-The ring is bound by rows and by the drafter's hit rate: 0.01 of hit rate is worth 2.6%, and 0.1 of a layer of the drafter's cost 1.9%.
-We kept three small changes to the price, and compression for thin links. **With real processes the aim was missed:** [2.73 times off, against 2.71 before](../docs/benchmarks.md).
+**The choice.** We stopped tuning the scheduler, which has about 2% left to give. We built five ideas for it, and none gained more than 3%, even with drafts that were too good to be true.
+The ring is bound by the rows that its stages can run, and by the drafter's hit rate: 0.01 of hit rate is worth 2.6%, and 0.1 of a layer of the drafter's cost 1.9%.
+We kept three small changes to [the price of a draft](draft-budget.md#the-price), and compression for thin links. **With real processes the aim was missed:** [2.73 times off, against 2.71 before](speed-history.md#the-third-version-23befc1).
 The cheaper drafter's 4% in virtual time did not show. In one traced run on an overloaded machine, a hop took about 2 ms longer in datagrams than on TCP, and the median was 4% lower.
 
 All figures here are the median over off, in virtual time (`python -m experiments.traced.sweep`), on workloads made for tuning. Each is one
@@ -13,7 +13,7 @@ deterministic run, and differences under 0.02 are noise. Tables differ in their 
 
 ## Where a token's time goes
 
-The mean wait for a token, in the middle half of the streams: 60 ms. The drafter is the old network, charged as 0.35 of a layer.
+In the middle half of the streams, a token takes 60 ms on average. The table divides that by which of the drafter's choices the token was, and by whether that draft had been sent. The drafter is the old network, charged as 0.35 of a layer.
 
 | the true token was | its row left in time | it cost a whole trip (225 ms) |
 |---|---|---|
@@ -22,10 +22,12 @@ The mean wait for a token, in the middle half of the streams: 60 ms. The drafter
 | its third or fourth (7%) | 0.3 | 11.5 |
 | none of them (6%) | | 12.5 |
 
-Four fifths of the time is whole trips, and waiting for the next level is only a sixth. Of a trip's 225 ms, 160 are the wire's and 20 the stages' fixed cost.
+Four fifths of the time is whole trips, and waiting for the draft tree's next level is only a sixth. Of a trip's 225 ms, 160 are the wire's and 20 the stages' fixed cost.
 And any gain is partly taken back: faster streams ask for more rows, which raises the price.
 
 ## What lost
+
+A *level* is one more token of depth in the draft tree, and a *verdict* is the last stage's answer to a step.
 
 | idea | without | with | why |
 |---|---|---|---|

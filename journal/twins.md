@@ -1,10 +1,11 @@
 # Twin rings, and racing
 
-**The problem.** With `--standby`, four more machines sat idle to turn an 11 s stall into 2 s, and only for a clean death. A failover
-was: detect, agree in etcd, reseat, reconnect. A false alarm was dear, so detection had to be slow.
+**The problem.** With `--standby`, four more machines sat idle, holding [copies of the KV caches](kv-recovery.md). They turned an 11 s stall into 2 s, and only if a stage died outright.
+A failover had to detect the death, agree on it in etcd, assign the standby and reconnect. A false alarm was expensive, so detection had to be slow.
 
 **The choice.** The second machines form a ring of their own, and serve. Each stage mirrors its committed pages to its twin. A request's output
-depends only on the request, so a gateway may place a stalled stream on the twin *as well*, and keep whichever placement answers first.
+depends only on the request, so a gateway may place a stalled stream on the twin *as well*, and keep whichever ring answers first.
+That is request hedging, which this entry also calls a *race*. A *gap* is the time that a client waits between two tokens, and a stage *limps* if it is alive but slow.
 That needs no diagnosis and no etcd. Eight machines now give 1.28 times the median of four, and a lost stage leaves a gap of about 0.7 s in
 virtual time. **On real processes it was 0.9 to 1.24 s, so the target of 1.0 s was mostly missed**, and the goal of 0.5 s is out of this design's reach.
 

@@ -16,6 +16,7 @@ DOCUMENTS = [
     ROOT / "experiments/README.md",
     *sorted(ROOT.glob("docs/*.md")),
 ]
+ENTRIES = sorted(ROOT.glob("journal/*.md"))
 
 
 def missing_files(text: str, folder: Path) -> list[str]:
@@ -24,6 +25,17 @@ def missing_files(text: str, folder: Path) -> list[str]:
     homes = (ROOT, ROOT / "src/relay", *ROOT.glob("src/relay/*/"))
     return [link for link in links if not (folder / link).exists()] + [
         source for source in sources if not any((home / source).exists() for home in homes)
+    ]
+
+
+def missing_sections(text: str, page: Path) -> list[str]:
+    def anchors(file: Path) -> set[str]:
+        headings = re.findall(r"^#+ (.*)", file.read_text(), re.MULTILINE) if file.is_file() else []
+        return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+    links = re.findall(r"\]\((?!http)([^)#]*)#([^)]+)", text)
+    return [
+        f"{file}#{name}" for file, name in links if name not in anchors(page.parent / (file or page.name))
     ]
 
 
@@ -49,8 +61,22 @@ def test_a_document_names_only_what_exists(document):
     assert unknown_options(text) == []
 
 
+@pytest.mark.parametrize("page", [*DOCUMENTS, *ENTRIES], ids=lambda path: str(path.relative_to(ROOT)))
+def test_every_link_leads_somewhere(page):
+    text = page.read_text().replace("`", "")  # An entry may name a source file that has since gone.
+
+    assert missing_files(text, page.parent) + missing_sections(text, page) == []
+
+
+def test_the_journal_lists_every_entry():
+    index = (ROOT / "journal/README.md").read_text()
+
+    assert [entry.name for entry in ENTRIES if f"]({entry.name})" not in index] == ["README.md"]
+
+
 def test_stale_names_are_noticed():
     text = "[Gone](gone.md), `ring/checks.py`, `ring/gone.py`, `relay leave` and `relay up --port 1 --gone`."
 
     assert missing_files(text, ROOT) == ["gone.md", "ring/gone.py"]
     assert unknown_options(text) == ["leave", "--gone"]
+    assert missing_sections("[Here](#a-drafter), [gone](#gone).", ROOT / "CONTRIBUTING.md") == ["#gone"]
