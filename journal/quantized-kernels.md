@@ -96,6 +96,31 @@ a group. It would also need a second form of input, for widths such as SmolLM2's
 **Tuning the prefetch.** Distances of 2 to 16 KB, and each level of cache, were run three times on eight cores of a quiet
 machine. One row through a layer of the 8B took 1.6 to 2.2 ms with any of them, and the runs differed more than the settings.
 
+## Keeping memory busy
+
+One row through the 8B is bound by memory: a layer took 1.5 ms on eight cores, and merely reading its bytes took 1.3. Eight rows took 2.35 ms,
+though their arithmetic needs only 0.8. The reason is that a panel of weights is used by two tiles in turn. The first waits for memory, and while
+the second computes from the cache, memory is idle.
+
+**So each tile now prefetches its share of the next panel, and all prefetches go to the first-level cache.** The table gives a layer's time over
+the old code's, in two separate runs. The machine was busy, and where the host put its cores changed the bandwidth twofold from one minute to the next.
+So the variants ran as processes that took turns step by step, and each figure is the median of 120 or 150 paired ratios.
+
+| time over the old code's | 1 row | 8 rows | 32 rows |
+|---|---|---|---|
+| prefetch to the first-level cache, nothing else | 0.97 | 0.95 | 0.97 |
+| the next panel, to the second-level cache, each thread claiming its work one panel ahead | 1.01 | 0.96 | 0.98 |
+| that, to the first-level cache | 0.98, 0.98 | 0.86, 0.90 | 0.95, 0.96 |
+| **the next panel only within a thread's claim, to the first-level cache** | 0.94, 0.97 | 0.91, 0.93 | 0.95, 0.95 |
+| reading the bytes and nothing more | 0.85 | 0.52 | 0.20 |
+
+Claiming ahead (commit "Spread the prefetch of the next panel over all of a panel's tiles") is best for eight rows. But a thread that holds two
+panels finishes later than the others, which costs a single stream, and that is where Relay is closest to llama.cpp.
+
+We expected a quarter off eight rows, and got under a tenth. Some of the rest is outside the products: attention, norms and writing keys take
+0.2 ms of eight rows' time. Tiles of eight rows, other distances ahead, sharing out the norms, and helper threads that stay awake longer each changed
+less than 4%. Our earlier finding that the level of cache made no difference was wrong: unpaired runs were too noisy to show it.
+
 ## Small steps cost more than any kernel
 
 With the kernels done, an 8-layer cut of the 30B mixture read prompts at 900 tokens a second over HTTP, and at 2,200 alone.
@@ -120,6 +145,10 @@ Packing is NumPy, at about 1.5 ns a weight: 37 s for the 8B's first load on the 
 a file for each tensor, named for the SHA-256 of the stored bytes and for what `pack` makes of a fixed sample. So neither a
 changed model nor a changed layout can meet an old file, and there is no version number to forget. Each file is checksummed as
 it is mapped, which also brings it into memory. A second `relay serve` of the 8B answered after 8.3 s.
+
+`relay serve` also checksummed the whole file at every start, for the machines that might join, which took most of the 30B's 15 s on a slower
+processor. Those checksums are now kept beside the tensors' hashes. Nodes also hand back the memory that building a tokenizer leaves in glibc's
+heap, about 100 MB each.
 
 The same hashes name the model. A machine that fetches only its own layers is given the list, has the same fingerprint as one that
 holds everything, and checks each tensor as it reads it. Hashing a sample of each tensor would have needed no list, but

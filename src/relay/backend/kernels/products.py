@@ -39,7 +39,7 @@ ROUNDER_BITS = int(np.float32(ROUNDER).view(np.int32))
 SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
 RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
 MAX_TILE_ROWS = 8
-MAX_CLAIM_BYTES = 2**19
+MAX_CLAIM_BYTES = 2**21
 READ_AHEAD_BYTES = 4096
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
@@ -115,10 +115,11 @@ def _multiply_panel(
     routes: Routes,
     panels: int,
     ticket: int,
-    next_ticket: int,
+    has_next: bool,
     out: Floats,
     spill: Floats,
 ) -> None:
+    """`has_next` says that this thread will do the next ticket too."""
     index, column, panel, weights = _find_panel(matrices, routes, panels, ticket)
     matrix, start, stop = matrices[index], routes.runs[ticket // panels, 1], routes.runs[ticket // panels, 2]
     rows, row_bytes = (
@@ -127,8 +128,10 @@ def _multiply_panel(
     # Only a panel's first tile would wait for memory, which would then idle through the others. So each tile
     # prefetches its share of the next panel (journal/quantized-kernels.md). A lone one reads just ahead.
     tiles = -(-(stop - start) // matrix["tile_rows"])
-    ahead = _find_panel(matrices, routes, panels, next_ticket)[3] if tiles > 1 else weights + READ_AHEAD_BYTES
-    stride_bytes = -(-CACHE_LINE_BYTES // tiles)
+    ahead, share_bytes, stride_bytes = weights + READ_AHEAD_BYTES, 0, CACHE_LINE_BYTES
+    if has_next and tiles > 1:
+        ahead = _find_panel(matrices, routes, panels, ticket + 1)[3]
+        share_bytes, stride_bytes = matrix["panel_bytes"] // tiles, -(-CACHE_LINE_BYTES // tiles)
     # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
@@ -139,34 +142,24 @@ def _multiply_panel(
         call_tile(
             matrix["tile"], (weights, rows, sources, row_bytes, x.shape[1], *outputs, ahead, stride_bytes)
         )
-        ahead += matrix["panel_bytes"] // tiles
+        ahead += share_bytes
         for spilled in range(count * room if room < PANEL else 0):
             out[row + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
-
-
-@inner
-def _claim(tickets: Tickets, total: int, longest: int, threads: int) -> tuple[int, int]:
-    """A range of tickets. Threads claim long ones first, and short ones near the end."""
-    count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
-    first = take_tickets(tickets, count)
-    return first, first + count
 
 
 @together
 def _multiply_tasks(
     matrices: Matrices, x: Floats, rounded: Bytes, routes: Routes, out: Floats, threads: int, tickets: Tickets
 ) -> None:
-    """A ticket is one panel, counted through all the matrices, for one run."""
+    """A ticket is one panel for one run. Threads claim long stretches first, and short ones near the end."""
     spill, panels = np.empty((MAX_TILE_ROWS, PANEL), np.float32), _count_panels(matrices)
-    total, longest = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
-    ticket, stop = _claim(tickets, total, longest, threads)
-    while ticket < total:
-        following, stop = (
-            (ticket + 1, stop) if ticket + 1 < stop else _claim(tickets, total, longest, threads)
-        )
-        prefetched = following if following < total else ticket
-        _multiply_panel(matrices, x, rounded, routes, panels, ticket, prefetched, out, spill)
-        ticket = following
+    total, longest, first = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"], 0
+    while first < total:
+        count = max(1, min(longest, (total - tickets[0]) // (2 * threads)))
+        first = take_tickets(tickets, count)
+        stop = min(first + count, total)
+        for ticket in range(first, stop):
+            _multiply_panel(matrices, x, rounded, routes, panels, ticket, ticket + 1 < stop, out, spill)
 
 
 @kernel
