@@ -173,6 +173,8 @@ class Listener:
         try:
             if HAS_DATAGRAMS:
                 self.route = Route(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
+            else:
+                _log.warning("links will use TCP", reason="datagrams need Linux, and pyeclib's ISA-L")
         except OSError as error:
             _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
 
