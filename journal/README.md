@@ -42,6 +42,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   path is replicated.
 - [A prefix cache spread over four machines](prefix-cache.md). The first stage assumes that the others hold what it
   holds, and a miss is handled as a lost message is.
+- [Sharing the KV cache between tenants](preemption.md). The first stage grants pages as sequences grow, and preempts
+  the tenant that holds the most.
 - [What we took from published work](published-work.md). Twelve lessons from other systems, and three ideas that we
   left.
 

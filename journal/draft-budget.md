@@ -15,6 +15,20 @@ delaying them, and it is computed from the ring's measured load. In each step, c
 their gain reaches the price. So predictable text runs far ahead, and a full ring stops drafting by itself. This gave
 2.69 times off, where a fixed depth of 8 gave 1.50.
 
+For example, take two streams at a price of 0.08. Each draft shows the chance that it and all its ancestors are right
+(the numbers are made up):
+
+```
+copying a function     A - b 0.98 - c 0.96 - d 0.94 - e 0.92 - ...     all sent, dozens deep
+
+writing new code       A - b 0.60 - c 0.42 - d 0.21 - e 0.06           e is not sent
+                         |        \ x 0.11
+                         | y 0.25 - z 0.15
+                         \ w 0.04                                      nor is w
+```
+
+If the load raises the price to 0.3, the first stream is unaffected, and the second sends only `b` and `c`.
+
 Unless they say otherwise, figures are the median stream's speed over speculation off, in [virtual
 time](README.md#the-setup-behind-the-figures), on workloads made from other code than the published ones. Each is one
 deterministic run, and differences under 1% are noise. Most used quickly trained drafters with a hit rate of 0.70.

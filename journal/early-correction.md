@@ -10,6 +10,13 @@ to start the right branch?
 stage's own second choice, which [is already in flight](draft-trees.md), mends as many misses. The code is in
 `experiments/correction/`, and runs only at commit 7713070.
 
+```
+Sydney (layers 1, 2) ──20 ms──> Melbourne (3, 4) ──50──> Perth (5, 6) ──60──> Brisbane (7, 8)
+   ^<───── a correction, 20 ────────┘                       │                      │
+   ^<───── a correction, 60 ────────────────────────────────┘                      │
+   ^<───── the true token, 30 ─────────────────────────────────────────────────────┘
+```
+
 ## What we built
 
 The middle stage hands its batch on, and then runs a small drafter over the same rows, at a modelled cost of 0.44 of a

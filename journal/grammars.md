@@ -12,7 +12,7 @@ runs 2.6 times as fast as without speculation, and about 3 times with a trained 
 ## Why it stays exact
 
 A mask is a function of the output so far, as a repetition penalty is. So it uses the mechanism that penalties already
-had, in which the last stage is sent the committed text whenever it takes on a sequence. And failover, preemption and
+had, in which the last stage is sent the committed text whenever it takes on a sequence. Failover, preemption and
 `resume` need nothing new. Forced tokens are not skipped, as they could be on one machine. They travel as drafts with a
 chance of one, and are sampled like any other.
 
@@ -40,8 +40,8 @@ that would follow are trivial to draft.
 | Drafts from the grammar and from n-grams | 13.4, 14.3, 14.9 | **2.6, 2.6, 2.7** |
 | With a drafter from nine minutes of `relay distill` | 15.3, 17.8, 18.1 | **2.9**, 3.2, 3.3 |
 
-So the target of three times needs a drafter, and one run missed it even then. Forced tokens alone cannot pass 1 / (1 -
-0.478), or 1.9 times: each free token that no draft foresaw still costs a trip.
+So the target of three times needs a drafter, and one run missed it even then. Forced tokens alone cannot pass
+`1 / (1 - 0.478)`, or 1.9 times: each free token that no draft foresaw still costs a trip.
 
 Do grammars slow other streams? This is the toy, with a tenth of `steady`'s 300 streams under a schema
 (`experiments/beside_schemas.py` has the commands):
@@ -67,7 +67,7 @@ masks and the Python around them, which we have not profiled. On 16 cores real t
 |---|---|---|
 | Speculation off | 5.5 | |
 | Drafts that know nothing of the grammar | 13.0 | 164,543 drafts, of which 2,267 were right |
-| Candidates filtered by it, and forced runs sent at once | 35.6 | 36,520, and 3,023 |
+| Candidates filtered by it, and forced runs sent at once | 35.6 | 36,520, of which 3,023 were right |
 | The same, with the later and cheaper drafter | 35.2 | |
 | With that drafter's logits masked too | **47.8** | |
 
@@ -90,8 +90,8 @@ ended it:
 | `(.*a.{200}\|.*e.{199})z` | 1 ms | 2.8 ms | 6 ms |
 | `a: a a \| /[a-z ]/` | 1 ms | 27 ms | 61 ms |
 
-That is SmolLM2's vocabulary; with Llama 3's the last one reached 179 ms. Lower limits might fail honest grammars, and 5
-ms for each of a hundred rows is still a stall. A thread for masks would make the simulator's runs unrepeatable, and
+That is SmolLM2's vocabulary; with Llama 3's the last one reached 179 ms. Lower limits might fail honest grammars, and
+5 ms for each of a hundred rows is still a stall. A thread for masks would make the simulator's runs unrepeatable, and
 cost every honest mask a hand-over. So slow work is charged to its tenant, and the rows of a tenant that has used up its
 share of time are simply not sampled. The first stage already treats a missing answer as lost, and sends the row again.
 

@@ -8,6 +8,11 @@ machine. Its *guard* checks each call against the caller's certificate, and pass
 machine. A worker may read Relay's records, hold its own leases, and write its own record. We tried etcd's own access
 control first, and under it a worker could still stop the whole cluster with one call.
 
+```
+                                 a gateway's machine
+worker ── its certificate ──> [ registrar ─> guard ─> etcd, on loopback ] <── Raft ──> the other gateways' members
+```
+
 ## etcd's own roles
 
 `experiments/etcd_roles.py` gives a worker a user whose role can write one key, on the etcd 3.5.1 that installs with

@@ -21,12 +21,12 @@ of these faults leaves every answer right. Nobody timed a bystander. Each class 
 
 | class | what we believed | what was true | what guards it now |
 |---|---|---|---|
-| Work for each token | Each field has a bound: 16 stop strings, 256 characters, 64 choices. | Bounds multiply. The search began again at every token: 16 × 255 comparisons, for each of 64 choices. | The search for each string resumes where it stopped (`stop_strings.py`). A test counts comparisons. |
+| Work for each token | Each field has a bound: 16 stop strings, 256 characters, 64 choices. | Bounds multiply. The search began again at every token: 16 × 255 comparisons, for each of 64 choices. | The search for each string resumes where it stopped . A test counts comparisons. |
 | Work at the end | The reply is "just JSON". | 64 × 1,500 × 21 objects were built in one go. | Pieces are encoded as they come, and the body is only joined. |
-| Before the first route | Uvicorn limits headers. | It does with `h11`. We had chosen `httptools`, for speed, which has no limit. | `connections.py`, tested on raw sockets. |
+| Before the first route | Uvicorn limits headers. | It does with `h11`. We had chosen `httptools`, for speed, which has no limit. | Our own limits in `gateway/connections.py`, tested on raw sockets. |
 | Hanging up | The next ASGI message after a body is the disconnect. We had a test. | Not if a second request is pipelined: uvicorn then stops reading. Our test client was polite. | A connection has one request at a time. |
-| Intake | Bodies are limited to 64 MiB and two threads. | A limit that all share is the very thing that an attacker fills. | A share for each tenant (`shares.py`). |
-| Browsers | Loopback means trusted. | A browser is on loopback too. | `browsers.py` |
+| Reading bodies | Bodies are limited to 64 MiB and two threads. | A limit that all share is the very thing that an attacker fills. | A share for each tenant (`gateway/api/fairness.py`). |
+| Browsers | Loopback means trusted. | A browser is on loopback too. | A check of `Origin` and `Host`, in `gateway/browsers.py`. |
 
 Our fuzzer could not have found them either. It set `max_tokens` to 2, so that it would finish.
 
@@ -40,7 +40,7 @@ and schemas and templates were about to let a stranger choose how long it runs. 
 So one idle process is forked at start-up, and forks helpers on demand. A helper has a timer of *processor* time, so a
 busy machine does not turn good requests into refusals, and a limit on its address space. One that has grown is retired.
 Every body goes this way, however short: a 30-byte schema can be the costly one, and one path is easier to trust than
-two. The price is that a request must become plain data (`Order`), which is what [the other
+two. The price is that a request must become plain data (`ParsedRequest`), which is what [the other
 dialects](one-request-path.md) needed anyway.
 
 ## More faults of the same kinds
@@ -48,7 +48,7 @@ dialects](one-request-path.md) needed anyway.
 Looking for more of each class turned these up. Most are now attacks in the benchmark.
 
 - **A reader that never reads.** Its log-probabilities waited as Python objects, 2 KB a token, with no limit. Now tokens
-  become bytes at once and wait in an outbox, which is counted. So do the answers of `/tokenize`.
+  become bytes at once and wait in a send buffer, which is counted. So do the answers of `/tokenize`.
 - **A chunked body of one-byte chunks** is a call into Python for every six bytes. Trailers are headers without end.
 - **A refused request kept its unread body** for as long as its connection lived.
 - **`resume` and `prediction`** each walked a whole context on the loop.

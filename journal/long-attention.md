@@ -10,6 +10,12 @@ segment gets a softmax of its own, and the segments are merged in order. Prefill
 do exactly this, so they agree. The cut is by *position*, and not by place in the KV cache: a draft that is stored
 further along, behind other branches, is still summed in its own position's segment.
 
+```
+positions    0 ...... 511 | 512 ..... 1023 | 1024 .. 1300        any thread may take any segment
+each gives   a maximum, a sum of exponentials, and a sum of values
+merged       (first + second) + third                            always in this order
+```
+
 The cut has a second use. A segment's keys and values for one head are 256 KB, so they stay in a core's cache while all
 the queries of 16 rows pass over them. A sliding window only changes which segments a query has, and where its first one
 starts.
@@ -52,8 +58,8 @@ said no:
 | everything in the processor's cache | 53 | 53 |
 
 The layout hardly matters, and a page that holds all its layers is much simpler to share and to mirror. We kept one
-precaution, which we did not measure: a page has room for an odd number of heads. The 8B's would otherwise be exactly 2
-MB, and a segment's 32 pages would compete for the same 16 ways of cache.
+precaution, which we did not measure: a page has room for an odd number of heads. The 8B's would otherwise be exactly
+2 MB, and a segment's 32 pages would compete for the same 16 ways of cache.
 
 ## Not done
 

@@ -51,11 +51,11 @@ billing note that would have spoiled the prefix cache.
 
 ## Two faults behind one failing test
 
-The test that kills a stage inside a call failed with "grammar too costly", on a string of 320 characters. Our first
-guess was a real fault, but not this one. Copies of an `llguidance` matcher share one lexer, which keeps every state
-that any stream has visited. A length limit makes new states for each character, so a plain `maxLength: 5000` reached
-our limit of 20,000 after some 2,000 tokens, and the cached grammar then failed for *every* later request. A lexer that
-fails is now replaced, and the output replayed into it.
+The test that kills a stage in the middle of a tool call failed with "grammar too costly", on a string of 320
+characters. Our first explanation was a real fault, but not the cause. Copies of an `llguidance` matcher share one
+lexer, which keeps every state that any stream has visited. A length limit makes new states for each character, so a
+plain `maxLength: 5000` reached our limit of 20,000 after some 2,000 tokens, and the cached grammar then failed for
+*every* later request. A lexer that fails is now replaced, and the output replayed into it.
 
 The test still failed. Printing the library's own message, which we should have done first, gave another limit: we had
 written an XML value as "so many characters, *and not* the closing tag", and a negation beside a count is expensive. The

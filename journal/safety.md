@@ -4,7 +4,8 @@
 review from outside then got wrong tokens in four ways, and a stream that never ended.
 
 **The choice.** Each class of fault now has one guard, placed where all of its kind must pass, and the remedy is nearly
-always to run the work again. [What guards a token](../docs/safety.md) says what is built; this page says why.
+always to run the work again. [What guards a token](../docs/safety.md) says what is built; this page says why. The same
+review led to [preemption](preemption.md).
 
 ## How they got past
 
@@ -20,7 +21,7 @@ NaN, a computing thread that hangs while heartbeats go on. The tests that came c
 | Other weights are refused | Weights were the only thing that it varied. | A fingerprint of named parts. The simulator brings in mismatched workers. |
 | A stage that sends heartbeats but no rows is replaced | It stalled the *link*, and so that link's heartbeats too. | A watchdog on the computing thread. The simulator hangs it. |
 | A stream with no ring ends with its prefix | The deadline was reset whenever the ring reported itself healthy. | Only the request's own token resets its deadline. |
-| Everything ran on the toy | 2,048 of its rows are 1 MiB. A 70B model's are 32. | Steps are bounded in bytes, and simulated links refuse what real ones would. |
+| Everything ran on the toy | 2,048 of its rows are 1 MiB. A 70B model's are 32 MiB. | Steps are bounded in bytes, and simulated links refuse what real ones would. |
 
 To see that the new tests can fail, we took out each guard in turn, 13 in all, and ran its test. **Two tests still
 passed.** In one, a forged page of KV cache was ignored anyway, since that ring had no twin to take pages from. In the
@@ -47,8 +48,8 @@ It could instead have told the planner. But a hung thread cannot be recovered wi
 corrupted weights needs to read them again. Exiting does both, and reuses the best-tested path that we have: a dead
 stage. The cost is that a ring with no spare is down until the worker has restarted.
 
-The watchdog's first rule allowed ten times the longest step ever seen. Seed 161 of the simulator hung a worker for 9.5
-s and then for good, so the watchdog waited 95 s. It is now three times.
+The watchdog's first rule allowed ten times the longest step ever seen. Seed 161 of the simulator hung a worker for
+9.5 s and then for good, so the watchdog waited 95 s. It is now three times.
 
 ## Plans from peers
 
@@ -70,29 +71,9 @@ two apart, so the first stage tells it which requests are queued. That *stops* t
 it; otherwise a request that loops between the queue and a lost message would never end. And the first stage may say so
 only if it has sent rows since it last did, so a queue that is stuck excuses nobody.
 
-## Preemption
-
-We used to reserve KV cache for each request's whole `max_tokens`, which let four tiny requests fill a ring. Now the
-first stage alone grants pages, and sends no row beyond a grant. Later stages need no protocol for it: to them a
-preempted sequence simply ends, and its successor is a new one.
-
-- **Preempted sequences wait on the first stage.** Handing them back to the gateway needed less code. But it would
-  resend each prompt twice a second, and a gateway refuses new requests while an old one waits.
-- **Admission preempts too.** vLLM has no tenants, and lets newcomers wait. Here 200 long prompts from one tenant filled
-  the ring, and the other got 429s. A new request now preempts a tenant that would still hold a quarter more pages than
-  the newcomer's tenant. Without that margin two equal tenants would take turns at recomputing.
-- **A wrong guess: granting every sequence 512 tokens of room ahead, while the cache is under a quarter full.** On a
-  small cache the first request's grant alone was more than half, and the third was refused. The grant itself must now
-  fit under the quarter.
-- **A shared prefix is charged to each sequence.** Stages do not all share the same pages, a replaced one least of all,
-  so only the unshared count holds on every stage. This wastes room when many agents have one long system prompt.
-
-On the toy, from a busy machine, `relay attack fresh-prompts cache-hog many-streams --seconds 10` left all 20 of the
-other tenant's streams exact and unrefused in each, with gaps of at most 0.67 s and first tokens within 0.77 s.
-
-## Bytes
+## Bounding a step in bytes
 
 A step is bounded by the bytes of its rows, *and* of what travels with a new sequence, such as its grammar: 300
-two-token prompts, each with a long grammar, make a 38 MB frame even on a tiny model. One run of real processes, two
-stages with twins, had a 70B model's row and KV widths in two thin layers. A prompt of 4,000 tokens was exact, with no
-batch lost and no link dropped.
+two-token prompts, each with a long grammar, make a 38 MB message even on a tiny model. To try real widths, we ran real
+processes once (two stages, with twins) on a model of two thin layers whose hidden states and KV cache are as wide as a
+70B's. A prompt of 4,000 tokens was exact, with no batch lost and no link dropped.

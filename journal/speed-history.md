@@ -11,7 +11,9 @@ on a grid of networks and loads. The headline went from 1.5 to 2.7 times in the 
 all 42 cases.
 
 All runs here are real processes on 32 cores, with [the toy, and the named workloads and
-profiles](README.md#the-setup-behind-the-figures). Speeds are tokens a second.
+profiles](README.md#the-setup-behind-the-figures). Speeds are tokens a second. The runs that compare the second version
+with the first were driven and judged by a separate client that shares no code with Relay, and whose figures
+`relay bench` reproduces.
 
 | version | what it changed | `steady`, over off |
 |---|---|---|
@@ -117,4 +119,5 @@ packet in Python. [Step timing](step-timing.md) has what else was tried.
 On another machine of 32 cores, `76b8b3c` and `9fe4d89` ran side by side three times, beside three light clusters (a
 load of about 20). They gave 14.44, 14.30 and 14.29 against 14.06, 14.03 and 14.04. In virtual time, on generated
 workloads and with a drafter slightly less trained than the one shipped, this version gave 2.88 times off at 300
-streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. Virtual time flattered the first of those by 5%.
+streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. The targets for real processes were 3.0, 2.85,
+2.3 and 2.0. Virtual time flattered the first of those by 5%.
