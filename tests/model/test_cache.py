@@ -66,7 +66,7 @@ def test_eviction_takes_the_deepest_pages_of_the_stalest_chain(tiny):
 
 
 def test_idle_pages_are_evicted_before_more_memory_is_touched():
-    pool = PagePool(capacity=100, thrifty_from=4)
+    pool = PagePool(capacity=100, soft_limit=4)
     for key in range(50):
         page = pool.take()
         pool.name(page, bytes([key]))

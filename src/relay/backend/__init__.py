@@ -1,1 +1,11 @@
-"""Every tensor and its type: the exact kernels, the KV cache, the sampler and the unsplit reference."""
+"""The CPU backend, which owns every tensor and its type. Its results are batch-invariant, to the bit.
+
+- `interface` is all that the ring sees, and `layers` implements it.
+- `kv_cache` and `pages` are the paged KV cache and the prefix cache.
+- `kernels` is the forward pass, in Numba. Its innermost loops are generated in `tiles`. `specification` says
+  in plain NumPy what they must compute.
+- `formats`, `tensors`, `matrix`, `weights` and `weight_cache` load and pack quantized weights.
+- `sampler` draws tokens, and `grammar` and `constraint` mask them for structured output.
+- `drafter` is the distilled drafter's forward pass.
+- `reference` is the unsplit decoder that every other way of running a model must equal.
+"""

@@ -1,8 +1,8 @@
-"""Follows one sequence's grammar along its true tokens and its drafts, within its tenant's share of time.
+"""Follows one sequence's grammar along its committed tokens and its drafts, within its tenant's time.
 
 A stage works on grammars between its steps, so every stream waits for that work. Most of it takes
-microseconds, and is free. A hostile grammar can take a tenth of a second for each token, so slow work is
-charged to its tenant, and a tenant in debt waits. That only ever delays a token; it never changes one.
+microseconds, and is not charged. A hostile grammar can take a tenth of a second for each token, so slow work
+is charged to its tenant, and a tenant in debt waits. That only ever delays a token; it never changes one.
 """
 
 from collections.abc import Callable, Sequence
@@ -12,8 +12,8 @@ from typing import NamedTuple
 from relay.backend.grammar import REPLAY_TOKENS, Grammars, GrammarState, grammars_of
 from relay.model.checkpoint import Checkpoint
 
-FREE_S = 0.0003  # Of each piece of work.
-TENANT_SHARE = 0.2  # Of the stage's time.
+FREE_S = 0.0003  # This much of each piece of work is not charged.
+TENANT_SHARE = 0.2  # The share of a stage's time that one tenant's grammars may take.
 MAX_CREDIT_S = 0.1
 
 
@@ -24,7 +24,7 @@ class Clocks(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class Place:
-    """A grammar after some output, and the places beyond it that have been visited."""
+    """A grammar's state after some output, with the states after each next token that has been tried."""
 
     state: GrammarState
     children: dict[int, "Place"] = field(default_factory=dict)
@@ -77,7 +77,7 @@ class Constraint:
         self._place: Place | None = None  # After the first `_length` tokens of the text.
 
     def at(self, text: Sequence[int]) -> Place | None:
-        """After these true tokens, prompt first. Work done before a wait is kept."""
+        """The place after this text, prompt first. Work done before a wait is kept."""
         if self._place is None or len(text) < self._length:
             self._length, grammars = self._prompt_length, self._constraints.grammars
             self._place = self._constraints.reach(self._tenant, lambda: grammars.start(self._grammar))
@@ -94,7 +94,7 @@ class Constraint:
         return self._place
 
     def child(self, place: Place, token: int) -> Place | None:
-        """After a token that `place` allows."""
+        """The place after one more token, which `place` must allow."""
         if token not in place.children and (found := self._after(place, [token])):
             place.children[token] = found
         return place.children.get(token)

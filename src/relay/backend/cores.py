@@ -4,5 +4,5 @@ import os
 
 
 def cores() -> int:
-    """Those that this process may use, which under `taskset` or in a container may not be all."""
+    """The cores that this process may use: under `taskset` or in a container, not all of the machine's."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

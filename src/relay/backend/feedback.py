@@ -1,7 +1,8 @@
-"""Feedback: a verified row's final state, as the last stage sends it back to the drafter.
+"""Encodes an accepted row's final hidden state, which the last stage sends back to the drafter.
 
-It needs no weights, so only the first stage ever loads a drafter. Each column of the normed state travels as
-one signed byte, by its square root: real models have a few huge columns, which would flatten the rest.
+The encoding needs no weights, so only the first stage ever loads a drafter. Each number of the normed state
+travels as one signed byte that holds its square root. Real models have a few huge outlier dimensions, and on
+a linear scale those would round all others to zero.
 """
 
 import numpy as np

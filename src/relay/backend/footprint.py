@@ -1,4 +1,7 @@
-"""How much memory a range of layers takes, and its rows on the wire. Planners use this: it needs no Numba."""
+"""How much memory a range of layers takes, and its rows on the wire.
+
+It needs no Numba, so planners use it.
+"""
 
 import math
 
@@ -9,7 +12,8 @@ from relay.model.drafter import slot_words
 
 # Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
 MAX_FLOAT32_WIDTH = 128
-DENSE_ROWS, EXPERT_ROWS = 64, 32  # That share each read of a matrix, in an efficient step.
+# How many rows must share each read of a matrix, for a step to be efficient.
+DENSE_ROWS, EXPERT_ROWS = 64, 32
 
 
 def is_16_bit(config: Config) -> bool:
@@ -26,10 +30,10 @@ def row_bytes(config: Config) -> int:
 
 
 def page_heads(config: Config, layer_count: int) -> int:
-    """The key heads that a page has room for, over all its layers.
+    """The KV heads that a page has room for, over all its layers.
 
-    In a wide model it is odd. Otherwise one head's pages lie a power of two apart, and evict each other
-    from the processor's cache.
+    A 16-bit model's count is rounded up to an odd number. Otherwise one head's pages would lie a power of two
+    apart, and evict each other from the processor's cache.
     """
     return layer_count * config.key_heads | is_16_bit(config)
 
@@ -41,12 +45,12 @@ def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> i
 
 
 def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:
-    """Its weights. In a quantized file, layers differ."""
+    """The size of one layer's weights. In a quantized file, layers differ."""
     return sum(packed_bytes(checkpoint, f"blk.{layer}.{name}") for name in checkpoint.config.layer_shapes)
 
 
 def end_bytes(checkpoint: Checkpoint) -> tuple[int, int]:
-    """The embedding, if all its rows come to be used; and the output matrix."""
+    """The sizes of the embedding, if all its rows come to be used, and of the LM head."""
     return checkpoint.tensors[EMBEDDING].size_bytes, packed_bytes(checkpoint, checkpoint.config.output_name)
 
 
@@ -56,19 +60,19 @@ def model_bytes(checkpoint: Checkpoint) -> int:
 
 
 def multiplied_weights(config: Config) -> int:
-    """Those of one layer that one row is multiplied by. The output matrix has `vocabulary * width`."""
+    """How many of one layer's weights a row is multiplied by: its active parameters."""
     idle_experts = config.experts.count - config.experts.used if config.experts else 0
     return config.layer_weights - idle_experts * 3 * config.width * config.mlp_width
 
 
 def work_in_layers(draft: Config, served: Config) -> float:
-    """What a row of a draft model costs, output matrix and all, in the served model's layers."""
+    """What a row of a draft model costs, LM head included, in the served model's layers."""
     weights = draft.layers * multiplied_weights(draft) + draft.vocabulary * draft.width
     return weights / multiplied_weights(served)
 
 
 def efficient_rows(config: Config) -> int:
-    """See `Layers`. A narrow model's weights stay in the processor's cache."""
+    """See `Layers.efficient_rows`. A tiny model needs no batch: its weights stay in the cache."""
     if config.experts:
         return EXPERT_ROWS * config.experts.count // config.experts.used
     return DENSE_ROWS if is_16_bit(config) else 1

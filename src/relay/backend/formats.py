@@ -1,7 +1,7 @@
-"""GGUF's quantized types, taken apart into one form, and laid out again as the kernels read them.
+"""GGUF's quantized types: unpacks them all into one form, and packs that as the kernels read it.
 
-In every type a weight is `scale * (level - offset) + minimum`, with a small unsigned level. Blocks of 32
-weights share a scale and a minimum. Packing rounds nothing: it only moves bits.
+In every type a weight is `scale * (level - offset) + minimum`, where the *level* is a small unsigned integer.
+Blocks of 32 weights share a scale and a minimum. Packing rounds nothing: it only moves bits.
 """
 
 from collections.abc import Callable
@@ -22,7 +22,11 @@ BLOCK_WORDS = BLOCK // WORD
 
 
 class Blocks(NamedTuple):
-    """Indexed by `[output, group]`. A group is one block, or eight in the K types."""
+    """A quantized matrix, unpacked and indexed by `[output, group]`.
+
+    A group is one block, or a super-block of eight in the K types. Its *units* are llama.cpp's `d` and
+    `dmin`, and its *factors* are the K types' sub-block scales.
+    """
 
     levels: Bytes  # [..., block, input]
     units: NDArray[np.float16]  # [..., 1 or 2]: the scale, and the minimum if there is one.
@@ -33,7 +37,7 @@ class Blocks(NamedTuple):
 
 class Format(NamedTuple):
     split: Callable[[Bytes], Blocks]  # From `[output, group, the group's bytes]`.
-    planes: tuple[int, ...]  # A level's bits are packed in runs this long, the lowest first.
+    planes: tuple[int, ...]  # Bit planes: a level's bits are packed in runs this long, lowest first.
     offset: int = 0
     has_minimum: bool = False
     group_blocks: int = 1
@@ -44,12 +48,12 @@ class Format(NamedTuple):
 
     @property
     def units_bytes(self) -> int:
-        """Of a panel's group, before its blocks."""
+        """The size of a panel's units, which open each group."""
         return PANEL * 2 * (1 + self.has_minimum)
 
     @property
     def factors_bytes(self) -> int:
-        """Of a panel's block, before its levels."""
+        """The size of a panel's factors, which open each block."""
         return PANEL * 2 * (self.group_blocks > 1)
 
     @property
@@ -62,8 +66,9 @@ class Format(NamedTuple):
 
 
 def _fields(raw: Bytes, run: int, bits: int) -> Bytes:
-    """As `[output, group, block, input]`. Each `run` bytes hold `run` levels in their lowest bits, then
-    the next `run` in the bits above.
+    """Unpack bit fields, as `[output, group, block, input]`.
+
+    Each `run` bytes hold `run` levels in their lowest bits, then the next `run` in the bits above.
     """
     runs = raw.reshape(*raw.shape[:2], -1, run)
     fields = np.stack([runs >> shift & 2**bits - 1 for shift in range(0, 8, bits)], -2)
@@ -150,7 +155,7 @@ def to_floats(kind: str, raw: Bytes) -> Floats:
 
 
 def to_q8_0(floats: Floats) -> Bytes:
-    """For a drafter's readout, which unlike the model may be rounded."""
+    """Quantize to Q8_0. Only a drafter's weights are ever rounded like this, never the model's."""
     blocks = floats.reshape(len(floats), -1, BLOCK)
     units = np.abs(blocks).max(axis=2, keepdims=True) / 127 + np.float32(1e-12)
     parts = units.astype(np.float16).view(np.uint8), np.rint(blocks / units).astype(np.int8).view(np.uint8)

@@ -66,7 +66,7 @@ class GrammarState:
     ) -> None:
         self._matcher, self._origin, self._path = matcher, origin, path
         self.end_tokens = origin.end_tokens
-        self._has_ended = has_ended  # After its end, it allows only more ends.
+        self._has_ended = has_ended  # After end-of-text, only end-of-text is allowed.
 
     @functools.cached_property
     def mask(self) -> bytes:
@@ -101,7 +101,7 @@ class GrammarState:
         return allowed if len(allowed) <= most else []
 
     def after(self, tokens: Sequence[int]) -> "GrammarState":
-        """Raises GrammarError, also if they are not allowed."""
+        """The state after these tokens. Raises GrammarError, also if they are not allowed."""
         if self._has_ended or not tokens:
             return self
         end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
@@ -185,8 +185,8 @@ def grammars_of(checkpoint: Checkpoint) -> Grammars:
     return Grammars(checkpoint)
 
 
-class _Spelled:
-    """The model's tokens as the detokenizer spells them, so that a grammar judges the text a client gets.
+class _TokenizerForGrammars:
+    """Shows llguidance the detokenizer's bytes, so that a grammar constrains what a client gets.
 
     llguidance's own reading would take every added token for a special one, `<tool_call>` included.
     """
@@ -218,4 +218,6 @@ class _Spelled:
 
 
 def _tokenizer_for(checkpoint: Checkpoint) -> LLTokenizer:
-    return LLTokenizer(TokenizerWrapper(_Spelled(checkpoint)), eos_token=list(checkpoint.config.end_of_text))
+    return LLTokenizer(
+        TokenizerWrapper(_TokenizerForGrammars(checkpoint)), eos_token=list(checkpoint.config.end_of_text)
+    )

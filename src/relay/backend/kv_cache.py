@@ -1,7 +1,8 @@
-"""The paged KV cache: its memory, and each open sequence's table of pages.
+"""The paged KV cache: its memory, and each open sequence's page table. Pages are vLLM's blocks.
 
-A sequence takes pages as its rows reach them, and keeps them until it closes. A page takes memory
-only once it has been written.
+A sequence takes pages as its rows reach them, and keeps them until it closes. A page takes memory only once
+it has been written. Besides keys and values, a slot holds the stage's output for its row, and on the first
+stage the drafter's own keys and values.
 """
 
 import math
@@ -21,7 +22,7 @@ from relay.model.config import Config
 from relay.model.drafter import slot_words
 
 POISON = 0xFF  # Repeated, it is a NaN in every type.
-# Pages kept only for the prefix cache make the process grow up to the larger of these, and no further.
+# The prefix cache may make the process grow up to the larger of these: a share of the capacity, or a size.
 IDLE_SHARE = 0.45
 IDLE_BYTES = 256 * 2**20
 
@@ -36,10 +37,10 @@ class PagedCache:
     def __init__(
         self, config: Config, layers: int, for_drafter: bool, capacity_slots: int, poison: bool
     ) -> None:
-        """With `poison`, whatever must not be read again is filled with NaN."""
+        """`poison` is for tests: it fills with NaN whatever must not be read again."""
         pages = capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, for_drafter))
-        self.pool = PagePool(pages, thrifty_from=max(int(IDLE_SHARE * pages), affordable))
+        self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
         part = PAGE_SLOTS * config.head_width
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
@@ -52,7 +53,7 @@ class PagedCache:
             parent_offsets=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
         )
-        self.furthest_slot = 0  # No sequence has ever held one beyond it.
+        self.furthest_slot = 0  # The highest slot that any sequence has ever held.
         self._poison = poison
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
@@ -68,7 +69,7 @@ class PagedCache:
         ]
 
     def forget_drafter_memory(self) -> None:
-        """What one drafter wrote would mislead the next."""
+        """Clear the drafter's part of every slot, since a new drafter would misread it."""
         keys, values = (
             reserve(x.shape, np.float32) for x in (self.slots.drafter_keys, self.slots.drafter_values)
         )
@@ -88,10 +89,10 @@ class PagedCache:
         self._closed.append(sequence)
         self._held_slots[sequence] = 0
         if self._poison:
-            self._spoil(freed)
+            self._poison_pages(freed)
 
     def reach(self, rows: Rows) -> None:
-        """Give the rows' sequences pages up to the rows' slots."""
+        """Allocate pages, so that each of these rows has its slot."""
         beyond = (rows.slots >= self._held_slots[rows.sequences]).nonzero()[0]
         if len(beyond):
             wanted = zip(rows.sequences[beyond].tolist(), rows.slots[beyond].tolist(), strict=True)
@@ -110,7 +111,7 @@ class PagedCache:
             assert len(moved) <= length <= moved[-1] + 1 <= self._held_slots[sequence], (length, moved)
             compact(self.slots, sequence, length - len(moved), np.array(moved, np.int32))
         if self._poison:
-            self._spoil_from(sequence, length)
+            self._poison_from(sequence, length)
 
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
         pages = self._open[sequence].pages[first_page : first_page + len(keys)]
@@ -150,7 +151,7 @@ class PagedCache:
             self.slots.tables[sequence, index] = page = self.pool.take()
             record.pages.append(page)
             if self._poison:
-                self._spoil(page)
+                self._poison_pages(page)
         self._hold(sequence)
 
     def _hold(self, sequence: int) -> None:
@@ -165,11 +166,11 @@ class PagedCache:
             self.slots = self.slots._replace(tables=np.pad(self.slots.tables, (more_sequences, more_pages)))
             self._held_slots = np.pad(self._held_slots, more_sequences)
 
-    def _spoil(self, pages: int | list[int]) -> None:
+    def _poison_pages(self, pages: int | list[int]) -> None:
         for part in self._contents:
             part[pages] = POISON
 
-    def _spoil_from(self, sequence: int, slot: int) -> None:
+    def _poison_from(self, sequence: int, slot: int) -> None:
         index, offset = divmod(slot, PAGE_SLOTS)
         for page in self._open[sequence].pages[index:]:
             heads, size = self.slots.kv[page], self.slots.number_bytes

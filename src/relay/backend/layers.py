@@ -87,7 +87,7 @@ class LayerRange:
         return self._embedding[tokens]
 
     def output_rows(self, tokens: Ints) -> Floats:
-        """Of the output matrix, for a drafter."""
+        """These tokens' rows of the LM head, for a drafter."""
         return self._output_table[tokens]
 
     def encode_rows(self, states: Floats) -> bytes:

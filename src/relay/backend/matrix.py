@@ -27,7 +27,7 @@ class Matrix:
         self, kind: str, outputs: int, inputs: int, packed: Bytes, processor: Processor = NATIVE
     ) -> None:
         """`packed` may hold several experts' panels, one after another."""
-        self.packed = packed  # `record` has only its address.
+        self.packed = packed  # Kept alive here, since `record` holds only its address.
         tile = product_tile(kind, processor)
         fields = (
             tile.address,
@@ -41,7 +41,7 @@ class Matrix:
 
     @staticmethod
     def pack(kind: str, stored: Bytes, processor: Processor = NATIVE) -> "Matrix":
-        """From the stored bytes of each output."""
+        """Pack a matrix, given the stored bytes of each of its outputs."""
         panels, block = pack(kind, stored), KINDS[kind]
         packed = reserve(panels.shape, np.uint8)  # Vectors must not straddle cache lines.
         packed[:] = panels

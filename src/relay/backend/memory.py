@@ -17,7 +17,7 @@ _NO_RESERVE = 0x4000 if sys.platform == "linux" else 0
 
 
 def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
-    """Zeros, starting on a page."""
+    """An array of zeros, aligned to a page of memory."""
     count = math.prod(shape)
     size_bytes = max(1, count * np.dtype(number).itemsize)
     mapped = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _NO_RESERVE)
@@ -26,7 +26,7 @@ def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
 
 
 def use_huge_pages(mapped: mmap.mmap) -> None:
-    """Where the system has them. Streaming through small pages is slower, above all in a virtual machine."""
+    """Ask for huge pages. Streaming through small ones is slower, above all in a virtual machine."""
     if len(mapped) >= 2 * HUGE_PAGE_BYTES and sys.platform == "linux":
         with suppress(OSError):
             mapped.madvise(mmap.MADV_HUGEPAGE)

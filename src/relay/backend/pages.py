@@ -1,7 +1,7 @@
-"""Who holds which page, and the prefix cache. It deals in page numbers and knows nothing of their contents.
+"""The page allocator and the prefix cache, with reference counts and LRU eviction. It sees no contents.
 
-A page is *used* while a sequence holds it, *idle* while only the prefix cache does, and otherwise
-free. Pages that were never handed out are *fresh*: their memory is not resident, so they go last.
+A page is *used* while a sequence holds it, *idle* while only the prefix cache does, and otherwise free. Pages
+that were never handed out are *fresh*: their memory is not resident, so they are taken last.
 """
 
 from collections import OrderedDict
@@ -9,11 +9,11 @@ from collections.abc import Iterable, Sequence
 
 
 class PagePool:
-    def __init__(self, capacity: int, thrifty_from: int) -> None:
-        """Once `thrifty_from` pages have been touched, idle ones are evicted sooner than more are touched."""
+    def __init__(self, capacity: int, soft_limit: int) -> None:
+        """Once `soft_limit` pages are resident, an idle page is evicted before a fresh one is taken."""
         self.capacity = capacity
-        self._thrifty_from = thrifty_from
-        self._holders: list[int] = []  # For each page that is not fresh.
+        self._soft_limit = soft_limit
+        self._holders: list[int] = []  # The reference count of each page that is not fresh.
         self._free: list[int] = []
         self._idle: OrderedDict[int, None] = OrderedDict()  # The next to be evicted comes first.
         self._pages: dict[bytes, int] = {}
@@ -27,10 +27,10 @@ class PagePool:
         return self._pages.get(key)
 
     def take(self) -> int:
-        """A page to write on, held once."""
+        """Allocate a page, with a reference count of one."""
         if self._free:
             page = self._free.pop()
-        elif self._idle and len(self._holders) >= min(self._thrifty_from, self.capacity):
+        elif self._idle and len(self._holders) >= min(self._soft_limit, self.capacity):
             page, _ = self._idle.popitem(last=False)
             del self._pages[self._keys.pop(page)]
         else:
@@ -66,7 +66,7 @@ class PagePool:
         return self._free[already_free:]
 
     def name(self, page: int, key: bytes) -> None:
-        """Offer a held page to the prefix cache. If another has that key, that one is kept and refreshed."""
+        """Add a held page to the prefix cache. If the key has a page already, that one is kept."""
         cached = self._pages.get(key)
         if cached is None and page not in self._keys:
             self._pages[key], self._keys[page] = page, key

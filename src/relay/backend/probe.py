@@ -1,4 +1,7 @@
-"""Proves this machine's arithmetic, by running a model's kernels on a small random model like it."""
+"""Checks this machine's arithmetic, by hashing what the kernels compute for a small random model.
+
+The hash is part of a node's fingerprint, so a machine that computes other bits cannot join a cluster.
+"""
 
 import functools
 import hashlib
@@ -42,13 +45,13 @@ def warm() -> None:
 
 
 def probe_arithmetic(checkpoint: Checkpoint) -> str:
-    """It reads none of the checkpoint's weights."""
+    """The hash, for a model of this one's architecture and types. No real weights are read."""
     kinds = sorted({tensor.kind for tensor in checkpoint.tensors.values() if len(tensor.shape) > 1})
     return _probe(_shrink(checkpoint.config, kinds), kinds)
 
 
 def _shrink(config: Config, kinds: list[str]) -> Config:
-    """Keeps every option of its architecture, and a width that each type allows."""
+    """A tiny model with every option of this one, and a width that each of its types allows."""
     width = 256 if is_16_bit(config) or any(kind.endswith("_K") for kind in kinds) else 32
     heads = width // math.gcd(width, config.head_width)
     return replace(

@@ -35,7 +35,7 @@ def whole_model(checkpoint: Checkpoint) -> LayerRange:
 
 
 def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tokens: int) -> list[int]:
-    """Write `max_tokens` tokens, one at a time, paying no heed to end-of-text."""
+    """Generate `max_tokens` tokens, one at a time, ignoring end-of-text."""
     sequence, _ = model.open(len(prompt) + max_tokens, [])
     output: list[int] = []
     unread = prompt
@@ -56,7 +56,7 @@ def decode(model: LayerRange, prompt: Sequence[int], sampling: Sampling, max_tok
 def decode_all(path: Path | None, tasks: Sequence[Task], processes: int | None = None) -> Iterator[list[int]]:
     """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
     checkpoint = open_checkpoint(path)
-    # Or each process would compile the kernels, and pack the weights, for itself.
+    # Do this once here, so that the processes need not each compile kernels and pack weights.
     warm()
     whole_model(checkpoint)
     longest = max((len(task.prompt) + task.max_tokens for task in tasks), default=0)

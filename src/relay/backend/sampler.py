@@ -1,7 +1,8 @@
-"""Turns the last layer's output into tokens, by Gumbel-max.
+"""The sampler: turns the last layer's output into tokens, by the Gumbel-max trick.
 
-A token is a pure function of its state and its `Draw`. Settings apply in vLLM's order: the bias, the
-penalties, the grammar, `min_tokens`, the temperature, `min_p`, `top_k`, `top_p`.
+The noise is a hash of the seed, the position and the token, so a token is a pure function of its hidden state
+and its `Draw`. Settings apply in vLLM's order: the bias, the penalties, the grammar, `min_tokens`, the
+temperature, `min_p`, `top_k`, `top_p`.
 """
 
 from collections.abc import Sequence
@@ -28,7 +29,7 @@ BATCH_ROWS = 512
 
 
 class Sampler:
-    """The final norm, the output matrix and the draw."""
+    """The final norm, the LM head and the draw."""
 
     def __init__(self, checkpoint: Checkpoint, processor: Processor = NATIVE) -> None:
         self.vocabulary = checkpoint.config.vocabulary
@@ -109,7 +110,7 @@ def settings(draws: Sequence[Draw]) -> gumbel.Settings:
 
 
 def noise(draws: Sequence[Draw], vocabulary: int) -> Floats:
-    """What each draw adds to `logits / temperature` before it takes the largest."""
+    """The Gumbel noise that each draw adds to `logits / temperature` before taking the argmax."""
     out = np.empty((len(draws), padded(vocabulary)), np.float32)
     gumbel.fill_noise(settings(draws), out)
     return out[:, :vocabulary]

@@ -16,7 +16,7 @@ from relay.model.source import Source
 from relay.model.stored import KINDS, Extent, StoredTensor
 
 MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
-# Where a block's scale lies; how much the rest varies; and the minimum's unit, in scales, that centres it.
+# For each type: where a block's scale lies, how much its levels vary, and the minimum that centres them.
 QUANTIZED = {
     "Q8_0": (0, 74, None),
     "Q4_0": (0, 4.6, None),

@@ -18,7 +18,7 @@ def read_rows(checkpoint: Checkpoint, name: str) -> Bytes:
     tensor = checkpoint.tensors[name]
     outputs = math.prod(tensor.shape[:-1]) if len(tensor.shape) > 1 else tensor.shape[0]
     rows = np.frombuffer(checkpoint.read(name), np.uint8).reshape(outputs, -1)
-    if tensor.adjacent_pairs:  # We pair each head's first half with its second.
+    if tensor.adjacent_pairs:  # Undo llama.cpp's permutation: our RoPE pairs a head's two halves.
         pairs = rows.reshape(-1, checkpoint.config.head_width // 2, 2, rows.shape[1])
         return pairs.swapaxes(1, 2).reshape(rows.shape)
     return rows
@@ -31,7 +31,7 @@ def read_floats(checkpoint: Checkpoint, name: str) -> Floats:
 
 
 def embedding(checkpoint: Checkpoint) -> Floats:
-    """Whole and in float32, for training. Serving uses a `Table`."""
+    """The whole embedding in float32, for training. Serving uses a `Table`."""
     return read_floats(checkpoint, EMBEDDING) * embedding_scale(checkpoint)
 
 
@@ -40,6 +40,7 @@ def output_matrix(checkpoint: Checkpoint) -> Floats:
 
 
 def output_gains(checkpoint: Checkpoint) -> Floats:
+    """The final norm's weights."""
     return read_floats(checkpoint, OUTPUT_NORM)
 
 

@@ -20,12 +20,12 @@ from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
 
-SEGMENT_POSITIONS = 512  # Its keys and values, for one head, stay in a core's cache.
+SEGMENT_POSITIONS = 512  # Small enough that one head's keys and values stay in a core's cache.
 MAX_LOADING_THREADS = 8  # Each may hold one stored tensor in memory.
 
 
 def load_weights(checkpoint: Checkpoint, layers: range, processor: Processor) -> tuple[Weights, list[Matrix]]:
-    """The weights hold only the matrices' addresses, so keep those for as long."""
+    """Returns the weights and their matrices. Keep both: the weights hold only the matrices' addresses."""
     config, window, experts = checkpoint.config, checkpoint.config.window, checkpoint.config.experts
     matrices = _load_matrices(checkpoint, layers, processor)
     records = np.zeros((len(layers), ROUTER + 1), MATRIX)
@@ -66,7 +66,7 @@ def _load_matrices(checkpoint: Checkpoint, layers: range, processor: Processor) 
         mlp = [*(f"{role}_exps" for role in mlp), "ffn_gate_inp"]
     roles = ["attn_q", "attn_k", "attn_v", "attn_output", *mlp]
     names = [f"blk.{layer}.{role}.weight" for layer in layers for role in roles]
-    # Both are remembered. Left to the threads, each would compute them.
+    # Both are cached. Compute them now, or every thread would.
     checkpoint.digests()
     for name in names:
         product_tile(checkpoint.tensors[name].kind, processor)

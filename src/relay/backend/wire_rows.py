@@ -10,7 +10,7 @@ from relay.backend.interface import Floats
 
 
 def encode(states: Floats, number_bytes: int) -> bytes:
-    """It loses nothing of what layers return, since they have rounded it."""
+    """This is lossless, since the layers have already rounded their output to bfloat16."""
     if number_bytes == 4:
         return states.tobytes()
     return (states.view(np.uint32) >> 16).astype(np.uint16).tobytes()

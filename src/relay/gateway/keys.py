@@ -83,7 +83,7 @@ def own_key(port: int) -> str | None:
 
 
 def own_headers(url: str) -> dict[str, str]:
-    """That carry `own_key`, if `url` leads to this machine."""
+    """Headers that carry `own_key`, if `url` leads to this machine."""
     parts = urlsplit(url)
     key = own_key(parts.port) if parts.port and is_own(parts.hostname or "") else None
     return {"Authorization": f"Bearer {key}"} if key else {}

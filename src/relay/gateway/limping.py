@@ -99,7 +99,7 @@ class Limping:
         if not (self._recent and self._recent[-1].sequences):
             return None  # An idle stage's timings are those of its last work.
         slow = _standing_out(ours.held_s, held_s)
-        # Only the last stage pays for the output matrix, so only its twin can say what that should cost.
+        # Only the last stage pays for the LM head, so only its twin can say what that should cost.
         has_witness = twin is not None or slow != len(self._scales) - 1
         return slow if has_witness and slow == _standing_out(ours.steps_s, steps_s) else None
 

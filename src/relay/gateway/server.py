@@ -82,7 +82,7 @@ async def serve(
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGTERM, lambda: tasks.create_task(stop(drain_s)))
         loop.add_signal_handler(signal.SIGINT, lambda: tasks.create_task(stop(0)))
-        gc.freeze()  # Or each full collection walks every imported module, while tokens wait.
+        gc.freeze()  # Without this, each full collection walks every imported module while tokens wait.
         gc.set_threshold(*GC_THRESHOLDS)
         log.info("listening", url=settings.address)
         await server.serve([listener.dup() for _ in range(ACCEPTS_A_PASS)])

@@ -53,7 +53,7 @@ class Checkpoint:
         """A tensor's bytes, checked against its digest. Raises CheckpointError."""
         tensor = self.tensors[name]
         self.supply(tensor.extents)
-        # Zeroing a bytearray this large would hold the interpreter's lock for longer than a heartbeat.
+        # Zeroing a bytearray this large would hold the GIL for longer than a heartbeat.
         contents, filled = memoryview(mmap.mmap(-1, tensor.size_bytes, mmap.MAP_PRIVATE)), 0
         try:
             for extent in tensor.extents:

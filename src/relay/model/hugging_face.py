@@ -52,7 +52,7 @@ def read_folder(folder: Path) -> Source:
 
 
 def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
-    """Read the fields of a `config.json`. Of a model that also sees, only the part that reads text."""
+    """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
     architecture = for_hugging_face(fields.get("model_type"))
     fields = {**architecture.defaults, **fields, **fields.get("text_config", {})}
     for feature in ("attention_bias", "mlp_bias", "use_sliding_window", "quantization_config"):
@@ -118,7 +118,7 @@ def _json(file: Path) -> dict[str, Any]:
 
 def _tokenizer(file: Path) -> Tokenizer:
     tokenizer = Tokenizer.from_file(str(file))
-    # A fine-tuned model's file may keep these from its training. They would change a prompt in silence.
+    # A fine-tuned model's tokenizer may keep these from training, and would silently change prompts.
     tokenizer.no_truncation()
     tokenizer.no_padding()
     return tokenizer

@@ -1,4 +1,4 @@
-"""Tiny Llamas with random weights, for the simulator, for tests and for probing a machine's arithmetic.
+"""Writes tiny Llamas with random weights, for the simulator and for tests.
 
 The weights come from a hash, so they are the same on every machine and under every NumPy.
 """

@@ -1,9 +1,9 @@
-"""Runs a small model along paths of tokens, keeping a KV cache so that each token is run about once.
+"""The draft model's KV cache: runs the model along paths of the draft tree, each token about once.
 
-It is told of no rollback, preemption or ending, and any step of the ring may pass it by.
-Whatever it lacks of a path, it runs when it is asked. So while drafting does not pay, it costs nothing.
+It is never told of a rollback, a preemption or an ending, and any step of the ring may skip it. It runs
+whatever it lacks of a path when it is asked for that path. So while drafting does not pay, it costs nothing.
 
-What must always hold: the state that it gives for a path depends on that path's tokens alone.
+What must always hold: the hidden state that it gives for a path depends on that path's tokens alone.
 """
 
 from collections.abc import Sequence
@@ -15,7 +15,7 @@ import numpy as np
 from relay.backend.interface import PAGE_SLOTS, Floats, Layers, Rows
 from relay.speculation.interface import Path
 
-CATCH_UP_ROWS = 256  # Of committed text in one pass. A long prompt takes several, and holds up no step.
+CATCH_UP_ROWS = 256  # The most committed rows in one pass, so that a long prompt holds up no step.
 MAX_TREE_SLOTS = 512  # Past half of this, a tree is compacted, and its live drafts are run again.
 MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long is taken to have ended.
 
@@ -30,21 +30,21 @@ class Pass(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class _Branches:
-    """One sequence's slots: first `straight` committed tokens in order, and then a tree.
+    """One sequence's slots: first `in_place` committed tokens in order, and then a tree.
 
     The last committed token is always in the tree, where it can be run again for its state.
     """
 
     text: Sequence[int]
     handle: int
-    straight: int
+    in_place: int
     sealed_pages: int
     children: dict[tuple[int, int], int] = field(default_factory=dict)  # By parent slot and token.
     last_pass: int = 0
 
     @property
     def slots(self) -> int:
-        return self.straight + len(self.children)
+        return self.in_place + len(self.children)
 
     @property
     def most_pages(self) -> int:
@@ -52,7 +52,7 @@ class _Branches:
 
     def follow(self, tokens: Sequence[int]) -> list[int]:
         """The tree's slots along `tokens`, as far as it has them."""
-        slots, slot = [], self.straight - 1
+        slots, slot = [], self.in_place - 1
         for token in tokens:
             if (child := self.children.get((slot, token))) is None:
                 break
@@ -66,7 +66,9 @@ class PathCache:
         # A sequence's text is one list for all its life, so that list names it. The least recent is first.
         self._sequences: dict[int, _Branches] = {}
         self._passes = 0
-        self._rows: dict[Place, tuple[int, int]] = {}  # This pass's, each with its back and its token.
+        self._rows: dict[
+            Place, tuple[int, int]
+        ] = {}  # This pass's, each with its parent offset and its token.
 
     def run(self, paths: Sequence[Path]) -> Pass:
         self._passes, self._rows = self._passes + 1, {}
@@ -102,7 +104,7 @@ class PathCache:
 
     def _catch_up(self, branches: _Branches) -> None:
         """If the committed text has left the tree, drop the other branches and run what is missing."""
-        text, start = branches.text, branches.straight
+        text, start = branches.text, branches.in_place
         kept = branches.follow(text[start : start + MAX_TREE_SLOTS])
         if start + len(kept) == len(text) and len(branches.children) < MAX_TREE_SLOTS // 2:
             return
@@ -110,16 +112,16 @@ class PathCache:
         start += len(kept)
         self._layers.rewind(branches.handle, start, kept)
         branches.children.clear()
-        branches.straight = min(len(text) - 1, start + CATCH_UP_ROWS - len(self._rows))
-        self._rows |= {(branches.handle, slot): (1, text[slot]) for slot in range(start, branches.straight)}
+        branches.in_place = min(len(text) - 1, start + CATCH_UP_ROWS - len(self._rows))
+        self._rows |= {(branches.handle, slot): (1, text[slot]) for slot in range(start, branches.in_place)}
 
     def _extend(self, path: Path) -> Place | None:
         """Add the rows that the path lacks, and its last. None if it is out of reach for now."""
         branches = self._sequences.get(id(path.text))
-        if not branches or (branches.straight < len(path.text) - 1 and not branches.children):
+        if not branches or (branches.in_place < len(path.text) - 1 and not branches.children):
             return None
-        tokens = [*path.text[branches.straight :], *path.drafts]
-        slots = [branches.straight - 1, *branches.follow(tokens[:-1])]
+        tokens = [*path.text[branches.in_place :], *path.drafts]
+        slots = [branches.in_place - 1, *branches.follow(tokens[:-1])]
         missing = tokens[len(slots) - 1 :]
         if len(branches.children) + len(missing) > MAX_TREE_SLOTS:
             return None
@@ -141,7 +143,7 @@ class PathCache:
         return states[[indices[end] for end in ends]]
 
     def _seal(self, branches: _Branches, keys: Sequence[bytes]) -> None:
-        first, stop = branches.sealed_pages, min(branches.straight // PAGE_SLOTS, len(keys))
+        first, stop = branches.sealed_pages, min(branches.in_place // PAGE_SLOTS, len(keys))
         if first < stop:
             self._layers.seal(branches.handle, first, keys[first:stop])
             branches.sealed_pages = stop

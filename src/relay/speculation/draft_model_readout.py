@@ -1,4 +1,4 @@
-"""From a draft model's final states to its best tokens under each request's own noise, with their chances."""
+"""The top-k readout of a draft model: its best tokens under each request's own noise, with their chances."""
 
 from collections.abc import Sequence
 from typing import NamedTuple

@@ -47,7 +47,7 @@ def allow_many_connections() -> None:
 
 
 def ask_for_bbr(sock: socket.socket) -> None:
-    """CUBIC takes every lost packet for a full link: at 0.1% loss a ring keeps a seventh of its speed."""
+    """Use BBR. CUBIC takes every loss for congestion: at 0.1% loss a ring keeps a seventh of its speed."""
     with suppress(OSError, AttributeError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
@@ -95,7 +95,7 @@ async def _connect_directly(address: str) -> socket.socket:
 
 
 async def _connect_insistently(family: int, target: tuple[Any, ...]) -> socket.socket:
-    """The kernel waits a second or more to replace a lost SYN. We try again sooner, and the tries race."""
+    """Race several tries, since the kernel waits a second or more to resend a lost SYN."""
     tries: list[asyncio.Task[socket.socket]] = []
     winner = None
     try:

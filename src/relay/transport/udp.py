@@ -1,7 +1,7 @@
 """A UDP socket for links' packets, on Linux. Call everything from the loop's thread.
 
 A batch is some seventy packets, and the process that sends it is busy in another thread. So a system call
-moves many packets (`recvmmsg`, and the kernel's segmentation offload), and keeps the interpreter's lock:
+moves many packets (`recvmmsg`, and the kernel's segmentation offload), and keeps the GIL:
 it never blocks, and winning the lock back can take a hundred times as long as the call.
 """
 

@@ -1,11 +1,11 @@
-"""Attention over a tree of slots.
+"""Paged tree attention, whose bits do not depend on where a sequence's rows lie in the KV cache.
 
 A query scores slots a page at a time. Its ancestors' scores are then gathered into position order, and the
-softmax and the sum of values run in that order. So its bits do not depend on where the slots lie, and
-unrelated slots may hold anything.
+softmax and the sum of values run in that order. So unrelated slots may hold anything.
 
-Positions are cut into *segments* of a fixed length. Each gets a softmax of its own, and these are merged in
-order. So all threads can work for one long sequence, and the bits do not depend on how many did.
+As in flash decoding, positions are cut into *segments* of a fixed length. Each gets a softmax of its own, and
+these are merged in order. So all threads can work for one long sequence, and the bits do not depend on how
+many did.
 """
 
 from typing import NamedTuple
@@ -27,19 +27,20 @@ MAX_PARTIAL_FLOATS = 2**21
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
 TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
-# Which query it is, and its positions within a segment. Below `STRAIGHT`, a position is its own slot.
-ROW, HEAD, START, STRAIGHT, STOP = range(5)
+# The columns of `Scratch.bounds`: a query's row and head, and its range of positions within the segment.
+# Below `IN_PLACE`, each position is in the slot of the same number.
+ROW, HEAD, START, IN_PLACE, STOP = range(5)
 
 
 class Attention(NamedTuple):
-    """One layer's."""
+    """The settings of one layer's attention."""
 
     tiles: AttentionTiles
     heads: int
     key_heads: int
     head_width: int
     scale: float
-    segment: int  # Positions in one.
+    segment: int  # How many positions a segment has.
     window: int  # How many positions a query sees at most.
     first_head: int  # Where this layer's key heads start in a page.
 
@@ -49,7 +50,7 @@ class Scratch(NamedTuple):
 
     queries: Floats
     weights: Floats  # By slot at first, then by position.
-    paths: Ints  # The slot at each position, past the straight ones.
+    paths: Ints  # The slot at each position, past those that are in place.
     bounds: NDArray[np.int64]
     sums: Floats
 
@@ -75,21 +76,21 @@ def _find_path(
     """Fill in the query's bounds and path. Returns the last slot that it needs, if it needs any."""
     sequence, slot, position = rows.sequences[row], rows.slots[row], position_of(cache, rows, row)
     start = max(segment * how.segment, _first_position(how, position))
-    stop, straight = min((segment + 1) * how.segment, position + 1), position + 1
-    while straight > start and slot >= straight:
-        straight -= 1
-        scratch.paths[query, straight] = slot
+    stop, in_place = min((segment + 1) * how.segment, position + 1), position + 1
+    while in_place > start and slot >= in_place:
+        in_place -= 1
+        scratch.paths[query, in_place] = slot
         slot -= cache.parent_offsets[locate(cache.tables, sequence, slot)]
     bounds = scratch.bounds[query]
-    bounds[START], bounds[STRAIGHT], bounds[STOP] = start, min(straight, stop), stop
-    return int(scratch.paths[query, stop - 1] if straight < stop else stop - 1)
+    bounds[START], bounds[IN_PLACE], bounds[STOP] = start, min(in_place, stop), stop
+    return int(scratch.paths[query, stop - 1] if in_place < stop else stop - 1)
 
 
 @inline
 def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> None:
     """Bring a query's scores into position order, and exponentiate them."""
     weights, bounds = scratch.weights[query], scratch.bounds[query]
-    for position in range(bounds[STRAIGHT], bounds[STOP]):
+    for position in range(bounds[IN_PLACE], bounds[STOP]):
         weights[position] = weights[scratch.paths[query, position]]
     for position in range(tile_start, bounds[START]):
         weights[position] = 0  # Another query's window starts earlier. Adding nothing changes no bit.
@@ -106,7 +107,7 @@ def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> No
 def _begin_tile(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, tile: range, scratch: Scratch
 ) -> tuple[int, int, int]:
-    """Returns the range of slots that all its queries can read together, and its last slot."""
+    """Load a tile's queries. Returns the range of slots that they all share, and the last slot needed."""
     start = shared = scratch.weights.shape[1]
     last_slot, bounds, group = 0, scratch.bounds, how.heads // how.key_heads
     for query, number in enumerate(tile):
@@ -115,7 +116,7 @@ def _begin_tile(
         bounds[query, ROW], bounds[query, HEAD] = row, head
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
         if bounds[query, START] < bounds[query, STOP]:
-            start, shared = min(start, bounds[query, START]), min(shared, bounds[query, STRAIGHT])
+            start, shared = min(start, bounds[query, START]), min(shared, bounds[query, IN_PLACE])
             last_slot = max(last_slot, needed)
         given, scaled, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
         for at in range(how.head_width):
@@ -127,7 +128,7 @@ def _begin_tile(
 def _attend_task(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, scratch: Scratch, partials: Floats
 ) -> None:
-    """Its queries are numbered row by row, and go `QUERIES` at a time."""
+    """Compute one task's partial results, in tiles of `QUERIES` queries."""
     group, table = how.heads // how.key_heads, cache.tables[rows.sequences[task.first_row]]
     head = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
@@ -152,10 +153,10 @@ def _attend_task(
 def _finish(
     how: Attention, head: tuple[int, int, int], scratch: Scratch, query: int, shared: int, partial: Floats
 ) -> None:
-    """Carry one query's sums on, from the slots that it shares to the end of its own path."""
+    """Add the values on one query's own branch, past the slots that the tile shares."""
     bounds, path, sums = scratch.bounds[query], scratch.paths[query], scratch.sums[query]
     rest = max(shared, bounds[START])
-    for position in range(rest, bounds[STRAIGHT]):
+    for position in range(rest, bounds[IN_PLACE]):
         path[position] = position
     if rest < bounds[STOP]:
         slots, weights = address(path, rest), address(scratch.weights[query], rest)
@@ -199,7 +200,7 @@ def _attend_tasks(
 
 @for_each
 def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Floats, out: Floats) -> None:
-    """The segments of one row's queries of one key head. The first segment's sums gather the others'."""
+    """Merge the segments' partial results, for one row's queries that share a KV head."""
     (row, key_head), group, width = divmod(index, how.key_heads), how.heads // how.key_heads, how.head_width
     position = position_of(cache, rows, row)
     first, stop = _first_position(how, position) // how.segment, position // how.segment + 1

@@ -20,16 +20,16 @@ THREADED_ROWS = 8
 
 
 class Choices(NamedTuple):
-    """`[row, choice]`, best first."""
+    """The experts that the router chose, as `[row, choice]`, best first."""
 
     experts: Ints
     shares: Floats
-    places: Ints  # Among all rows' choices, once they are sorted by expert.
+    places: Ints  # Each choice's index, once all rows' choices are sorted by expert.
 
 
 @for_each
 def _choose(row: int, scores: Floats, normalised: bool, choices: Choices) -> None:
-    """Of equal scores, the first wins. It overwrites them."""
+    """Pick a row's top experts, overwriting its scores. Of equal scores, the first wins."""
     experts, shares, top, total = choices.experts[row], choices.shares[row], np.float32(0), np.float32(0)
     for choice in range(len(experts)):
         best, best_score = 0, scores[row, 0]

@@ -1,4 +1,4 @@
-"""A step through a range of decoder layers, as one call that never takes the interpreter's lock.
+"""A step through a range of decoder layers, as one call that never takes the GIL.
 
 Every architecture is this one layer, with the parts that it does not have left empty.
 """
@@ -24,9 +24,9 @@ QUERY, KEY, VALUE, ATTENTION_OUT, GATE, UP, DOWN, ROUTER = range(8)
 
 
 class Weights(NamedTuple):
-    """All from `matrices` on have a row for each layer."""
+    """A range's weights. Fields from `matrices` on have a row for each layer. *Gains* are norms' weights."""
 
-    attention: Attention  # As in a first layer without a window.
+    attention: Attention  # For layer 0 with no sliding window; `forward` adjusts it for each layer.
     window: int
     epsilon: float
     use_gelu: bool

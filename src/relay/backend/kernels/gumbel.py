@@ -40,9 +40,9 @@ SETTINGS = np.dtype(
 )
 Settings = NDArray[np.void]
 
-GREEDY_BELOW = 1e-5  # A temperature; as in vLLM.
+GREEDY_BELOW = 1e-5  # A lower temperature means argmax, as in vLLM.
 LOGIT_LIMIT = 1e30
-BISECTIONS = 300  # Enough to part any two floats.
+BISECTIONS = 300  # Enough to separate any two floats.
 THREADED_LOGITS = 80_000
 
 

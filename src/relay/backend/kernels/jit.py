@@ -29,8 +29,10 @@ def _digest(folder: Path) -> bytes:
 
 
 class _FileForEachKey(IndexDataCacheFile):
-    """Numba numbers a function's files in an index. Two processes that compile at once can take the same
-    number for different code, and a third then runs the wrong code. So we name each file for its key.
+    """Names each cached file for its key.
+
+    Numba numbers a function's files in an index. Two processes that compile at once can take the same number
+    for different code, and a third then runs the wrong code.
     """
 
     def save(self, key: Any, data: Any) -> None:
@@ -65,7 +67,7 @@ def _compile(function: Function, **options: bool) -> Function:
     njit: Any = numba.njit  # Its stubs lack most options.
     dispatcher = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
     dispatcher._cache = _KernelCache(function)
-    # Or a call with a constant argument would compile the function once more, for that constant.
+    # Without this, a call with a constant argument would compile the function again for that constant.
     resolve = dispatcher.get_call_template
     dispatcher.get_call_template = lambda given, named: resolve(tuple(map(unliteral, given)), named)
     return cast(Function, dispatcher)

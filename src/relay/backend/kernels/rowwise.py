@@ -9,7 +9,7 @@ from relay.backend.kernels.maths import INFINITY_BITS, gelu, silu
 from relay.backend.kernels.simd import LANES, fma, load, max_lanes, maximum, splat, store, sum_lanes, to_bits
 from relay.backend.kernels.thread_pool import for_each
 
-THREADED_FLOATS = 65_536  # In all the rows. Below it, sharing them out costs more than it saves.
+THREADED_FLOATS = 65_536  # With fewer floats than this in all rows, one thread is quicker.
 
 
 @inner
@@ -60,7 +60,7 @@ def finite_rows(x: Floats, threads: int) -> NDArray[np.bool_]:
 
 @inner
 def gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
-    """A row of `gate_up` is its gates, then its values."""
+    """The gated activation (SwiGLU or GeGLU). A row of `gate_up` is its gates, then its values."""
     width = out.shape[1]
     for column in range(0, width, LANES):
         at = 2 * row * width + column
@@ -71,7 +71,7 @@ def gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
 
 @inner
 def rotate_heads(x: Floats, row: int, heads: int, rotary: Floats, position: int) -> None:
-    """Turn the row's first `heads` heads. Each pairs its first half with its second."""
+    """Apply RoPE to the row's first `heads` heads, pairing each one's first half with its second."""
     half = rotary.shape[2]
     cosines, sines = rotary[position, 0], rotary[position, 1]
     for head in range(heads):

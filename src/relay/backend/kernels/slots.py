@@ -23,7 +23,7 @@ class Slots(NamedTuple):
     number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
     drafter_keys: Floats  # [page, word, slot]. See `backend.drafter.memory`.
     drafter_values: Floats  # [page, slot, word]
-    lags: Ints  # [page, slot]: the slot minus its position. Zero when it is straight.
+    lags: Ints  # [page, slot]: the slot minus its position. Zero when the row is in place.
     parent_offsets: Ints  # [page, slot]
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
 
@@ -35,16 +35,16 @@ def locate(tables: Ints, sequence: int, slot: int) -> tuple[int, int]:
 
 @kernel
 def link_rows(cache: Slots, rows: Rows, context: int) -> None:
-    """Record where each row hangs in its tree."""
+    """Record each row's parent and position, before the rows are run."""
     for row in range(len(rows.slots)):
-        sequence, slot, back = rows.sequences[row], rows.slots[row], rows.parent_offsets[row]
-        assert 1 <= back <= slot + 1, "a row's parent is outside its sequence"
-        lag = back - 1
-        if back <= slot:
-            lag += cache.lags[locate(cache.tables, sequence, slot - back)]
+        sequence, slot, up = rows.sequences[row], rows.slots[row], rows.parent_offsets[row]
+        assert 1 <= up <= slot + 1, "a row's parent is outside its sequence"
+        lag = up - 1
+        if up <= slot:
+            lag += cache.lags[locate(cache.tables, sequence, slot - up)]
         assert 0 <= slot - lag < context, "a row's position is outside the context"
         cache.lags[locate(cache.tables, sequence, slot)] = lag
-        cache.parent_offsets[locate(cache.tables, sequence, slot)] = back
+        cache.parent_offsets[locate(cache.tables, sequence, slot)] = up
 
 
 @inline

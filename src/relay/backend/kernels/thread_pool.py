@@ -4,7 +4,7 @@ The caller posts a job and starts on it at once. Helpers join if they wake in ti
 only for those that did, so a slow wake-up or a busy machine costs little. Numba's own pool waits for
 every thread at every loop, which took longer than our loops do (journal/exact-arithmetic.md).
 
-Helpers live in compiled code and never take the interpreter's lock. Between steps they sleep on a pipe.
+Helpers live in compiled code and never take the GIL. Between steps they sleep on a pipe.
 """
 
 import os

@@ -13,8 +13,8 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.backend.tiles.compiler import F32, I64, Code, Processor, Value, Vector, compile_tile
 from relay.model.stored import KINDS
 
-QUERIES = 4  # They share each read of the cache.
-MAX_SCORED_PAGES = 4  # At once. So scores may be written for up to three pages past the last.
+QUERIES = 4  # This many queries share each read of the KV cache.
+MAX_SCORED_PAGES = 4  # Scored at once, so scores may be written for up to three pages past the last.
 VALUES, KEYS = 0, 1
 VALUES_AHEAD_PAGES = 4
 

@@ -82,7 +82,7 @@ class RingTotals:
 
     def __init__(self) -> None:
         self._past: dict[int, Counter[str]] = {}
-        self._current: dict[int, tuple[int, Counter[str]]] = {}  # With the generation that they are of.
+        self._current: dict[int, tuple[int, Counter[str]]] = {}  # Each with its generation.
 
     def observe(self, rings: Mapping[int, RingStatus]) -> None:
         for ring, status in rings.items():

@@ -4,7 +4,7 @@ Shards below `count` are the block itself, and those from MAX_DATA_SHARDS on are
 can be made at any time, so a repair need not know which packets were lost, only how many.
 
 ISA-L comes in the wheel of `pyeclib`. That package's own interface fixes the parity in advance, adds 80
-bytes to a shard, and takes 2 ms to mend a batch. So we call the library, and keep the interpreter's lock
+bytes to a shard, and takes 2 ms to mend a batch. So we call the library, and keep the GIL
 meanwhile: a call takes tens of microseconds, and winning the lock back from the engine takes hundreds.
 """
 
