@@ -13,7 +13,7 @@ architecture](../docs/architecture.md) is the best introduction.
 3. [Exact arithmetic](exact-arithmetic.md): why the tokens are the same whatever the batch, split or processor. All
    recovery rests on this.
 4. [A lost packet costs no round trip](lossy-links.md): why we left TCP, and what QUIC and SRT did instead.
-5. [Twin rings](twins.md): failover by racing two rings, with no need to find out what broke.
+5. [Twin rings](twins.md): failover by hedging a stalled stream on a second ring, with no need to find out what broke.
 
 ## The setup behind the figures
 
@@ -104,7 +104,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   etcd's leases are only the backstop.
 - [Opening links before a failover needs them](warm-links.md). TCP's slow start was a third of a failover, so stages
   keep warm links to spares.
-- [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream races on both.
+- [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream is hedged on both.
 - [Whom to blame, and when](blame.md). The planner checks suspicions against what its own gateway hears, and blames
   nobody until an outage has settled.
 - [Wrong tokens and endless stalls that two audits missed](safety.md). Each class of fault now has one guard, at a point

@@ -1,7 +1,7 @@
 # One draft budget for all requests, and its price
 
 *Later changes: the price has been [refined](step-timing.md#what-we-kept), the last stage's drafter [is
-gone](cheaper-drafter.md), and doubted rows are [no longer taken back](one-step.md). The design stands.*
+gone](cheaper-drafter.md), and unlikely drafts are [no longer taken back](one-step.md) from a batch. The design stands.*
 
 **The problem.** How many draft tokens should each request have in flight? Our first version gave each request a depth
 that followed how deep its drafts had lately been accepted, and reached 1.50 times the speed of speculation off. A depth

@@ -26,7 +26,7 @@ caught up. `agent/etcd_member.py` has the three rules:
 2. If enough gateways answer to make a majority with it, and for 3 s none has had a quorum, it starts from its disk.
    This happens after a power cut at every site. **Here an old disk does vote,** because the only other choice is never
    to start. What it can lose is a recent plan. Nodes remember the highest version that they have seen, so the next plan
-   is still later.
+   still gets a higher one.
 3. If every gateway answers, and for 15 s none has had a quorum, the first by name starts etcd afresh, and the rest join
    it.
 
@@ -51,11 +51,13 @@ We first let any gateway admit machines from its own copy, reasoning that mergin
 broke that: revoke a join token on two gateways, switch one off, bring the other back on an old disk, and the token
 admits a machine for good. The revocation was not lost, but that gateway had not yet heard of it. Now each admission
 first exchanges rosters, and goes ahead only if all gateways answer, or a majority that have each heard from all the
-others since they last started. API keys had the same hole, so a gateway's process now starts only after one exchange of
-rosters. We wait for one gateway and not for all, or one dead machine would keep every restarted API closed. The price
-is that two old disks can still agree on a deleted key, until either hears from a third. Our first test showed nothing
-on the old code: a gateway does not listen until it reaches etcd, which hid most of the hole. With an operator's own
-etcd nothing hides it, so the test uses that.
+others since they last started.
+
+API keys had the same hole, so a gateway's process now starts only after one exchange of rosters. We wait for one
+gateway and not for all, or one dead machine would keep every restarted API closed. The price is that two old disks can
+still agree on a deleted key, until either hears from a third. Our first test of this did not fail on the old code: a
+gateway does not listen until it reaches etcd, which hid most of the hole. With an operator's own etcd nothing hides it,
+so the test uses that.
 
 ## Under faults
 
@@ -70,10 +72,10 @@ reboot:
 | a machine loses its whole disk, and has joined anew | 4.6 to 4.8 |
 | two members lose their disks, so etcd starts afresh | 21 |
 
-No token was wrong, in 164 whole streams and 35 that were cut off with their own gateway. Its first run found a bug. A
-machine that restarted at once found its worker's port still held by its own dying worker, and took the next, which
-belonged to its *registrar*, the server that admits machines. So the registrar moved, and every token pointed at the
-wrong port. Ports are now remembered, and waited for.
+No token was wrong, in 164 whole streams and 35 that were cut off with their own gateway. The script's first run found a
+bug. A machine that restarted at once found its worker's port still held by its own dying worker, and took the next,
+which belonged to its *registrar*, the server that admits machines. So the registrar moved, and every token pointed at
+the wrong port. Ports are now remembered, and waited for.
 
 ## Smaller things
 
@@ -83,7 +85,7 @@ wrong port. Ports are now remembered, and waited for.
   second a learner until a third came, but a learner answers no linearizable read, so its registrar would be useless.
   The terminal warns instead.
 - **A gateway alone listens for 1.5 s before it starts etcd.** Its disk may date from before the others joined, and then
-  only their calls can tell it so.
+  only hearing from them can tell it that it is no longer alone.
 
 ## A mistake that a test found
 

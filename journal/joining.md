@@ -37,9 +37,9 @@ advance, so a worker times itself on random weights of the same shape.
 k3s and kubeadm store each token. Ours carries its own expiry and role, under a MAC that every gateway can check. So
 `relay token` works with etcd down, and a token made on one gateway is good on all at once. Only revocations are stored.
 
-`relay token` makes a worker's token, and so does the line that `relay serve` prints, since that line gets pasted into
-chats. `relay remove` does not revoke the token that admitted the machine, because one token admits many; it says how
-to.
+By default a token admits only workers. That includes the one that `relay serve` prints, since that line gets pasted
+into chats. `relay remove` does not revoke the token that admitted the machine, because one token admits many; it prints
+the command that does.
 
 To renew its certificate, a machine proves that it holds its key, and need not show a valid certificate. Otherwise a
 machine that was switched off for a month would need a new token. Python lets a live TLS context take a new certificate,
@@ -50,10 +50,11 @@ break its ring, with the error on somebody else's screen.
 
 ## On separate machines
 
-Eight virtual machines of four cores (AMD EPYC), in four sites with `harbourline`'s round trips and 1,500-byte packets.
-Their traffic goes through tunnels that use their own cores. The wheel was installed with no pins. **Each row is one
-run**, and the times are those that the commands print, or for gaps and first tokens those of a small client. Six
-streams at once were compared with `relay reference`, and every run's were equal.
+Eight virtual machines of four cores (AMD EPYC), in four sites with
+[`harbourline`](README.md#the-setup-behind-the-figures)'s round trips and 1,500-byte packets. Their traffic goes through
+tunnels that use their own cores. The wheel was installed with no pins. **Each row is one run**, and the times are those
+that the commands print, or for gaps and first tokens those of a small client. Six streams at once were compared with
+`relay reference`, and every run's were equal.
 
 | SmolLM2 135M, 98 MB | |
 |---|---|
@@ -78,13 +79,13 @@ before the fault came.
 
 We do not know why a worker took twice as long to start here: on our own machine this model adds only 5 s. The kernels
 have since been made to compile side by side. Two stages also fell silent for about a second as they loaded their
-largest tensors, and were suspected. Zeroing such a buffer held the GIL, which is the likely cause and has since been
-removed.
+largest tensors, and were suspected of being dead. Zeroing such a buffer held the GIL, which is the likely cause and has
+since been removed.
 
-## What the tests in namespaces corrected
+## What tests in network namespaces found
 
-- With one port blocked by a firewall, the message named the address of the stage that was not heard. But the blocked
-  port was on the machine that could not hear. It can be either, so it now names both.
+- With one port blocked by a firewall, the error message named the address of the stage that was not heard. But the
+  blocked port was on the machine that could not hear. It can be either, so it now names both.
 - With most gateways down, `/health` said that the stages were loading, which was only the explanation of last resort.
   Now workers say when they are loading, and a gateway knows when it has lost etcd.
 - Serving another model from the same state folder worked, but only after each node had been refused twice for differing
