@@ -13,9 +13,9 @@ from contextlib import closing
 from pathlib import Path
 
 import structlog
-from msgspec.structs import replace
 
 from relay.control.election import Candidacy, run_planner
+from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.control.planner import Observation, Planner, Settings
@@ -44,10 +44,8 @@ async def measure(etcd: Etcd, credentials: Credentials, ports: Ports, fault: str
         member = Member(
             Peer(host.name, number, NODES[host.name], ""), "gateway" if is_gateway else "worker", 0, ""
         )
-        context, proxy = credentials.client_context(), f"{LOOPBACK}:{host.proxy_port}"
-        nodes[host.name] = Membership(
-            etcd.endpoints, context, proxy, member, lambda _: None, watch_members=is_gateway
-        )
+        machine = RealHost(credentials, etcd.endpoints, f"{LOOPBACK}:{host.proxy_port}")
+        nodes[host.name] = Membership(machine, member, lambda _: None)
     await asyncio.gather(*(node.join() for node in nodes.values()))
     planner = Planner(Settings(layers=2, fingerprint="", stages=2, rings=1, sites=("sydney", "brisbane")))
     candidacy = Candidacy(planner, lambda _: Observation())
@@ -67,7 +65,7 @@ async def measure(etcd: Etcd, credentials: Credentials, ports: Ports, fault: str
 
 async def change(tail: Membership) -> float:
     plan, began_s = tail.view.plans[0], time.monotonic()
-    tail.publish(replace(tail.member, draining=not plan.draining))
+    tail.publish(draining=not plan.draining)
     while tail.view.plans[0] == plan:
         tail.changed.clear()
         await tail.changed.wait()

@@ -10,7 +10,7 @@ from itertools import pairwise
 from relay.control.plan import View
 from relay.control.planner import Observation, Planner, Settings
 from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.simulation import FINGERPRINT
+from relay.testbed.simulator.invariants import FINGERPRINT
 
 RINGS, GATEWAYS, SPAN_S = 33, 4, 10
 
@@ -23,7 +23,7 @@ def time_to_plan() -> None:
     sim = cluster()
     print(f"{len(sim.workers)} workers: every ring admits after {sim.clock.now_s:.2f} s")
     settings = Settings(layers=4, fingerprint=FINGERPRINT, rings=RINGS, sites=sim.profile.sites)
-    view = sim.etcd.state.view
+    view = sim.etcd.view
     for name, seen in (("from nothing", View(view.members)), ("with nothing to do", view)):
         runs = timeit.repeat(
             lambda v=seen: Planner(settings).decide(v, Observation(), 0), timer=time.process_time, number=1
@@ -50,7 +50,7 @@ def lose_city(site: str, spares: int, standby: bool) -> None:
         sim.submit([1 + number % 60, 1 + number // 60], max_tokens=150) for number in range(10 * RINGS)
     ]
     sim.run_for(2)
-    lost_s, planner, version = sim.clock.now_s, sim.etcd.state.planner, sim.etcd.state.view.latest_version
+    lost_s, planner, version = sim.clock.now_s, sim.etcd.planner, sim.etcd.view.latest_version
     for name in (*sim.workers, *sim.gateways):
         if sim.node(name).process.site == site:
             sim.crash(name, power_loss=True)
@@ -67,7 +67,7 @@ def lose_city(site: str, spares: int, standby: bool) -> None:
     gap_s = max(b - a for s in streams for a, b in pairwise(s.arrivals_s))
     print(
         f"lose {site} (planner in {planner.site}), {spares} spares a city, standby {standby}: "
-        f"{rings} rings after {replanned_s:.1f} s and {sim.etcd.state.view.latest_version - version} plans, "
+        f"{rings} rings after {replanned_s:.1f} s and {sim.etcd.view.latest_version - version} plans, "
         f"longest gap {gap_s:.1f} s"
     )
 

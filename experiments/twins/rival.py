@@ -12,7 +12,7 @@ from functools import partial
 from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch, Verdicts
 from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.worker import Worker
+from relay.testbed.simulator.nodes import Worker
 from relay.worker.assignment import Assignment, Shard
 
 

@@ -79,7 +79,7 @@ class VirtualRig:
 
     def is_whole(self) -> bool:
         living = all(
-            self.sim.workers[name].session.member.peer.incarnation == n
+            self.sim.workers[name].membership.member.peer.incarnation == n
             for name, _, n in self.stages().values()
         )
         return living and self.sim.is_whole

@@ -7,11 +7,11 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from relay.control import keys
 from relay.control.election import Candidacy, commit, run_planner
 from relay.control.etcd import EtcdError
+from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Observation, Planner, Settings
@@ -28,18 +28,11 @@ SETTINGS = Settings(layers=2, fingerprint="weights=ours", stages=2, rings=1, sit
 class Node:
     def __init__(self, endpoints: list[str], credentials: Credentials, member: Member) -> None:
         self._changed = asyncio.Event()
-        self.membership = Membership(
-            endpoints,
-            credentials.client_context(),
-            None,
-            member,
-            lambda _: self._changed.set(),
-            watch_members=member.role == "gateway",
-        )
+        self.membership = Membership(RealHost(credentials, endpoints), member, lambda _: self._changed.set())
         self.tasks: list[asyncio.Task[None]] = []
 
     def say(self, **changes: object) -> None:
-        self.membership.publish(replace(self.membership.member, **changes))
+        self.membership.publish(**changes)
 
     def crash(self) -> None:
         for task in self.tasks:

@@ -168,7 +168,7 @@ def test_two_stages_that_each_hear_nobody_still_get_their_neighbours_replaced(fi
 def test_a_repair_does_not_wait_for_a_planner_that_died_with_the_stage(stage):
     sim = Simulation(standby=True, gateway_count=2)
     under_way(sim, streams=8)
-    for name in (sim.etcd.state.planner.name, sim.stage(stage)):
+    for name in (sim.etcd.planner.name, sim.stage(stage)):
         sim.crash(name, power_loss=True)
     assert_exact_and_freed(sim)
     assert max(b - a for stream in sim.streams for a, b in pairwise(stream.arrivals_s)) < 2
@@ -243,7 +243,7 @@ def test_a_drain_fails_no_stream():
 def test_clients_resume_elsewhere_when_a_city_goes_with_its_gateway():
     sim = Simulation(rings=2, spares=2, gateway_count=2)
     under_way(sim, streams=8)
-    planner = sim.etcd.state.planner
+    planner = sim.etcd.planner
     for name in (*sim.workers, *sim.gateways):
         if sim.node(name).process.site == planner.site:
             sim.crash(name, power_loss=True)

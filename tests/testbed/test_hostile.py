@@ -11,7 +11,7 @@ import httpx
 from msgspec.structs import replace
 
 from relay.control import keys, wire
-from relay.control.etcd import Etcd
+from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
@@ -65,7 +65,7 @@ def stolen(cluster: LocalCluster, name: str = STRANGER.name) -> Credentials:
 
 
 async def read_view(cluster: LocalCluster) -> View:
-    etcd = Etcd(endpoints(cluster), stolen(cluster).client_context(), None)
+    etcd = RealHost(stolen(cluster), endpoints(cluster)).etcd()
     try:
         return keys.view_of(await etcd.read(keys.ROOT))
     finally:
@@ -180,9 +180,7 @@ async def attack_gateway(cluster: LocalCluster) -> None:
     first_stage, credentials = FalseFirstStage(), stolen(cluster, real.peer.name)
     host, _, port = real.peer.address.rpartition(":")
     impostor = replace(real, peer=replace(real.peer, incarnation=1))
-    membership = Membership(
-        endpoints(cluster), credentials.client_context(), None, impostor, lambda _: None, watch_members=False
-    )
+    membership = Membership(RealHost(credentials, endpoints(cluster)), impostor, lambda _: None)
     server = await listen(host, int(port), credentials, first_stage.on_frame, lambda _: None)
     await membership.join()
     renewing = asyncio.create_task(membership.run())

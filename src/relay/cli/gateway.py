@@ -33,12 +33,14 @@ def gateway(
     import uvloop
 
     from relay import logs
+    from relay.control.host import RealHost
     from relay.control.joining.replica import open_replica
     from relay.gateway.api.served_model import ServedModel
     from relay.gateway.keys import ApiKeys
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve
     from relay.model.checkpoint import open_checkpoint
+    from relay.transport.tls import Credentials
 
     logs.configure(name)
     keys = ApiKeys(api.api_keys, port) if api.api_keys else None
@@ -46,10 +48,6 @@ def gateway(
         name=name,
         site=site,
         address=advertise or api.url(port, socket.gethostname()),
-        etcd=etcd.split(",") if etcd else [],
-        tls_dir=tls_dir,
-        proxy=proxy,
-        datagrams=not serving.tcp_only,
         stages=stages,
         rings=rings,
         standby=serving.standby,
@@ -66,4 +64,7 @@ def gateway(
     ) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
         served = ServedModel(checkpoint, options.listed(serving.served_model_name), serving.chat_template)
-        uvloop.run(serve(listener, settings, checkpoint, served, keys, api, drain_s))
+        host = RealHost(
+            Credentials.load(tls_dir, name), options.listed(etcd), proxy, datagrams=not serving.tcp_only
+        )
+        uvloop.run(serve(listener, host, settings, checkpoint, served, keys, api, drain_s))

@@ -30,27 +30,30 @@ def worker(
 
     from relay import logs
     from relay.backend.cores import cores
+    from relay.control.host import RealHost
     from relay.ring.messages import Cost
     from relay.speculation.config import SpeculationConfig
     from relay.testbed.modelled_cost import ModelledCost
+    from relay.transport.tls import Credentials
     from relay.worker.process import WorkerSettings, serve
 
     logs.configure(name)
-    host, port = _check_addresses(listen, advertise)
+    listen_at = _check_addresses(listen, advertise)
     try:
         mode = SpeculationConfig.parse(serving.speculation)
     except ValueError as error:
         raise UserError(str(error)) from None
+    host = RealHost(
+        Credentials.load(tls_dir, name),
+        options.listed(etcd),
+        proxy,
+        datagrams=not serving.tcp_only,
+        listen_at=listen_at,
+    )
     settings = WorkerSettings(
         name=name,
         site=site,
-        host=host,
-        port=port,
         advertise=advertise or listen,
-        etcd=etcd.split(",") if etcd else [],
-        tls_dir=tls_dir,
-        proxy=proxy,
-        datagrams=not serving.tcp_only,
         model=model,
         replica=replica,
         drafter=serving.drafter,
@@ -63,7 +66,7 @@ def worker(
             (compute.memory_gb or 0) * 1e9 or options.MEMORY_SHARE * psutil.virtual_memory().total
         ),
     )
-    uvloop.run(serve(settings))
+    uvloop.run(serve(host, settings))
 
 
 def _check_addresses(listen: str, advertise: str | None) -> tuple[str, int]:

@@ -6,7 +6,6 @@ planner saw them, so two planners that commit at once can do no harm.
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Literal
@@ -60,7 +59,7 @@ async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
     while True:
         membership.changed.clear()
         seen = membership.snapshot
-        plans = candidacy.proposal(membership.view, _holder(membership, seen), time.monotonic())
+        plans = candidacy.proposal(membership.view, _holder(membership, seen), membership.host.now_s())
         if plans is not None:
             with suppress(EtcdError):
                 await commit(membership, seen, plans)

@@ -4,7 +4,6 @@ Every connection begins with who we are and the plan that we act on. So a peer a
 generation before it sees any message of it, however far behind its own watch on etcd is.
 """
 
-import time
 from collections.abc import Callable, Container
 from functools import partial
 from typing import NamedTuple
@@ -13,10 +12,10 @@ import structlog
 
 from relay.control import wire
 from relay.control.heartbeat import DEAD_DATAGRAM_LINK_S, DEAD_LINK_S, HeartbeatTimer
+from relay.control.host import Host
 from relay.control.plan import Member, Peer, Plan
 from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
-from relay.transport.connection import Connection, Dialer, Priority
-from relay.transport.tls import Credentials
+from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
 
 BEAT = wire.encode(wire.Beat())
@@ -41,29 +40,27 @@ class _Open(NamedTuple):
     timer: HeartbeatTimer
     warm_up: WarmUp | None
 
-    def pad(self) -> None:
+    def pad(self, now_s: float) -> None:
         """One round trip's padding. The ping's echo says when it is through, and the next is due."""
         if self.warm_up and not self.warm_up.is_done:
             padding = bytes(self.warm_up.padding_bytes(self.connection.sent_bytes))
             self.connection.send(wire.encode(wire.Beat(padding)))
-            self.connection.send(wire.encode(wire.Ping(time.monotonic())))
+            self.connection.send(wire.encode(wire.Ping(now_s)))
 
 
 class Links:
     def __init__(
         self,
+        host: Host,
         me: Member,
-        credentials: Credentials,
-        proxy: str | None,
         on_message: Callable[[Peer, wire.Message], None],
-        on_lost: Callable[[Peer], None],
+        on_lost: Callable[[Peer], None] = lambda _: None,
         *,
         datagrams: bool = True,
     ) -> None:
-        self._datagrams = datagrams
-        self._me, self._credentials, self._proxy = me, credentials, proxy
+        self._host, self._me, self._datagrams = host, me, datagrams
         self._on_message, self._on_lost = on_message, on_lost
-        self._dialers: dict[Peer, Dialer] = {}
+        self._dialers: dict[Peer, Redialer] = {}
         self._open: dict[Peer, _Open] = {}
         self._plans: dict[Peer, Plan | None] = {}
         self._warm: Container[Peer] = ()
@@ -71,7 +68,7 @@ class Links:
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
         """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
         before, self._plans, self._warm = self._plans, wanted, warm
-        for peer in self._dialers.keys() - wanted.keys():
+        for peer in [peer for peer in self._dialers if peer not in wanted]:
             self._dialers.pop(peer).close()
             self._open.pop(peer, None)
         for peer, plan in wanted.items():
@@ -93,16 +90,14 @@ class Links:
 
     def beat(self, now_s: float) -> None:
         for peer, link in self._open.items():
-            if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._credentials.removed():
+            if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
                 link.connection.abort()
             else:
                 link.connection.send(BEAT, Priority.URGENT)
 
-    def _dial(self, peer: Peer) -> Dialer:
-        return Dialer(
+    def _dial(self, peer: Peer) -> Redialer:
+        return self._host.dial(
             peer.address,
-            self._credentials,
-            self._proxy,
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
@@ -113,27 +108,26 @@ class Links:
         if connection.holder.name != peer.name:
             log.warning("link dropped: another node answered", peer=peer.name, other=connection.holder.name)
             return connection.abort()
-        if peer.name in self._credentials.removed():
+        if peer.name in self._host.removed():
             return connection.abort()
         is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
-        link = _Open(connection, HeartbeatTimer(time.monotonic()), WarmUp() if is_cold else None)
+        link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
         self._open[peer] = link
         hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, to=peer)
         connection.send(wire.encode(hello), Priority.URGENT)
         if plan := self._plans[peer]:
             connection.send(wire.encode(plan), Priority.URGENT)
-        link.pad()
+        link.pad(self._host.now_s())
 
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
-        self._open[peer].timer.hear(time.monotonic())
+        self._open[peer].timer.hear(self._host.now_s())
         try:
             message = wire.decode(frame)
             if isinstance(message, wire.Ping):
-                self._open[peer].pad()
+                self._open[peer].pad(self._host.now_s())
             self._on_message(peer, message)
         except ProtocolError as error:
-            log.warning("link dropped", peer=peer.name, reason=str(error))
-            connection.abort()
+            connection.refuse(error)
 
     def _closed(self, peer: Peer, _: Connection) -> None:
         self._open.pop(peer, None)

@@ -5,17 +5,17 @@ a new generation. While etcd is down the last view stays, and nothing here raise
 """
 
 import asyncio
-import ssl
-import time
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Any
 
 import structlog
 from msgspec.structs import replace
 
 from relay.control import keys
-from relay.control.etcd import RETRY_S, Entry, Etcd, EtcdError, Snapshot, Urls, last_changed_at, put
+from relay.control.etcd import RETRY_S, Entry, EtcdError, Snapshot, last_changed_at, put
 from relay.control.fingerprint import differences
+from relay.control.host import Host
 from relay.control.keys import Registration
 from relay.control.plan import Member, View
 from relay.errors import UserError
@@ -32,19 +32,10 @@ log = structlog.get_logger()
 
 
 class Membership:
-    """Without `watch_members` the view holds only plans, which change far less often."""
+    """A gateway's view holds everything. A worker's holds only plans, which change far less often."""
 
-    def __init__(
-        self,
-        endpoints: Urls,
-        ssl_context: ssl.SSLContext,
-        proxy: str | None,
-        member: Member,
-        on_view: Callable[[View], None],
-        *,
-        watch_members: bool,
-    ) -> None:
-        self.etcd = Etcd(endpoints, ssl_context, proxy)
+    def __init__(self, host: Host, member: Member, on_view: Callable[[View], None]) -> None:
+        self.host, self.etcd = host, host.etcd()
         self.member = member
         self.view = View()
         self.snapshot = Snapshot(0, {})  # What `view` was read from.
@@ -52,23 +43,22 @@ class Membership:
         self.retired = asyncio.Event()  # We have left, or a later life has taken our name.
         self.lease = 0
         self._on_view = on_view
-        self._prefix = keys.ROOT if watch_members else keys.PLANS
+        self._prefix = keys.ROOT if member.role == "gateway" else keys.PLANS
         self._key = keys.member_key(member.peer.name)
         self._joined = 0
         self._entry: Entry | None = None  # Our key, as last seen.
         self._version_seen = 0
-        self._renewed_s = time.monotonic()
+        self._renewed_s = self.host.now_s()
         self._unwritten = asyncio.Event()
 
     async def join(self, wait_s: float = JOIN_WAIT_S) -> None:
         """Register, and take a first view. Raises UserError."""
-        clock = asyncio.get_running_loop().time
-        began_s, backoff = clock(), Backoff(RETRY_S, MAX_JOIN_PAUSE_S)
+        began_s, backoff = self.host.now_s(), Backoff(RETRY_S, MAX_JOIN_PAUSE_S)
         while True:
             try:
                 return await self._join()
             except EtcdError as error:
-                if clock() - began_s >= (SLOW_JOIN_WAIT_S if self.etcd.is_there else wait_s):
+                if self.host.now_s() - began_s >= (SLOW_JOIN_WAIT_S if self.etcd.is_there else wait_s):
                     await self.etcd.close()
                     raise UserError(
                         f"cannot reach etcd at {','.join(self.etcd.urls())} ({error}): "
@@ -89,10 +79,11 @@ class Membership:
     @property
     def is_in_touch(self) -> bool:
         """Whether etcd has answered lately. If not, the view may be old, and no plan can change."""
-        return time.monotonic() - self._renewed_s < LEASE_S
+        return self.host.now_s() - self._renewed_s < LEASE_S
 
-    def publish(self, member: Member) -> None:
-        if member != self.member:
+    def publish(self, **changes: Any) -> None:
+        """Change some fields of our `Member`."""
+        if (member := replace(self.member, **changes)) != self.member:
             self.member = member
             self._unwritten.set()
 
@@ -150,7 +141,7 @@ class Membership:
             except EtcdError:
                 await backoff.wait()
             else:
-                self._renewed_s = time.monotonic()
+                self._renewed_s = self.host.now_s()
                 backoff.reset()
                 await asyncio.sleep(RENEW_EVERY_S)
 

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import secrets
-import time
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -16,6 +15,7 @@ from relay.control import wire
 from relay.control.election import Candidacy, run_planner
 from relay.control.fingerprint import workers_share
 from relay.control.heartbeat import BEAT_S
+from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
@@ -31,7 +31,6 @@ from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.drafter import fitted_layers
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, LinkReport, RingStatus
-from relay.transport.tls import Credentials
 
 log = structlog.get_logger()
 
@@ -41,10 +40,6 @@ class GatewaySettings:
     name: str
     site: str
     address: str  # The URL at which clients reach this gateway.
-    etcd: list[str]
-    tls_dir: Path
-    proxy: str | None
-    datagrams: bool
     stages: int
     rings: int | None
     standby: bool
@@ -94,70 +89,64 @@ class Rings:
     """Implements `Cluster`."""
 
     def __init__(
-        self, settings: GatewaySettings, fingerprint: str, vocabulary: int, planning: Settings
+        self,
+        host: Host,
+        me: Member,
+        dispatcher: Dispatcher,
+        planning: Settings,
+        vocabulary: int,
+        emulated: str | None = None,
     ) -> None:
-        self.emulated = settings.emulated
-        self._vocabulary, self._planning = vocabulary, planning
-        credentials = self._credentials = Credentials.load(settings.tls_dir, settings.name)
-        peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
-        me = Member(peer, "gateway", os.getpid(), fingerprint)
-        self._dispatcher = Dispatcher(settings.stall_s, settings.suspect_after_s)
-        self._links = Links(
-            me,
-            credentials,
-            settings.proxy,
-            self._on_message,
-            self._on_link_lost,
-            datagrams=settings.datagrams,
-        )
-        self._membership = Membership(
-            settings.etcd or credentials.registrar_urls,
-            credentials.registrar_context(),
-            settings.proxy,
-            me,
-            self._on_view,
-            watch_members=True,
-        )
+        self._host, self._dispatcher = host, dispatcher
+        self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
+        self._links = Links(host, me, self._on_message, self._on_link_lost)
+        self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Reader] = {}
         self._no_readers = asyncio.Event()
         self._no_readers.set()
 
     @classmethod
+    def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
+        peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
+        return cls(
+            host,
+            Member(peer, "gateway", os.getpid(), fingerprint),
+            Dispatcher(settings.stall_s, settings.suspect_after_s),
+            _planner_settings(settings, checkpoint, workers_share(fingerprint)),
+            checkpoint.config.vocabulary,
+            settings.emulated,
+        )
+
     @asynccontextmanager
-    async def joined(
-        cls, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str
-    ) -> AsyncIterator["Rings"]:
-        planner = Planner(_planner_settings(settings, checkpoint, workers_share(fingerprint)))
-        rings = cls(settings, fingerprint, checkpoint.config.vocabulary, planner.settings)
-        await rings._membership.join()
+    async def joined(self) -> AsyncIterator[None]:
+        await self.membership.join()
         try:
             async with asyncio.TaskGroup() as group:
-                candidacy = Candidacy(planner, rings._dispatcher.health.observe)
-                planning = run_planner(rings._membership, candidacy)
-                chores = (rings._membership.run(), planning, rings._beat(), rings._credentials.keep_fresh())
+                candidacy = Candidacy(Planner(self._planning), self._dispatcher.health.observe)
+                chores = (self.membership.run(), run_planner(self.membership, candidacy), self._beat())
                 tasks = [group.create_task(chore) for chore in chores]
-                yield rings
+                yield
                 for task in tasks:
                     task.cancel()
         finally:
-            rings._links.keep({})
-            await rings._membership.leave()
+            self._links.keep({})
+            await self.membership.leave()
 
     @property
     def ready(self) -> bool:
-        return self._dispatcher.ready and not self._membership.member.draining
+        return self._dispatcher.ready and not self.membership.member.draining
 
     @property
     def problem(self) -> Problem | None:
-        if self._membership.member.draining:
+        if self.membership.member.draining:
             return DRAINING
         if self.ready:
             return None
-        return diagnose(self.view, self._planning) if self._membership.is_in_touch else NO_ETCD
+        return diagnose(self.view, self._planning) if self.membership.is_in_touch else NO_ETCD
 
     @property
     def view(self) -> View:
-        return self._membership.view
+        return self.membership.view
 
     @property
     def rings(self) -> Mapping[int, RingStatus]:
@@ -178,9 +167,9 @@ class Rings:
         )
 
     async def start(self, job: Job, committed: Sequence[int]) -> Reader:
-        if self._membership.member.draining:
+        if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        record, effects = self._dispatcher.start(job, committed, time.monotonic())
+        record, effects = self._dispatcher.start(job, committed, self._host.now_s())
         reader = self._readers[record] = Reader(self, record)
         self._no_readers.clear()
         try:
@@ -200,7 +189,7 @@ class Rings:
             self._no_readers.set()
 
     def drain(self) -> None:
-        self._membership.publish(replace(self._membership.member, draining=True))
+        self.membership.publish(draining=True)
 
     async def drained(self, limit_s: float) -> None:
         with suppress(TimeoutError):
@@ -211,25 +200,25 @@ class Rings:
     async def _beat(self) -> None:
         shunned: list[int] = []
         while True:
-            now_s = time.monotonic()
+            now_s = self._host.now_s()
             if shunned != (shunned := self._dispatcher.health.limping_rings):
                 log.warning("rings that are limping", rings=shunned)
             self._links.beat(now_s)
             self._perform(self._dispatcher.tick(now_s))
-            if (suspicions := self._dispatcher.health.suspicions) != self._membership.member.suspicions:
+            if (suspicions := self._dispatcher.health.suspicions) != self.membership.member.suspicions:
                 log.warning("first stages", silent=[each.suspect.name for each in suspicions])
-                self._membership.publish(replace(self._membership.member, suspicions=suspicions))
+                self.membership.publish(suspicions=suspicions)
             await asyncio.sleep(BEAT_S)
 
     def _on_view(self, view: View) -> None:
-        effects = self._dispatcher.on_view(view, time.monotonic())
+        effects = self._dispatcher.on_view(view, self._host.now_s())
         self._links.keep(self._dispatcher.health.links)
         self._perform(effects)
 
     def _on_message(self, worker: Peer, message: wire.Message) -> None:
         if isinstance(message, Commits):
             check_commits(message, self._vocabulary)
-        self._perform(self._dispatcher.receive(worker, message, time.monotonic()))
+        self._perform(self._dispatcher.receive(worker, message, self._host.now_s()))
 
     def _on_link_lost(self, worker: Peer) -> None:
         self._perform(self._dispatcher.on_link_lost(worker))

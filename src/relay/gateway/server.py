@@ -11,6 +11,7 @@ import structlog
 import uvicorn
 from fastapi import FastAPI
 
+from relay.control.host import RealHost
 from relay.errors import UserError
 from relay.gateway.api.routes import open_preprocessor
 from relay.gateway.api.served_model import ServedModel
@@ -56,6 +57,7 @@ def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.sock
 
 async def serve(
     listener: socket.socket,
+    host: RealHost,
     settings: GatewaySettings,
     checkpoint: Checkpoint,
     model: ServedModel,
@@ -68,8 +70,10 @@ async def serve(
     return_freed_memory()  # Before the helpers fork, or they would hold on to it.
     preprocessor = open_preprocessor(model)
     any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
-    log.info("joining the cluster", model=model.name, etcd=settings.etcd)
-    async with Rings.joined(settings, checkpoint, model.fingerprint) as rings, asyncio.TaskGroup() as tasks:
+    log.info("joining the cluster", model=model.name)
+    rings = Rings.of(host, settings, checkpoint, model.fingerprint)
+    async with rings.joined(), asyncio.TaskGroup() as tasks:
+        renewing = tasks.create_task(host.credentials.keep_fresh())
         origins = listed(api.allowed_origins)
         server = _Server(build_app(model, preprocessor, rings, keys, origins, any_host=any_host), api)
 
@@ -86,6 +90,7 @@ async def serve(
         gc.set_threshold(*GC_THRESHOLDS)
         log.info("listening", url=settings.address)
         await server.serve([listener.dup() for _ in range(ACCEPTS_A_PASS)])
+        renewing.cancel()
     log.info("stopped")
 
 

@@ -8,10 +8,11 @@ those get through. Otherwise they simply follow each other on the stream, and pr
 """
 
 import asyncio
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import cast
+from typing import TypedDict, Unpack, cast
 
 import structlog
 
@@ -122,7 +123,7 @@ class Connection(asyncio.Protocol):
         self._on_open(self)
 
     def _become_link(self, offer: Offer) -> None:
-        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self._refuse)
+        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self.refuse)
 
     def data_received(self, data: bytes) -> None:
         try:
@@ -137,16 +138,18 @@ class Connection(asyncio.Protocol):
             else:
                 self._deliver(frames)
         except FrameError as error:
-            self._refuse(error)
+            self.refuse(error)
 
     def _deliver(self, frames: list[bytes]) -> None:
         for frame in frames:
             if self.is_open:
                 self._on_frame(self, frame)
 
-    def _refuse(self, error: FrameError) -> None:
-        _log.warning("link dropped", reason=str(error))
-        self.abort()
+    def refuse(self, error: Exception) -> None:
+        """The peer has broken the protocol."""
+        if self.is_open:
+            _log.warning("link dropped", peer=self.holder.name, reason=str(error))
+            self.abort()
 
     def pause_writing(self) -> None:
         if self._shell:
@@ -211,24 +214,16 @@ def _route_beside(stream: tcp.Stream) -> Route | None:
     return None
 
 
-class Dialer:
-    """Keeps one connection to an address open, from now until `close`."""
+class Callbacks(TypedDict):
+    on_open: OnChange
+    on_frame: OnFrame
+    on_close: OnChange
 
-    def __init__(
-        self,
-        address: str,
-        credentials: Credentials,
-        proxy: str | None,
-        *,
-        on_open: OnChange,
-        on_frame: OnFrame,
-        on_close: OnChange,
-        datagrams: bool = True,
-    ) -> None:
-        self.address = address
-        self._datagrams = datagrams
-        self._context = credentials.client_context()
-        self._proxy = proxy
+
+class Redialer(ABC):
+    """Keeps one connection open, from now until `close`."""
+
+    def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange) -> None:
         self._on_open = on_open
         self._on_frame = on_frame
         self._on_close = on_close
@@ -274,15 +269,53 @@ class Dialer:
         backoff = Backoff(MIN_BACKOFF_S, MAX_BACKOFF_S)
         while not self._closed:
             began_s = loop.time()
-            await self._dial()
+            self._lost.clear()
+            await self._connect()
+            if self._connection is not None:
+                await self._lost.wait()
             # Opening proves little: under TLS 1.3 a refused client learns so only afterwards.
             if loop.time() - began_s > 2 * MAX_BACKOFF_S:
                 backoff.reset()
             await backoff.wait()
 
-    async def _dial(self) -> None:
-        """Returns when the attempt has failed, or its connection has ended."""
-        self._lost.clear()
+    @abstractmethod
+    async def _connect(self) -> None:
+        """Try once. A connection that opens must call `_opened`, `_on_frame` and in the end `_ended`."""
+
+    def _opened(self, connection: Connection) -> None:
+        if self._closed:
+            connection.abort()
+            return
+        self._connection = connection
+        self._on_open(connection)
+        while self._queue:
+            connection.send(*self._queue.popleft())
+        self._queued_bytes = 0
+
+    def _ended(self, connection: Connection) -> None:
+        self._connection = None
+        self._lost.set()
+        if not self._closed:
+            self._on_close(connection)
+
+
+class Dialer(Redialer):
+    """Over a socket, with mutual TLS."""
+
+    def __init__(
+        self,
+        address: str,
+        credentials: Credentials,
+        proxy: str | None,
+        *,
+        datagrams: bool = True,
+        **callbacks: Unpack[Callbacks],
+    ) -> None:
+        self.address, self._proxy, self._datagrams = address, proxy, datagrams
+        self._context = credentials.client_context()
+        super().__init__(**callbacks)
+
+    async def _connect(self) -> None:
         route = None
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
@@ -300,21 +333,3 @@ class Dialer:
         finally:
             if route and not route.port.links:  # Otherwise it is its link's to close.
                 route.port.socket.close()
-        if self._connection is not None:
-            await self._lost.wait()
-
-    def _opened(self, connection: Connection) -> None:
-        if self._closed:
-            connection.abort()
-            return
-        self._connection = connection
-        self._on_open(connection)
-        while self._queue:
-            connection.send(*self._queue.popleft())
-        self._queued_bytes = 0
-
-    def _ended(self, connection: Connection) -> None:
-        self._connection = None
-        self._lost.set()
-        if not self._closed:
-            self._on_close(connection)

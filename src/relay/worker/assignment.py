@@ -103,12 +103,12 @@ class Assignments:
         return self.assignment.spec.twin if self.assignment else None
 
     @property
-    def downstream(self) -> set[Peer]:
+    def downstream(self) -> list[Peer]:
         """Who takes our windows, or probably would after a failover, which then need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)
         if not following:
-            return set()
-        return {following.worker, *self._spares(following.worker.site)[:MAX_EARLY_SPARES]}
+            return []
+        return [following.worker, *self._spares(following.worker.site)[:MAX_EARLY_SPARES]]
 
     def _spares(self, site: str) -> list[Peer]:
         """In the order that the planner takes them."""
@@ -117,6 +117,6 @@ class Assignments:
         return sorted(spares, key=lambda peer: peer.name)
 
     @property
-    def peers(self) -> set[Peer]:
+    def peers(self) -> list[Peer]:
         """Whom to keep a link to. The link to the stage before us is only for its beats."""
-        return self.downstream | {peer for peer in (self.twin, self._previous_stage) if peer}
+        return list(filter(None, (*self.downstream, self.twin, self._previous_stage)))

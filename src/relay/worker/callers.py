@@ -1,21 +1,17 @@
 """The connections that a worker accepts. Nothing is taken from one until it has said who it is."""
 
 import itertools
-import time
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from dataclasses import dataclass
-
-import structlog
 
 from relay.control import wire
 from relay.control.fingerprint import differences
 from relay.control.heartbeat import HeartbeatTimer
+from relay.control.host import Host
 from relay.control.links import BEAT, is_dead
-from relay.control.plan import Peer
+from relay.control.plan import Member
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
-
-log = structlog.get_logger()
 
 
 @dataclass(slots=True)
@@ -29,14 +25,13 @@ class Caller:
 class Callers:
     def __init__(
         self,
-        me: Peer,
-        fingerprint: str,
-        on_message: Callable[[Caller, wire.Message], None],
+        host: Host,
+        me: Member,
+        on_message: Callable[[wire.Hello, int, wire.Message], None],
         on_lost: Callable[[int], None],
-        removed: Callable[[], Container[str]],
     ) -> None:
-        self._removed = removed
-        self._me, self._fingerprint, self._on_message, self._on_lost = me, fingerprint, on_message, on_lost
+        """Each connection is known by a number, which the callbacks are given."""
+        self._host, self._me, self._on_message, self._on_lost = host, me, on_message, on_lost
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
@@ -45,13 +40,12 @@ class Callers:
         try:
             message = wire.decode(frame)
             if caller := self._by_connection.get(connection):
-                caller.timer.hear(time.monotonic())
-                self._on_message(caller, message)
+                caller.timer.hear(self._host.now_s())
+                self._on_message(caller.hello, caller.number, message)
             else:
                 self._greet(connection, message)
         except ProtocolError as error:
-            log.warning("link dropped", reason=str(error))
-            connection.abort()
+            connection.refuse(error)
 
     def _greet(self, connection: Connection, hello: wire.Message) -> None:
         if not isinstance(hello, wire.Hello):
@@ -61,14 +55,14 @@ class Callers:
             raise ProtocolError(
                 f"{hello.peer.name} has called with the certificate of the {holder.role} {holder.name}"
             )
-        if holder.name in self._removed():
+        if holder.name in self._host.removed():
             raise ProtocolError(f"{holder.name} has been removed from the cluster")
-        if found := differences(self._fingerprint, [hello.fingerprint]):
+        if found := differences(self._me.fingerprint, [hello.fingerprint]):
             raise ProtocolError(f"{hello.peer.name} differs from this worker in its {', '.join(found)}")
-        if hello.to != self._me:
+        if hello.to != self._me.peer:
             connection.abort()  # Usual after a restart, until the plan changes.
             return
-        caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(time.monotonic()))
+        caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(self._host.now_s()))
         self._by_connection[connection] = self._by_number[caller.number] = caller
 
     def on_close(self, connection: Connection) -> None:
@@ -88,13 +82,12 @@ class Callers:
 
     def reject(self, number: int, reason: str) -> None:
         if caller := self._by_number.get(number):
-            log.warning("link dropped", peer=caller.hello.peer.name, reason=reason)
-            caller.connection.abort()
+            caller.connection.refuse(ProtocolError(reason))
 
     def beat(self, now_s: float) -> None:
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
-            if is_dead(caller.connection, silent_s) or caller.hello.peer.name in self._removed():
+            if is_dead(caller.connection, silent_s) or caller.hello.peer.name in self._host.removed():
                 caller.connection.abort()
             else:
                 caller.connection.send(BEAT)

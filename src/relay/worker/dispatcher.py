@@ -1,10 +1,9 @@
 """Where everything in a worker goes: plans to its assignments, messages to its engine, effects to its links.
 
-No I/O and no clock. Sockets and the computing thread belong to a `Shell`, of which there are two:
-`relay.worker.process`, and the simulator's.
+No I/O and no clock. Sockets and the computing thread belong to its `Shell`, in `relay.worker.process`.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -12,49 +11,23 @@ from msgspec.structs import replace
 from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
+from relay.control.links import Links
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Reply, ToTwin
-from relay.ring.messages import Batch, Cancel, Cost, LinkReport, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments, Shard
+from relay.worker.callers import Callers
+from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
-from relay.worker.watchdog import Task, Watchdog
+from relay.worker.watchdog import Watchdog
 
 # Far below what costs a link its connection.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
 MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
 DRY_S = 2.0  # Long enough for every gateway to have heard that the ring is draining.
 CONFIRM_WITHIN_S = 1.0
-
-
-class Links(Protocol):
-    """The connections that a worker dials."""
-
-    def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer]) -> None: ...
-    def send(self, peer: Peer | None, message: wire.Message) -> None: ...
-    def unsent_bytes(self, peer: Peer | None) -> int: ...
-    def report(self, peer: Peer | None) -> LinkReport | None: ...
-    def beat(self, now_s: float) -> None: ...
-
-
-class Callers(Protocol):
-    """The connections that it accepts, each known by a number."""
-
-    def send(self, number: int, message: wire.Message) -> None: ...
-    def tell_gateways(self, message: wire.Message) -> None: ...
-    def beat(self, now_s: float) -> None: ...
-
-
-class Engine(Protocol):
-    """Passes these to the runner, in order, between its steps."""
-
-    def assign(self, assignment: Assignment | None, shard: Shard | None) -> None: ...
-    def deliver(self, message: wire.ToStage, source: int) -> None: ...
-
-    @property
-    def task(self) -> Task | None:
-        """None while it waits for something to do."""
 
 
 class Shell(Protocol):

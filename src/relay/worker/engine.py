@@ -32,8 +32,9 @@ class Engine:
         runner: StageRunner,
         perform: Callable[[list[Effect]], None],
         reject: Callable[[GatewayId, str], None],
+        now_s: Callable[[], float] = time.monotonic,
     ) -> None:
-        self._runner, self._perform, self._reject = runner, perform, reject
+        self._runner, self._perform, self._reject, self._now_s = runner, perform, reject, now_s
         self._loop = asyncio.get_running_loop()
         self._inbox: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._crashed: asyncio.Future[None] = self._loop.create_future()
@@ -50,7 +51,7 @@ class Engine:
         def start_stage() -> None:
             self.task = Task(next(self._numbers), is_loading=True)
             self._runner.prepare(shard)
-            self._runner.assign(assignment, time.monotonic())
+            self._runner.assign(assignment, self._now_s())
 
         self._inbox.put(start_stage)
 
@@ -68,7 +69,7 @@ class Engine:
             self._inbox.put(change)
 
     def deliver(self, message: ToStage, source: GatewayId) -> None:
-        arrived_s, size = time.monotonic(), message_bytes(message)
+        arrived_s, size = self._now_s(), message_bytes(message)
 
         def receive() -> None:
             self._taken_bytes += size
@@ -92,18 +93,21 @@ class Engine:
     def _work(self) -> None:
         try:
             while True:
-                if not self._runner.is_mid_step:
-                    self._read_inbox()
-                self.task = Task(next(self._numbers))
-                self._emit(self._runner.advance(time.monotonic()))
+                self._turn()
         except Exception as error:
             if not self._loop.is_closed():
                 self._loop.call_soon_threadsafe(self._crashed.set_exception, error)
 
+    def _turn(self) -> None:
+        if not self._runner.is_mid_step:
+            self._read_inbox()
+        self.task = Task(next(self._numbers))
+        self._emit(self._runner.advance(self._now_s()))
+
     def _read_inbox(self) -> None:
         """Until it is empty and the runner has something to do."""
         for _ in range(_MAX_BETWEEN_STEPS):
-            wait_s = min(max(self._runner.wake_s - time.monotonic(), 0), _LONGEST_WAIT_S)
+            wait_s = min(max(self._runner.wake_s - self._now_s(), 0), _LONGEST_WAIT_S)
             self.task = None
             try:
                 task = self._inbox.get(timeout=wait_s)

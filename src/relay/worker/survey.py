@@ -2,16 +2,15 @@
 
 import asyncio
 import random
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
 from relay.control import wire
+from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.transport.backoff import Backoff
-from relay.transport.tls import Credentials
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
 _MIN_PINGS, _MAX_PINGS, _ENOUGH_MS = 3, 50, 200.0
@@ -21,13 +20,7 @@ _WAIT_S = 3.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 4.0, 80.0
 
 
-async def survey(
-    membership: Membership,
-    credentials: Credentials,
-    proxy: str | None,
-    on_workers: Callable[[list[Peer]], None],
-    report: Callable[[dict[str, float]], None],
-) -> None:
+async def survey(membership: Membership, on_workers: Callable[[list[Peer]], None]) -> None:
     """Look for new sites, ever more seldom. Never returns."""
     me, backoff = membership.member, Backoff(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)
     round_trips_ms: dict[str, float] = {}
@@ -37,27 +30,27 @@ async def survey(
         if workers:  # Or else etcd did not answer, since we are one.
             on_workers(workers)
         new = {peer.site: peer for peer in workers if peer.site not in (me.peer.site, *round_trips_ms)}
-        found = await asyncio.gather(*(_round_trip_ms(me, peer, credentials, proxy) for peer in new.values()))
+        found = await asyncio.gather(*(_round_trip_ms(membership.host, me, peer) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}
-        report(dict(round_trips_ms))
+        membership.publish(round_trips_ms=dict(round_trips_ms))
         await backoff.wait()
 
 
-async def _round_trip_ms(me: Member, peer: Peer, credentials: Credentials, proxy: str | None) -> float | None:
+async def _round_trip_ms(host: Host, me: Member, peer: Peer) -> float | None:
     echoes: asyncio.Queue[float] = asyncio.Queue()
 
     def on_message(_: Peer, message: wire.Message) -> None:
         if isinstance(message, wire.Ping):
-            echoes.put_nowait((time.monotonic() - message.sent_s) * 1000)
+            echoes.put_nowait((host.now_s() - message.sent_s) * 1000)
 
-    links = Links(me, credentials, proxy, on_message, on_lost=lambda _: None, datagrams=False)
+    links = Links(host, me, on_message, datagrams=False)
     links.keep({peer: None})
     timings = []
     try:
         with suppress(TimeoutError):
             async with asyncio.timeout(_WAIT_S):
                 for _ in range(_MAX_PINGS):  # The first also pays for connecting.
-                    links.send(peer, wire.Ping(time.monotonic()))
+                    links.send(peer, wire.Ping(host.now_s()))
                     timings.append(await echoes.get())
                     if len(timings) >= _MIN_PINGS and sum(timings[1:]) >= _ENOUGH_MS:
                         break

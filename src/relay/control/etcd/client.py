@@ -7,10 +7,8 @@ be conditional.
 """
 
 import asyncio
-import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
 from typing import Any
 
 from relay.control.etcd.bodies import (
@@ -41,9 +39,9 @@ Urls = Sequence[str] | Callable[[], Sequence[str]]  # A function, if members com
 class Etcd:
     """Every call raises EtcdError if no endpoint answers it."""
 
-    def __init__(self, urls: Urls, ssl_context: ssl.SSLContext, proxy: str | None) -> None:
+    def __init__(self, urls: Urls, connect: Callable[[str], Endpoint]) -> None:
         self.urls = urls if callable(urls) else lambda: urls
-        self._connect = partial(Endpoint, ssl_context=ssl_context, proxy=proxy)
+        self._connect = connect
         self._known: dict[str, Endpoint] = {}
         self._calls: set[asyncio.Task[Any]] = set()
 
@@ -126,17 +124,17 @@ class Etcd:
 
     async def _ask(self, path: str, request: Json, reply: type[Reply], *, urgent: bool = False) -> Reply:
         """The first good answer. The slower calls run on, because cancelling one closes its connection."""
-        calls: set[asyncio.Task[Reply]] = set()
+        calls: list[asyncio.Task[Reply]] = []
         for wait_s in URGENT_WAITS_S if urgent else (None,):
-            calls |= self._send(path, request, reply)
+            calls += self._send(path, request, reply)
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):  # Python 3.11's `wait_for` can swallow a cancellation.
                     return await _first_answer(calls)
         raise EtcdError("no answer")
 
-    def _send(self, path: str, request: Json, reply: type[Reply]) -> set[asyncio.Task[Reply]]:
-        calls = {asyncio.create_task(endpoint.call(path, request, reply)) for endpoint in self._endpoints}
-        self._calls |= calls
+    def _send(self, path: str, request: Json, reply: type[Reply]) -> list[asyncio.Task[Reply]]:
+        calls = [asyncio.create_task(endpoint.call(path, request, reply)) for endpoint in self._endpoints]
+        self._calls.update(calls)
         for call in calls:
             call.add_done_callback(self._forget)
         return calls
@@ -147,10 +145,11 @@ class Etcd:
             call.exception()  # Nobody else looks at a call that lost the race.
 
 
-async def _first_answer(calls: set[asyncio.Task[Reply]]) -> Reply:
+async def _first_answer(calls: list[asyncio.Task[Reply]]) -> Reply:
     failures: set[str] = set()
     while calls:
-        done, calls = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        done, calls = [call for call in calls if call.done()], [call for call in calls if not call.done()]
         for call in done:
             try:
                 return call.result()

@@ -1,6 +1,7 @@
-"""A whole cluster in one thread: the production state machines on a fake clock, network and etcd.
+"""A whole cluster in one thread: the real workers and gateways, on a virtual clock, network and etcd.
 
-A run is a function of its seed. Only what stands in for sockets, threads and etcd is the simulator's own.
+A run is a function of its seed. Only what stands in for the event loop, sockets, the computing thread and
+etcd's server is the simulator's own.
 """
 
 from relay.testbed.simulator.simulation import Simulation

@@ -1,14 +1,16 @@
 """A client's stream. Refused, failed or cut off from its gateway, it resumes from its own copy elsewhere."""
 
+import asyncio
 from collections.abc import Callable
+from contextlib import closing
 
-from relay.gateway.interface import Reason
-from relay.gateway.record import Record
+from relay.gateway.interface import Reason, StreamError
 from relay.ring.messages import Job
-from relay.testbed.simulator.gateway import Gateway
-from relay.testbed.simulator.world import Clock
+from relay.testbed.simulator.nodes import Gateway
+from relay.testbed.simulator.world import Clock, raise_failure
 
 RETRY_S = 0.5
+READ_WAIT_S = 10.0
 
 
 class Stream:
@@ -22,7 +24,7 @@ class Stream:
         self.resumes = 0
         self.cancelled = False
         self._clock, self._pick_gateway = clock, pick_gateway
-        self._open: tuple[Gateway, Record] | None = None
+        self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
 
     def ended(self) -> bool:
@@ -30,30 +32,29 @@ class Stream:
 
     def cancel(self) -> None:
         self.cancelled = not self.ended() or self.cancelled
-        self._hang_up()
+        if self._handler:
+            self._handler.cancel()
 
     def _send(self) -> None:
         if self.ended():
             return
         if gateway := self._pick_gateway():
             self.resumes += bool(self.tokens)
-            self._open = gateway, gateway.start(self.job, self.tokens, self._read)
+            self._handler = gateway.process.loop.create_task(self._read(gateway))
+            self._handler.add_done_callback(raise_failure)
+            self._handler.add_done_callback(lambda _: self._clock.after(RETRY_S, self._send))
         else:
             self._clock.after(RETRY_S, self._send)
 
-    def _read(self, record: Record | None) -> None:
-        if record:
-            fresh = record.tokens[len(self.tokens) :]
-            self._clock.record(f"{fresh} {record.failure}".encode())
-            self.tokens += fresh
-            self.arrivals_s += [self._clock.now_s] * len(fresh)
-            if record.failure:
-                self.failures.append((self._clock.now_s, record.failure))
-        if record is None or record.failure or self.ended():
-            self._hang_up()
-            self._clock.after(RETRY_S, self._send)
-
-    def _hang_up(self) -> None:
-        if self._open:
-            (gateway, record), self._open = self._open, None
-            gateway.close(record)
+    async def _read(self, gateway: Gateway) -> None:
+        """In the gateway's process, where its HTTP handler would be."""
+        try:
+            with closing(await gateway.start(self.job, self.tokens)) as reader:
+                while not self.ended():
+                    fresh = (await reader.read(READ_WAIT_S)).tokens
+                    self._clock.record(str(fresh).encode())
+                    self.tokens += fresh
+                    self.arrivals_s += [self._clock.now_s] * len(fresh)
+        except StreamError as error:
+            self._clock.record(error.reason.encode())
+            self.failures.append((self._clock.now_s, error.reason))

@@ -1,68 +1,78 @@
-"""A worker's computing thread in virtual time, keeping to the conduct of `relay.worker.engine`."""
+"""A worker's real engine, with virtual time in place of its thread."""
 
 import math
+import queue
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import Any, cast
 
-from relay.control.wire import ToStage
-from relay.ring.interface import Effect
+from relay.ring.interface import Effect, GatewayId
+from relay.testbed.simulator.invariants import WindowOrder
 from relay.testbed.simulator.world import Action, Process
-from relay.worker.assignment import Assignment, Shard
+from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
 
-class Engine:
+class _Inbox:
+    """A queue on which nobody blocks."""
+
+    def __init__(self, on_put: Action) -> None:
+        self.tasks: deque[Action] = deque()
+        self._on_put = on_put
+
+    def put(self, task: Action) -> None:
+        self.tasks.append(task)
+        self._on_put()
+
+    def get(self, timeout: float) -> Action:
+        if not self.tasks:
+            raise queue.Empty
+        return self.tasks.popleft()
+
+
+class VirtualEngine(Engine):
     def __init__(
-        self, process: Process, runner: StageRunner, perform: Callable[[list[Effect]], None]
+        self,
+        process: Process,
+        runner: StageRunner,
+        perform: Callable[[list[Effect]], None],
+        reject: Callable[[GatewayId, str], None],
     ) -> None:
+        super().__init__(runner, perform, reject, process.loop.time)
         self._process, self._clock = process, process.clock
-        self._runner, self._perform = runner, perform
-        self._inbox: deque[Action] = deque()
-        self._wake_s = math.inf
-        self._stalls, self._stalled_until_s = 0, 0.0
+        self._waiting = _Inbox(partial(self._wake_at, 0))
+        self._inbox = cast(Any, self._waiting)
+        self._order = WindowOrder(process.name)
+        self._wake_s, self._stalled_until_s = math.inf, 0.0
+
+    async def run(self) -> None:
+        """There is no thread to start."""
 
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
-        self._stalls += 1
+        self.task = Task(next(self._numbers))
         self._stalled_until_s = max(self._stalled_until_s, self._clock.now_s + duration_s)
-
-    @property
-    def task(self) -> Task | None:
-        return Task(self._stalls) if self._clock.now_s < self._stalled_until_s else None
-
-    def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
-        def start_stage() -> None:
-            self._runner.prepare(shard)
-            self._runner.assign(assignment, self._clock.now_s)
-
-        self._put(start_stage)
-
-    def deliver(self, message: ToStage, source: int) -> None:
-        arrived_s = self._clock.now_s
-        self._put(lambda: self._perform(self._runner.receive(message, source, arrived_s)))
-
-    def disconnect(self, source: int) -> None:
-        self._put(partial(self._runner.disconnect, source))
-
-    def _put(self, task: Action) -> None:
-        self._inbox.append(task)
-        self._wake_at(self._clock.now_s)
+        self._wake_at(0)
 
     def _wake_at(self, when_s: float) -> None:
         when_s = max(when_s, self._clock.now_s, self._stalled_until_s)
         if when_s < self._wake_s:
             self._wake_s = when_s
-            self._process.at(when_s, partial(self._work, when_s))
+            self._process.at(when_s, partial(self._wake, when_s))
 
-    def _work(self, due_s: float) -> None:
+    def _wake(self, due_s: float) -> None:
         if due_s != self._wake_s:
             return  # An earlier waking took this one's place.
         self._wake_s = math.inf
         if self._clock.now_s < self._stalled_until_s:
-            return self._wake_at(self._stalled_until_s)
-        while self._inbox:
-            self._inbox.popleft()()
-        self._perform(self._runner.advance(self._clock.now_s))
-        self._wake_at(self._runner.wake_s)
+            return self._wake_at(0)
+        self._turn()
+        self.task = None
+        self._wake_at(0 if self._waiting.tasks else self._runner.wake_s)
+
+    def _emit(self, effects: list[Effect]) -> None:
+        if effects:
+            self._order.check(effects)
+            self._perform(effects)

@@ -1,45 +1,51 @@
-"""What etcd and `Membership` promise between them: leases, ordered views and compare-and-swap, all late.
+"""etcd as its real client sees it: keys, leases, transactions and watches, all of them late.
 
-The leader is in the first city and the rest of its quorum in the second. Anything sent while etcd is
-down, or across a cut, is lost.
+The leader is in the first city and the rest of its quorum in the second. As over TCP, what meets a cut is
+sent again until its call times out, so a write may take effect though its sender never hears of it.
 """
 
-from collections.abc import Callable, Sequence
+import asyncio
+import itertools
+from collections.abc import Callable
 from functools import partial
-from typing import Any, NamedTuple
 
-from msgspec import msgpack
-from msgspec.structs import replace
+import msgspec
 
-from relay.control.election import Holder
-from relay.control.etcd import RETRY_S
-from relay.control.membership import LEASE_S, RENEW_EVERY_S
-from relay.control.plan import Member, Peer, Plan, View
+from relay.control import keys
+from relay.control.etcd import Entry, EtcdError, Snapshot, put
+from relay.control.etcd.bodies import Json, Reply
+from relay.control.etcd.endpoint import CALL_TIMEOUT_S
+from relay.control.membership import LEASE_S
+from relay.control.plan import Peer, Plan, View
+from relay.testbed.simulator.invariants import check_plans
 from relay.testbed.simulator.network import Network
-from relay.testbed.simulator.world import Action, Process, SimulationError
+from relay.testbed.simulator.world import Action, Process
 
 ETCD = "etcd"
 EXPIRY_CHECK_S = 0.5
-
-
-class State(NamedTuple):
-    revision: int
-    view: View
-    planner: Peer | None
+RESEND_S = 0.2
 
 
 class Etcd:
     def __init__(self, network: Network) -> None:
         sites = network.profile.sites
-        self.network = network
+        self.network, self._clock = network, network.clock
         self.process = Process(network.clock, ETCD, sites[0])
-        self.state = State(0, View(), None)
         self.up = True
+        self.view = View()
         self.requests = 0  # A real node sends each to every member of etcd.
-        self.sessions: dict[str, Session] = {}
+        self.watches: dict[Callable[[Snapshot], None], bytes] = {}  # With their prefixes.
         self.quorum_s = 2 * network.delay_s(sites[0], sites[1 % len(sites)])
-        self._expiries_s: dict[str, float] = {}
-        self.process.every(EXPIRY_CHECK_S, self._expire)
+        self._revision, self._entries = 1, dict[bytes, Entry]()
+        self._leases = itertools.count(1)
+        self._expiries_s: dict[int, float] = {}
+        self._expire()
+
+    @property
+    def planner(self) -> Peer | None:
+        """The gateway that holds the election."""
+        election = self._entries.get(keys.PLANNER)
+        return self.view.members[election.value.decode()].peer if election else None
 
     def stop(self) -> None:
         self.up = False
@@ -48,140 +54,151 @@ class Etcd:
         """A new leader extends every lease, but its clients may be too slow to find it."""
         if not self.up:
             self.up = True
-            extended_s = self.process.clock.now_s + (0 if leases_lapse else LEASE_S)
+            extended_s = self._clock.now_s + (0 if leases_lapse else LEASE_S)
             self._expiries_s = dict.fromkeys(self._expiries_s, extended_s)
-
-    def holds(self, peer: Peer) -> Member | None:
-        member = self.state.view.members.get(peer.name)
-        return member if member and member.peer == peer else None
-
-    def renew(self, peer: Peer) -> None:
-        if self.holds(peer):
-            self._expiries_s[peer.name] = self.process.clock.now_s + LEASE_S
-
-    def register(self, member: Member) -> None:
-        if self.sessions[member.peer.name].member.peer == member.peer:
-            self._change(members=self.state.view.members | {member.peer.name: member})
-            self.renew(member.peer)
-
-    def revoke(self, peer: Peer) -> None:
-        if self.holds(peer):
-            del self._expiries_s[peer.name]
-            self._change(
-                members={name: m for name, m in self.state.view.members.items() if name != peer.name}
-            )
-
-    def commit(self, planner: Peer, seen: State, plans: Sequence[Plan]) -> None:
-        now = self.state
-        if self.holds(planner) and (seen.planner, seen.view.plans) == (now.planner, now.view.plans):
-            self.state = now._replace(planner=planner)
-            self._change(plans=now.view.plans | {plan.ring: plan for plan in plans})
-            _check_plans(self.state.view, now.view.members[planner.name].fingerprint)
 
     def overwrite(self, plan: Plan) -> None:
         """As an operator or an intruder might, with no planner's checks."""
-        self._change(plans=self.state.view.plans | {plan.ring: plan})
+        self._write([put(keys.plan_key(plan.ring), keys.encode(plan))["request_put"]])
+
+    def snapshot(self, prefix: bytes) -> Snapshot:
+        return Snapshot(
+            self._revision, {key: e for key, e in self._entries.items() if key.startswith(prefix)}
+        )
+
+    def answer(self, path: str, request: Json) -> Json:
+        """Raises EtcdError."""
+        if not self.up:
+            raise EtcdError("etcd is down")
+        match path:
+            case "kv/range":
+                return self._range(request)
+            case "kv/txn":
+                return self._transact(request)
+            case "lease/grant":
+                self._expiries_s[lease := next(self._leases)] = self._clock.now_s + LEASE_S
+                return {"ID": lease}
+            case "lease/keepalive":
+                if is_held := request["ID"] in self._expiries_s:
+                    self._expiries_s[request["ID"]] = self._clock.now_s + LEASE_S
+                return {"result": {"ID": request["ID"], "TTL": LEASE_S * is_held}}
+        assert path == "lease/revoke", path
+        self._revoke(request["ID"])
+        return {"header": {}}
+
+    def _range(self, request: Json) -> Json:
+        return {"header": {"revision": self._revision}, "kvs": self._find(request)}
+
+    def _find(self, request: Json) -> list[Entry]:
+        if "range_end" in request:
+            return [e for key, e in self._entries.items() if request["key"] <= key < request["range_end"]]
+        return [self._entries[request["key"]]] if request["key"] in self._entries else []
+
+    def _transact(self, request: Json) -> Json:
+        *writes, read = request["success" if all(map(self._holds, request["compare"])) else "failure"]
+        if puts := [write["request_put"] for write in writes]:
+            if any(each["lease"] and each["lease"] not in self._expiries_s for each in puts):
+                raise EtcdError("requested lease not found")
+            self._write(puts)
+            if any(each["key"].startswith(keys.PLANS) for each in puts):
+                check_plans(self.view)
+        return {"responses": [{"response_range": self._range(read["request_range"])}]}
+
+    def _holds(self, condition: Json) -> bool:
+        latest = max((entry.mod_revision for entry in self._find(condition)), default=0)
+        wanted: int = condition["mod_revision"]
+        return latest == wanted if condition["result"] == "EQUAL" else latest < wanted
+
+    def _write(self, puts: list[Json]) -> None:
+        self._entries |= {each["key"]: Entry(**each, mod_revision=self._revision + 1) for each in puts}
+        self._on_change([each["key"] for each in puts])
+
+    def _revoke(self, lease: int) -> None:
+        self._expiries_s.pop(lease, None)
+        if held := [key for key, entry in self._entries.items() if entry.lease == lease]:
+            self._entries = {key: entry for key, entry in self._entries.items() if key not in held}
+            self._on_change(held)
 
     def _expire(self) -> None:
-        for name, expiry_s in list(self._expiries_s.items()):
-            if self.up and expiry_s <= self.process.clock.now_s:
-                self.revoke(self.state.view.members[name].peer)
+        for lease, expiry_s in list(self._expiries_s.items()):
+            if self.up and expiry_s <= self._clock.now_s:
+                self._revoke(lease)
+        self._clock.after(EXPIRY_CHECK_S, self._expire)
 
-    def _change(self, **changes: Any) -> None:
-        revision, view, planner = self.state
-        self.state = State(revision + 1, replace(view, **changes), planner)
-        self.process.clock.record(msgpack.encode(self.state))
-        if planner and not self.holds(planner):
-            self.state = self.state._replace(planner=None)
-        for session in self.sessions.values():
-            if "plans" in changes or session.member.role == "gateway":
-                session.notify(self.state)
-
-
-def _check_plans(view: View, fingerprint: str) -> None:
-    placed = [spec.worker for plan in view.plans.values() for spec in plan.stages]
-    if len(set(placed)) < len(placed):
-        raise SimulationError(f"a worker is in two places: {view.plans}")
-    if any(member.fingerprint != fingerprint for member in view.members.values() if member.peer in placed):
-        raise SimulationError(f"a worker was assigned, though it has other weights: {view.plans}")
+    def _on_change(self, changed: list[bytes]) -> None:
+        self._revision += 1
+        self._clock.record(msgspec.msgpack.encode([self._entries.get(key) for key in changed]))
+        self.view = keys.view_of(self.snapshot(keys.ROOT))
+        for tell, prefix in self.watches.items():
+            if any(key.startswith(prefix) for key in changed):
+                tell(self.snapshot(prefix))
 
 
-class Session:
-    """One node's dealings with etcd."""
+class Endpoint:
+    """Stands in for `relay.control.etcd.Endpoint`: one node's connections to etcd."""
 
-    def __init__(self, etcd: Etcd, process: Process, member: Member, on_view: Callable[[View], None]) -> None:
-        self.member = member
-        self.seen = State(0, View(), None)
-        self._etcd, self._process, self._on_view = etcd, process, on_view
+    def __init__(self, etcd: Etcd, process: Process) -> None:
+        self.is_there = False
+        self._etcd, self._process, self._clock = etcd, process, process.clock
         self._delay_s = etcd.network.delay_s(process.site, etcd.process.site)
-        self._version_seen = 0
-        self._writing = False
-        etcd.sessions[process.name] = self
-        process.every(RENEW_EVERY_S, self._renew)
+        self._failed = asyncio.Event()
 
-    @property
-    def holder(self) -> Holder:
-        if self.seen.planner is None:
-            return "nobody"
-        return "us" if self.seen.planner == self.member.peer else "another"
-
-    def publish(self, **changes: Any) -> None:
-        if (member := replace(self.member, **changes)) != self.member:
-            self.member = member
-            self._write()
-
-    def commit(self, plans: Sequence[Plan], then: Action) -> None:
-        self._request(partial(self._etcd.commit, self.member.peer, self.seen, plans), then)
-
-    def leave(self) -> None:
-        self._request(partial(self._etcd.revoke, self.member.peer), lambda: None)
-
-    def notify(self, state: State) -> None:
-        if self._connected:
-            self._process.after(self._delay_s, partial(self._show, state))
-
-    @property
-    def _connected(self) -> bool:
-        network, ours, theirs = self._etcd.network, self._process, self._etcd.process
-        return self._etcd.up and network.reaches(ours, theirs) and network.reaches(theirs, ours)
-
-    def _request(self, action: Action, then: Action) -> None:
-        """`then` runs once the answer has come, or would have."""
+    async def call(self, path: str, request: Json, reply: type[Reply]) -> Reply:
         self._etcd.requests += 1
-        there_s = self._delay_s + self._etcd.quorum_s
-        self._process.clock.after(there_s, lambda: self._connected and action())
-        self._process.after(there_s + self._delay_s + (0 if self._connected else RETRY_S), then)
+        answer, until_s = self._process.loop.create_future(), self._clock.now_s + CALL_TIMEOUT_S
 
-    def _renew(self) -> None:
+        def settle(outcome: Json | EtcdError) -> None:
+            if not answer.done():
+                answer.set_result(outcome)
+
         def at_etcd() -> None:
-            self._etcd.renew(self.member.peer)
-            self.notify(self._etcd.state)  # Stands for a watch catching up.
+            try:
+                outcome: Json | EtcdError = self._etcd.answer(path, request)
+            except EtcdError as error:
+                outcome = error
+            self._carry(self._delay_s, lambda: self._process.do(partial(settle, outcome)), until_s)
 
-        def answered() -> None:
-            if not self._etcd.holds(self.member.peer):
-                self._write()
+        if self._process.alive:
+            self._carry(self._delay_s + self._etcd.quorum_s, at_etcd, until_s)
+        self._process.at(until_s, partial(settle, EtcdError("timed out")))
+        if isinstance(outcome := await answer, EtcdError):
+            self._failed.set()
+            raise outcome
+        if self._process in self._etcd.network.strangers and not self.is_there:
+            outcome = outcome | {"kvs": []}  # As if it had come first. If not, it would refuse to join.
+        self.is_there = True
+        return msgspec.convert(outcome, reply)
 
-        self._request(at_etcd, answered)
+    async def watch(self, prefix: bytes, snapshot: Snapshot, on_change: Callable[[Snapshot], None]) -> None:
+        """Returns when a call beside it fails."""
 
-    def _write(self) -> None:
-        def answered() -> None:
-            self._writing = False
-            if self._etcd.holds(self.member.peer) != self.member:
-                self._write()
+        def arrive(latest: Snapshot) -> None:
+            if tell in self._etcd.watches:
+                on_change(latest)
 
-        if not self._writing:
-            self._writing = True
-            self.member = replace(self.member, version_seen=max(self.member.version_seen, self._version_seen))
-            self._request(partial(self._etcd.register, self.member), answered)
+        def tell(latest: Snapshot) -> None:
+            self._carry(self._delay_s, partial(self._process.do, partial(arrive, latest)), until_s=None)
 
-    def _show(self, state: State) -> None:
-        if state.revision <= self.seen.revision:
-            return
-        before, self.seen = self.seen, state
-        if self.member.role == "worker" and state.view.plans is before.view.plans:
-            return
-        newly_assigned = state.view.generation_of(self.member.peer) > self._version_seen
-        self._version_seen = max(self._version_seen, View(plans=state.view.plans).latest_version)
-        if newly_assigned:
-            self.publish(version_seen=self._version_seen)
-        self._on_view(state.view)
+        self._etcd.watches[tell] = prefix
+        if (missed := self._etcd.snapshot(prefix)).entries != snapshot.entries:
+            tell(missed)
+        try:
+            self._failed.clear()
+            await self._failed.wait()
+        finally:
+            del self._etcd.watches[tell]
+
+    async def close(self) -> None:
+        """There is nothing to give back."""
+
+    def _carry(self, delay_s: float, arrive: Action, until_s: float | None) -> None:
+        """Either way between us and etcd. TCP needs both directions for that."""
+        network, ours, theirs = self._etcd.network, self._process, self._etcd.process
+
+        def attempt() -> None:
+            if network.reaches(ours, theirs) and network.reaches(theirs, ours):
+                arrive()
+            elif self._clock.now_s < until_s if until_s else not self._failed.is_set():
+                self._clock.after(RESEND_S, attempt)
+
+        self._clock.after(delay_s, attempt)

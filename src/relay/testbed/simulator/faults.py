@@ -183,7 +183,7 @@ def stop_etcd(sim: Simulation) -> str:
 def drain(sim: Simulation) -> str:
     name = _victim(sim)
     if name in sim.gateways:
-        sim.gateways[name].shut_down()
+        sim.gateways[name].end_streams()
         return f"end the streams of {name}"
     sim.drain(name)
     return f"drain {name} {_later(sim, partial(sim.restart, name))}"
@@ -210,6 +210,6 @@ def heal(sim: Simulation) -> None:
     for name in (*sim.workers, *sim.gateways):
         node = sim.node(name)
         node.process.resume()
-        if node.session.member.draining:
+        if node.membership.member.draining:
             sim.crash(name)
         sim.restart(name)

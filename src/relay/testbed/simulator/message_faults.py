@@ -4,6 +4,8 @@ from collections import defaultdict, deque
 from random import Random
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from relay.control import wire
 from relay.ring.messages import Batch, Verdicts
 
@@ -18,6 +20,11 @@ class Fate(NamedTuple):
     held_s: float = 0  # For so long it holds up those behind it, and they all arrive together.
 
 
+_UNTOUCHED = Fate(in_turn=True)
+# How their frames go on after the first byte. It saves decoding the others, which are most.
+_RING_TAGS = tuple(msgpack.encode({"type": kind.__name__})[1:] for kind in (Batch, Verdicts))
+
+
 class MessageFaults:
     def __init__(self, rng: Random) -> None:
         self.chance = 0.0  # That a batch or its verdicts are tampered with.
@@ -25,9 +32,11 @@ class MessageFaults:
         self._said: dict[str, deque[bytes]] = defaultdict(lambda: deque(maxlen=REMEMBERED_FRAMES))
         self._by_start: dict[tuple[str, int, int, int], bytes] = {}  # Sender, generation, sequence and slot.
 
-    def fate(self, sender: str, message: wire.Message, frame: bytes) -> Fate:
-        if not self.chance or not isinstance(message, Batch | Verdicts):
-            return Fate(in_turn=True)
+    def fate(self, sender: str, frame: bytes) -> Fate:
+        if not (self.chance and frame.startswith(_RING_TAGS, 1)):
+            return _UNTOUCHED
+        message = wire.decode(frame)
+        assert isinstance(message, Batch | Verdicts)
         rng, said = self._rng, self._said[sender]
         if message.windows if isinstance(message, Batch) else message.verdicts:
             said.append(frame)

@@ -4,48 +4,73 @@ As with TCP, a connection delivers in order, holds its frames through a cut, and
 breaks.
 """
 
+import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
 from random import Random
+from typing import NamedTuple, cast
 
-from relay.control import wire
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.message_faults import MessageFaults
-from relay.testbed.simulator.world import Clock, Process
-from relay.transport.frames import header
+from relay.testbed.simulator.world import Clock, Process, raise_failure
+from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
+from relay.transport.datagrams.link import Figures
+from relay.transport.frames import check_size
+from relay.transport.tls import Holder
 
 LOCAL_DELAY_S = 0.0001
+HANDSHAKE_DELAYS = 4  # A round trip for TCP, and one for TLS.
+PACKET_BYTES = 1400
 
 Direction = tuple[str | None, str | None]  # From one name to another. None is everyone.
 
-PACKET_BYTES = 1400
+
+class Listener(NamedTuple):
+    """One side's part in a connection."""
+
+    process: Process
+    holder: Holder
+    on_frame: OnFrame
+    on_close: OnChange
+
+    def close(self) -> None:
+        """Its process is about to end, after which nobody can connect anyway."""
 
 
 class End:
-    """One process's end of a connection."""
+    """Stands in for `Connection`: one process's end of one."""
 
     other: "End"
+    figures = Figures(0, 0, 0, 0, 0, 0, 0)  # No packets are counted here, and no link needs warming up.
+    has_used_datagrams = False
 
-    def __init__(self, network: "Network", process: Process, number: int) -> None:
-        self.process, self.number = process, number
+    def __init__(self, network: "Network", side: Listener, number: int) -> None:
+        self.process, self.number = side.process, number
         self.is_open = True
-        self.awaited_bytes = 0  # Sent to this end, and not yet read.
-        self.on_message: Callable[[wire.Message], None] = lambda _: None
-        self.on_close: Callable[[], None] = lambda: None
-        self._network = network
+        self.as_connection = cast(Connection, self)
+        self._network, self._side = network, side
+        self._awaited_bytes = 0  # Sent to this end, and not yet read.
         self._incoming: deque[bytes | None] = deque()  # None is the other end closing.
         self._last_arrival_s = 0.0
 
-    def send(self, message: wire.Message) -> None:
+    @property
+    def holder(self) -> Holder:
+        return self.other._side.holder
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self.other._awaited_bytes
+
+    def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         if not self.is_open:
             return
-        frame, network = wire.encode(message), self._network
-        header(frame)  # It raises if a real link would not take so long a frame.
+        check_size(len(frame))
+        network = self._network
         arrival_s = network.arrival_s(self.process, self.other.process, len(frame))
-        in_turn, strays, held_s = network.message_faults.fate(self.process.name, message, frame)
+        in_turn, strays, held_s = network.message_faults.fate(self.process.name, frame)
         if in_turn:
             self.other._expect(frame, arrival_s + held_s)
         for stray, detour_s in strays:
@@ -56,25 +81,33 @@ class End:
             self.abandon()
             self.other._expect(None, self._network.arrival_s(self.process, self.other.process, 0))
 
+    abort = close
+
+    def refuse(self, error: Exception) -> None:
+        """A real node drops a link that breaks the protocol. Here our own code has done so, and fails."""
+        if self._network.strangers.isdisjoint((self.process, self.other.process)):
+            raise error
+        self.close()
+
     def abandon(self) -> None:
         """Close without a word to the other end."""
         if self.is_open:
             self.is_open = False
             del self._network.ends[self.number]
-            self.process.after(0, self.on_close)
+            self.process.after(0, partial(self._side.on_close, self.as_connection))
 
     def stall(self, duration_s: float) -> None:
         """Hold up what is sent to this end from now on, as a lost packet does."""
         self._last_arrival_s = max(self._last_arrival_s, self._network.clock.now_s + duration_s)
 
     def _expect(self, frame: bytes | None, arrival_s: float) -> None:
-        self.awaited_bytes += len(frame or b"")
+        self._awaited_bytes += len(frame or b"")
         self._last_arrival_s = max(self._last_arrival_s, arrival_s)
         self.process.at(self._last_arrival_s, partial(self._arrive, frame))
 
     def _expect_late(self, frame: bytes, arrival_s: float, detour_s: float) -> None:
         """Later frames may pass it, but it passes none."""
-        self.awaited_bytes += len(frame)
+        self._awaited_bytes += len(frame)
         self.process.at(max(self._last_arrival_s, arrival_s) + detour_s, partial(self._arrive, frame))
 
     def _arrive(self, frame: bytes | None) -> None:
@@ -84,12 +117,12 @@ class End:
     def drain(self) -> None:
         while self._incoming and self._network.reaches(self.other.process, self.process):
             frame = self._incoming.popleft()
-            self.awaited_bytes -= len(frame or b"")
+            self._awaited_bytes -= len(frame or b"")
             if frame is None:
                 self.abandon()
             elif self.is_open:
                 self._network.clock.record(self.process.name.encode() + frame)
-                self.on_message(wire.decode(frame))
+                self._side.on_frame(self.as_connection, frame)
 
 
 class Network:
@@ -97,7 +130,8 @@ class Network:
         self.clock, self.profile, self.rng = clock, profile, rng
         self.message_faults = MessageFaults(rng)
         self.ends: dict[int, End] = {}  # Those that are open.
-        self.listeners: dict[str, tuple[Process, Callable[[End], None]]] = {}  # By address.
+        self.listeners: dict[str, Listener] = {}  # By name, which is a node's address too.
+        self.strangers: set[Process] = set()  # They have other weights, so their links are rightly refused.
         self.impairments: dict[str, Impairment] = {}  # By name.
         self._cuts: set[Direction] = set()
         self._free_s: dict[tuple[str, str], float] = defaultdict(float)
@@ -129,14 +163,14 @@ class Network:
             rounds += 1
         return rounds
 
-    def connect(self, caller: Process, address: str) -> End | None:
-        listener, accept = self.listeners[address]
-        if not (listener.running and self.reaches(caller, listener) and self.reaches(listener, caller)):
+    def connect(self, caller: Listener, address: str) -> End | None:
+        callee = self.listeners[address]
+        a, b = caller.process, callee.process
+        if not (b.running and self.reaches(a, b) and self.reaches(b, a)):
             return None
-        ours, theirs = (End(self, process, next(self._numbers)) for process in (caller, listener))
+        ours, theirs = (End(self, side, next(self._numbers)) for side in (caller, callee))
         ours.other, theirs.other = theirs, ours
         self.ends |= {ours.number: ours, theirs.number: theirs}
-        accept(theirs)
         return ours
 
     def ends_of(self, process: Process) -> list[End]:
@@ -159,3 +193,19 @@ class Network:
         self.message_faults.chance = 0
         self.impairments.clear()
         self.mend(self._cuts)
+
+
+class VirtualDialer(Redialer):
+    def __init__(
+        self, network: Network, process: Process, holder: Holder, address: str, callbacks: Callbacks
+    ) -> None:
+        super().__init__(**callbacks)
+        self._network, self._address = network, address
+        self._side = Listener(process, holder, self._on_frame, self._ended)
+        self._task.add_done_callback(raise_failure)
+
+    async def _connect(self) -> None:
+        sites = self._side.process.site, self._network.listeners[self._address].process.site
+        await asyncio.sleep(HANDSHAKE_DELAYS * self._network.delay_s(*sites))
+        if end := self._network.connect(self._side, self._address):
+            self._opened(end.as_connection)

@@ -1,19 +1,24 @@
 """A simulated cluster, laid out as `relay up` would, and what a test can do to it."""
 
+import atexit
+import random
+import signal
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import product
 from random import Random
-from typing import Literal
+from typing import ClassVar, Literal
 
+import structlog
 from msgspec.structs import replace
+from structlog.typing import EventDict
 
 from relay.backend.constraint import Constraints
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
-from relay.control.planner import Planner, Settings
-from relay.gateway.dispatch import Dispatcher
+from relay.control.planner import Settings
+from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
 from relay.ring.messages import Cost, Job, RingStatus
@@ -22,25 +27,25 @@ from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.etcd import Etcd
-from relay.testbed.simulator.gateway import Gateway
+from relay.testbed.simulator.invariants import FINGERPRINT
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
 from relay.testbed.simulator.network import Direction, Network
-from relay.testbed.simulator.worker import Worker
-from relay.testbed.simulator.world import Clock, SimulationError
+from relay.testbed.simulator.nodes import Gateway, Worker
+from relay.testbed.simulator.world import Clock, SimulationError, raise_failure
 from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
+from relay.worker.watchdog import UnfitError
 
-FINGERPRINT = "weights=simulated"
 MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.
 PATIENCE_S = 600.0
-DRAIN_POLL_S = 0.05
-RESTART_S = 3.0  # For a supervisor to start a worker again.
-SURVEY_DELAYS = 10  # Connecting to the farthest city, and three pings.
+RESTART_S = 3.0  # For a supervisor to start a node again.
 
 
 @dataclass(kw_only=True)
 class Simulation:
-    """Ready to serve once it has been made."""
+    """Ready to serve once it has been made. Only one runs at a time: making the next ends the last."""
+
+    _latest: ClassVar["Simulation | None"] = None
 
     seed: int = 0
     stages: int = 4
@@ -57,8 +62,13 @@ class Simulation:
     capacity_pages: int = 2048
     stall_s: float = 60.0
     suspect_after_s: float = 0.8
+    tell: Callable[[str], object] | None = None  # It is given what the nodes log.
 
     def __post_init__(self) -> None:
+        _end_latest()
+        Simulation._latest = self
+        _overhear_logs()
+        random.seed(self.seed)  # The nodes draw their pauses between retries from it.
         self.clock, self.rng = Clock(), Random(self.seed)
         self.network = Network(self.clock, self.profile, self.rng)
         self.etcd = Etcd(self.network)
@@ -77,7 +87,7 @@ class Simulation:
     @property
     def plans(self) -> dict[int, Plan]:
         """Of the rings that exist."""
-        return {ring: plan for ring, plan in self.etcd.state.view.plans.items() if plan.stages}
+        return {ring: plan for ring, plan in self.etcd.view.plans.items() if plan.stages}
 
     @property
     def is_whole(self) -> bool:
@@ -89,7 +99,7 @@ class Simulation:
     @property
     def statuses(self) -> list[RingStatus]:
         """The last word heard from each generation of each ring."""
-        heard = (status for gateway in self.every_gateway for status in gateway.statuses.values())
+        heard = (status for gateway in self.every_gateway for status in gateway.dispatcher.statuses.values())
         return list({s.generation: s for s in sorted(heard, key=lambda s: s.tally.committed)}.values())
 
     def node(self, name: str) -> Worker | Gateway:
@@ -137,14 +147,10 @@ class Simulation:
 
     def crash(self, name: str, *, power_loss: bool = False) -> None:
         """A killed process's connections are closed for it. After a power loss they just fall silent."""
-        node = self.node(name)
-        node.process.alive = False
-        node.process.resume()
-        for end in self.network.ends_of(node.process):
+        process = self.node(name).process
+        for end in self.network.ends_of(process):
             end.abandon() if power_loss else end.close()
-        if isinstance(node, Gateway):
-            for reader in list(node.readers.values()):
-                reader(None)
+        process.die()
 
     def restart(self, name: str) -> None:
         """Start a dead node again, with no state."""
@@ -153,16 +159,12 @@ class Simulation:
             (self.start_worker if name in self.workers else self.start_gateway)(name, process.site)
 
     def drain(self, name: str) -> None:
-        """As SIGTERM does: the worker exits once it is not needed."""
-        worker = self.workers[name]
-
-        def exit_if_drained() -> None:
-            if worker.has_drained:
-                worker.session.leave()
-                self.crash(name)
-
-        worker.process.do(partial(worker.session.publish, draining=True))
-        worker.process.every(DRAIN_POLL_S, exit_if_drained)
+        """Send a worker SIGTERM. It exits once it is not needed, or at once if it has not yet joined."""
+        process = self.workers[name].process
+        if handler := process.loop.signal_handlers.get(signal.SIGTERM):
+            process.after(0, handler)
+        else:
+            self.crash(name)
 
     def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
@@ -177,18 +179,10 @@ class Simulation:
         )
         constraints = self.constraints(self) if self.constraints else timeless_constraints(self.checkpoint)
         runner = StageRunner(load_layers, self.speculation, ModelledCost(me.layer_cost), constraints)
-        worker = self.workers[name] = Worker(
-            self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s
-        )
-        worker.on_unfit = partial(self._exit_and_return, name)
-        delays_s = {other: self.network.delay_s(site, other) for other in self.profile.sites}
-        round_trips_ms = {other: 2000 * delay_s for other, delay_s in delays_s.items()}
-        surveyed_s = SURVEY_DELAYS * max(delays_s.values())
-        worker.process.after(surveyed_s, lambda: worker.survey(self.etcd.state.view, round_trips_ms))
-
-    def _exit_and_return(self, name: str) -> None:
-        self.crash(name)
-        self.clock.after(RESTART_S, partial(self.restart, name))
+        self.workers[name] = Worker(self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s)
+        if mismatched:
+            self.network.strangers.add(self.workers[name].process)
+        self._supervise(self.workers[name])
 
     def start_gateway(self, name: str, site: str) -> None:
         settings = Settings(
@@ -200,10 +194,24 @@ class Simulation:
             sites=self.profile.sites,
             capacity_pages=self.capacity_pages,
         )
-        dispatcher = Dispatcher(self.stall_s, self.suspect_after_s)
-        me = self._member(name, site, "gateway")
-        self.gateways[name] = Gateway(self.etcd, me, dispatcher, Planner(settings))
+        me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
+        self.gateways[name] = Gateway(self.etcd, me, settings, vocabulary, self.stall_s, self.suspect_after_s)
         self.every_gateway.append(self.gateways[name])
+        self._supervise(self.gateways[name])
+
+    def _supervise(self, node: Worker | Gateway) -> None:
+        """Run it, and start it again if it gives up. Any other exception fails the run."""
+        process = node.process
+
+        async def main() -> None:
+            try:
+                await node.run()
+            except* (UnfitError, UserError) as reasons:
+                structlog.get_logger().error(str(reasons.exceptions[0]))
+                self.clock.after(RESTART_S, partial(self.restart, process.name))
+            self.clock.after(0, lambda: self.crash(process.name) if process.alive else None)
+
+        process.loop.create_task(main()).add_done_callback(raise_failure)
 
     def _member(self, name: str, site: str, role: Literal["worker", "gateway"]) -> Member:
         cost = Cost(self.profile.layer_step_ms / 1e3, self.profile.layer_row_us / 1e6)
@@ -213,3 +221,27 @@ class Simulation:
     def _pick_gateway(self) -> Gateway | None:
         running = [gateway for gateway in self.gateways.values() if gateway.process.running]
         return self.rng.choice(running) if running else None
+
+
+@atexit.register
+def _end_latest() -> None:
+    """Or the garbage collector would end its nodes' coroutines, at any moment of another run."""
+    sim, Simulation._latest = Simulation._latest, None
+    if sim:
+        for name in (*sim.workers, *sim.gateways):
+            sim.crash(name, power_loss=True)
+
+
+def _overhear_logs() -> None:
+    if _overhear not in (processors := structlog.get_config()["processors"]):
+        processors.insert(0, _overhear)
+
+
+def _overhear(_logger: object, _level: str, event: EventDict) -> EventDict:
+    """What a simulated node logs is part of its run's story, and goes nowhere else."""
+    if not ((sim := Simulation._latest) and sim.clock.current):
+        return event
+    if sim.tell:
+        details = "".join(f", {key} {value}" for key, value in event.items() if key != "event")
+        sim.tell(f"{sim.clock.now_s:8.3f} s      {sim.clock.current.name}: {event['event']}{details}")
+    raise structlog.DropEvent

@@ -86,6 +86,7 @@ class Trial:
         speculation = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
         sim = Simulation(
             seed=seed,
+            tell=self._tell,
             stages=4 if self._on_toy else rng.choice([1, 2, 3, 4, 4]),  # Its drafter fits that split.
             rings=rng.choice([1, 1, 2]),
             spares=rng.choice([0, 1, 1]),

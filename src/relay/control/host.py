@@ -1,0 +1,70 @@
+"""All that a worker or a gateway needs of the machine that it runs on: the time, sockets, and a way to etcd.
+
+Nodes reach these through a `Host` and in no other way, so the simulator can run them whole on one of its own.
+"""
+
+import time
+from collections.abc import Container
+from functools import partial
+from typing import Protocol, Unpack
+
+from relay.control.etcd import Endpoint, Etcd
+from relay.errors import UserError
+from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
+from relay.transport.tls import Credentials
+
+
+class Closable(Protocol):
+    def close(self) -> None: ...
+
+
+class Host(Protocol):
+    def now_s(self) -> float: ...
+
+    def removed(self) -> Container[str]:
+        """The names of the nodes that an operator has put out of the cluster."""
+
+    def etcd(self) -> Etcd: ...
+
+    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
+        """`datagrams` allows them, where they get through."""
+
+    async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
+        """Raises UserError."""
+
+
+class RealHost:
+    """Implements `Host`. With no `etcd_urls`, etcd is reached through the gateways' registrars."""
+
+    now_s = staticmethod(time.monotonic)
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        etcd_urls: list[str],
+        proxy: str | None = None,
+        *,
+        datagrams: bool = True,
+        listen_at: tuple[str, int] | None = None,
+    ) -> None:
+        self.credentials, self.removed = credentials, credentials.removed
+        self._etcd_urls, self._proxy = etcd_urls, proxy
+        self._datagrams, self._listen_at = datagrams, listen_at
+
+    def etcd(self) -> Etcd:
+        connect = partial(Endpoint, ssl_context=self.credentials.registrar_context(), proxy=self._proxy)
+        return Etcd(self._etcd_urls or self.credentials.registrar_urls, connect)
+
+    def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
+        datagrams &= self._datagrams
+        return Dialer(address, self.credentials, self._proxy, datagrams=datagrams, **callbacks)
+
+    async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
+        assert self._listen_at
+        host, port = self._listen_at
+        try:
+            return await listen(host, port, self.credentials, on_frame, on_close)
+        except OSError as error:
+            raise UserError(
+                f"cannot listen on port {port} ({error.strerror}): choose another --listen"
+            ) from None
