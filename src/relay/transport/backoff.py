@@ -9,9 +9,12 @@ class Backoff:
         self._first_s = self._next_s = first_s
         self._longest_s = longest_s
 
-    async def wait(self) -> None:
+    def draw_s(self) -> float:
         pause_s, self._next_s = self._next_s, min(2 * self._next_s, self._longest_s)
-        await asyncio.sleep(pause_s * random.uniform(0.5, 1))
+        return pause_s * random.uniform(0.5, 1)
+
+    async def wait(self) -> None:
+        await asyncio.sleep(self.draw_s())
 
     def reset(self) -> None:
         self._next_s = self._first_s

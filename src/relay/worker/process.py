@@ -116,8 +116,9 @@ class Worker:
         make_engine: Callable[..., Engine] = Engine,
     ) -> None:
         self._host, self.runner = host, runner
-        assignments = Assignments(me.peer, suspect_after_s)
-        self._dispatcher: Dispatcher = Dispatcher(self, me, config, assignments, runner)
+        self._survey_is_outdated = asyncio.Event()
+        self._assignments = Assignments(me.peer, suspect_after_s)
+        self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
         self.callers = Callers(host, me, self._on_message, self._on_caller_lost)
         self.engine = make_engine(runner, self._dispatcher.perform, self.callers.reject)
         self.links = Links(host, me, self._on_callee_beat)
@@ -130,7 +131,7 @@ class Worker:
         stopping, me = asyncio.Event(), self.membership.member.peer
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
         log.info("joined", site=me.site, address=me.address)
-        surveying = partial(survey, self.membership, self._dispatcher.on_workers)
+        surveying = partial(survey, self.membership, self._dispatcher.on_workers, self._survey_is_outdated)
         chores: tuple[Chore, ...] = (
             self.engine.run,
             self.membership.run,
@@ -194,6 +195,8 @@ class Worker:
         if ours is None:
             log.info("assigned", role="spare", loading=shard and str(shard.layers))
             return
+        if self._assignments.next_stage not in (None, *self._assignments.workers):
+            self._survey_is_outdated.set()  # So we may not know the spares that could replace it either.
         log.info(
             "assigned", role="stage", ring=ours.plan.ring, stage=ours.stage, generation=ours.plan.generation
         )

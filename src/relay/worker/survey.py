@@ -20,11 +20,14 @@ _WAIT_S = 3.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 4.0, 80.0
 
 
-async def survey(membership: Membership, on_workers: Callable[[list[Peer]], None]) -> None:
-    """Look for new sites, ever more seldom. Never returns."""
+async def survey(
+    membership: Membership, on_workers: Callable[[list[Peer]], None], outdated: asyncio.Event
+) -> None:
+    """Look for new workers ever more seldom, and whenever `outdated` is set. Never returns."""
     me, backoff = membership.member, Backoff(_FIRST_PAUSE_S, _LONGEST_PAUSE_S)
     round_trips_ms: dict[str, float] = {}
     while True:
+        outdated.clear()
         workers = [member.peer for member in (await membership.members()).values() if member.role == "worker"]
         random.shuffle(workers)
         if workers:  # Or else etcd did not answer, since we are one.
@@ -33,7 +36,9 @@ async def survey(membership: Membership, on_workers: Callable[[list[Peer]], None
         found = await asyncio.gather(*(_round_trip_ms(membership.host, me, peer) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}
         membership.publish(round_trips_ms=dict(round_trips_ms))
-        await backoff.wait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(backoff.draw_s()):
+                await outdated.wait()
 
 
 async def _round_trip_ms(host: Host, me: Member, peer: Peer) -> float | None:

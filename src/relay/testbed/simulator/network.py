@@ -17,7 +17,7 @@ from relay.testbed.profile import Profile
 from relay.testbed.simulator.message_faults import MessageFaults
 from relay.testbed.simulator.world import Clock, Process, raise_failure
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
-from relay.transport.datagrams.link import Figures
+from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import check_size
 from relay.transport.tls import Holder
 
@@ -44,7 +44,7 @@ class End:
     """Stands in for `Connection`: one process's end of one."""
 
     other: "End"
-    figures = Figures(0, 0, 0, 0, 0, 0, 0)  # No packets are counted here, and no link needs warming up.
+    stats = LinkStats(0, 0, 0, 0, 0, 0, 0)  # No packets are counted here, and no link needs warming up.
     has_used_datagrams = False
 
     def __init__(self, network: "Network", side: Listener, number: int) -> None:

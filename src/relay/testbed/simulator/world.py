@@ -95,7 +95,7 @@ class Process:
             self.do(action)
 
     def die(self) -> None:
-        """Python wants its coroutines run to their ends. They are, now, when nothing that they do gets out."""
+        """Python wants coroutines run to their ends. That is done now, when nothing they do gets out."""
         self.alive, self._deferred = False, None
         while self.loop.tasks:
             for task in list(self.loop.tasks):
