@@ -60,9 +60,7 @@ def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:
     except CheckpointError as error:
         drafter, why = None, str(error)
     if drafter is None:
-        return (
-            f"{why}, so only text that repeats will be sped up. To fit one, even while serving: {command} 20"
-        )
+        return f"{why}, so drafts come by retrieval. For more speed, even while serving: {command} 20"
     better = "" if checkpoint.path == TOY else f" For a better one: {command} {4 * drafter.label.minutes:.0f}"
     return f"Drafter: {drafter.label.describe()}.{better}"
 

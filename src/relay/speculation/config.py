@@ -7,7 +7,6 @@ from relay.speculation.interface import Drafter
 from relay.speculation.tree.budget import DraftBudget, DraftPolicy, FixedDepth
 
 MAX_FIXED_DEPTH = 64
-NO_DRAFTER = "n-grams only. For more speed, run `relay distill --model MODEL --minutes 20`"
 
 
 class SpeculationConfig(NamedTuple):
@@ -25,7 +24,7 @@ class SpeculationConfig(NamedTuple):
     def describe(self, drafter: Drafter | None) -> str:
         if self.mode != "adaptive":
             return "none, as speculation is off" if self.mode == "off" else "n-grams, at a fixed depth"
-        return drafter.description if drafter else NO_DRAFTER
+        return drafter.description if drafter else "n-grams only"
 
     @classmethod
     def parse(cls, text: str) -> "SpeculationConfig":

@@ -17,6 +17,7 @@ from relay.ring.messages import Cost
 from relay.speculation.distilled import DistilledDrafter
 from relay.speculation.draft_model import DraftModel
 from relay.speculation.interface import Drafter
+from relay.speculation.retrieval import RetrievalDrafter
 
 _TIMED_ROWS = 128
 _MIN_TIMINGS, _TIMING_S = 5, 0.3
@@ -38,13 +39,15 @@ def load(
     drafting: bool = True,
     poison: bool = False,
 ) -> Loaded:
-    """If `drafting`, a first stage keeps room for a drafter even without a `file`, since one may yet come."""
+    """If `drafting`, a first stage gets the drafter in `file`, or without one drafts by retrieval."""
     for_drafter = drafting and layers.start == 0 and layers.stop < checkpoint.config.layers
     checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
     loaded = LayerRange(
         checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, poison=poison
     )
-    return Loaded(loaded, drafter_for(loaded, file) if file else None)
+    if not for_drafter:
+        return Loaded(loaded)
+    return Loaded(loaded, DistilledDrafter(file, loaded) if file else RetrievalDrafter(loaded))
 
 
 def load_with_draft_model(checkpoint: Checkpoint, path: Path, layers: range, capacity_pages: int) -> Loaded:

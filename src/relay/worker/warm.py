@@ -4,7 +4,9 @@ import fcntl
 import hashlib
 import os
 import sys
+from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -22,7 +24,8 @@ from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.processes import ProcessGroup
 from relay.speculation.distilled import DistilledDrafter
-from relay.speculation.interface import Hints
+from relay.speculation.interface import Drafter, Hints
+from relay.speculation.retrieval import RetrievalDrafter
 from relay.speculation.tree import warm as draft_trees
 
 
@@ -53,16 +56,13 @@ def _compile_side_by_side() -> None:
         done.touch()
 
 
-def _warm_drafter() -> None:
-    """Kernels do not depend on a model's shape, so the toy's drafter serves for any."""
-    toy, zero = open_checkpoint(), np.zeros(1, np.int32)
-    if not (file := read_drafter(toy)):
-        return
-    layers = LayerRange(toy, range(1), PAGE_SLOTS, for_drafter=True)
-    drafter, rows = (
-        DistilledDrafter(file, layers),
-        Rows(zero + layers.open(PAGE_SLOTS, [])[0], zero, zero + 1),
+def _warm_drafter(make: Callable[[LayerRange], Drafter]) -> None:
+    """Kernels do not depend on a model's shape, so the toy serves for any."""
+    layers, zero = (
+        LayerRange(open_checkpoint(), range(1), PAGE_SLOTS, for_drafter=True),
+        np.zeros(1, np.int32),
     )
+    drafter, rows = make(layers), Rows(zero + layers.open(PAGE_SLOTS, [])[0], zero, zero + 1)
     states = layers.embed(zero)
     layers.cache.reach(rows)
     link_rows(layers.cache.slots, rows, 1)
@@ -72,4 +72,10 @@ def _warm_drafter() -> None:
     drafter.absorb(rows.sequences, rows.slots, encode_feedback(states))
 
 
-PARTS = (probe.warm, draft_trees.warm, _warm_drafter)  # They share few kernels, and take about as long.
+def _warm_distilled() -> None:
+    if file := read_drafter(open_checkpoint()):
+        _warm_drafter(partial(DistilledDrafter, file))
+
+
+# They share few kernels.
+PARTS = (probe.warm, draft_trees.warm, _warm_distilled, partial(_warm_drafter, RetrievalDrafter))
