@@ -179,8 +179,9 @@ class Scheduler:
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
         room = budget.room(self.step_rows, now_s)
-        if room <= 0:
-            self.retry_s = now_s + (self.step_rows / 2 - room) * budget.row_s
+        if (lacking := self.step_rows // 2 - room) > 0:
+            # The bottleneck has work in hand. Topping it up row by row would cut prompts into slivers.
+            room, self.retry_s = 0, now_s + lacking * budget.row_s
         committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
