@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Observation, Planner, Settings
 from relay.control.planner.footprint import End, Footprint
-from relay.ring.messages import Cost
 
 SITES = ("syd", "mel", "per", "bri")
 ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
@@ -130,8 +129,8 @@ def test_an_order_that_names_every_city_is_kept():
 def test_only_a_clear_difference_in_speed_moves_layers():
     def layers(slowness: float) -> list[int]:
         cluster = Cluster(layers=30)
-        cluster.join(*FIRST, layer_cost=Cost(0.01, 0))
-        cluster.say("syd0", layer_cost=Cost(0.01 * slowness, 0))
+        cluster.join(*FIRST, rated_layer_s=0.01)
+        cluster.say("syd0", rated_layer_s=0.01 * slowness)
         cluster.decide()
         return cluster.layers()
 

@@ -2,10 +2,13 @@
 
 from dataclasses import replace
 
+import msgspec
+
 from relay.control.plan import Member, Peer
 from relay.control.planner import Settings
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.sizing import default_split, shortfall, split
+from relay.ring.messages import Cost
 
 GB = 10**9
 
@@ -54,6 +57,19 @@ def test_drafting_and_a_large_output_matrix_take_the_place_of_layers():
     ends = {"first": End(work_in_layers=4), "last": End(work_in_layers=8)}
 
     assert counts(default_split(model(80, **ends))) == [19, 23, 23, 15]
+
+
+def test_drafting_never_costs_a_full_ring_more_than_a_twentieth():
+    drafting = {"first": End(work_in_layers=4)}
+
+    assert counts(default_split(model(32, **drafting))) == [8, 8, 8, 8]
+    assert counts(default_split(model(80, **drafting))) == [17, 21, 21, 21]
+
+
+def test_timings_move_no_layer():
+    timed = [msgspec.structs.replace(w, layer_cost=Cost(0, n + 1)) for n, w in enumerate(workers(9, 9, 9, 9))]
+
+    assert counts(split(timed, model(12))) == [3, 3, 3, 3]
 
 
 def test_a_drafter_fixes_the_first_stage_unless_memory_forbids():

@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from relay.fields import Count, Id
-from relay.ring.messages import Cost
+from relay.ring.messages import Cost, Seconds
 
 MAX_VERSION = 2**53  # No cluster gets there honestly.
 _MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.
@@ -39,6 +39,7 @@ class Member(Struct, frozen=True):
     pid: int
     fingerprint: str  # See `relay.control.fingerprint`.
     layer_cost: Cost = field(default_factory=lambda: Cost(0, 0))  # Measured, for one layer.
+    rated_layer_s: Seconds = 0  # From its threads and its kind of processor. The split follows this.
     memory_bytes: Id = 0  # That it may use for weights and cache.
     round_trips_ms: dict[str, float] = field(default_factory=dict)  # Measured, by site.
     suspicions: tuple[Suspicion, ...] = ()

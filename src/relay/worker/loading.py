@@ -7,10 +7,13 @@ from typing import NamedTuple
 import numpy as np
 import structlog
 
+from relay.backend.footprint import multiplied_weights
 from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
-from relay.model.checkpoint import Checkpoint, CheckpointError
+from relay.backend.tiles.compiler import NATIVE
+from relay.control.planner.sizing import TYPICAL_STEP_ROWS
+from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.model.draft_model import open_draft_model
 from relay.model.drafter import DrafterFile
 from relay.ring.messages import Cost
@@ -21,6 +24,9 @@ from relay.speculation.retrieval import RetrievalDrafter
 
 _TIMED_ROWS = 128
 _MIN_TIMINGS, _TIMING_S = 5, 0.3
+# Multiply-adds a second on one thread, by the best instructions that it has: journal/quantized-kernels.md.
+_THREAD_RATES, _PORTABLE_RATE = {"avx512vnni": 120e9, "avx2": 50e9}, 12e9
+_LAYER_OVERHEAD_S = 0.001  # Threads do not shorten this, so they do not matter to a tiny model.
 
 log = structlog.get_logger()
 
@@ -68,8 +74,14 @@ def drafter_for(layers: Layers, file: DrafterFile) -> DistilledDrafter | None:
     return DistilledDrafter(file, layers) if isinstance(layers, LayerRange) and layers.for_drafter else None
 
 
+def rate_one_layer(config: Config, threads: int) -> float:
+    """About how long a layer takes over a typical step, from what this machine is and not from timing it."""
+    rate = next((rate for feature, rate in _THREAD_RATES.items() if NATIVE.has(feature)), _PORTABLE_RATE)
+    return _LAYER_OVERHEAD_S + TYPICAL_STEP_ROWS * multiplied_weights(config) / (threads * rate)
+
+
 def time_one_layer(checkpoint: Checkpoint) -> Cost:
-    """What a layer costs this machine, at best: the planner sizes layer ranges by it."""
+    """What a layer costs this machine, at best. A new ring paces itself by this until it has measured."""
     layers = LayerRange(like_middle_layer(checkpoint), range(1, 2), _TIMED_ROWS)
     most = min(_TIMED_ROWS, layers.context)
     sequence, _ = layers.open(most, [])

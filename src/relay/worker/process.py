@@ -15,6 +15,7 @@ from pathlib import Path
 import structlog
 
 from relay.backend.constraint import Clocks, Constraints
+from relay.backend.cores import cores
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
@@ -24,6 +25,7 @@ from relay.control.joining.replica import open_replica
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
+from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
@@ -32,7 +34,7 @@ from relay.worker.callers import Callers
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
-from relay.worker.loading import Loaded, load, load_with_draft_model, time_one_layer
+from relay.worker.loading import Loaded, load, load_with_draft_model, rate_one_layer, time_one_layer
 from relay.worker.stage_runner import StageRunner, TimeFloor
 from relay.worker.survey import survey
 from relay.worker.warm import warm
@@ -75,12 +77,14 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     watch = DrafterWatch(checkpoint, settings.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer
+    rated_s = rate_one_layer(checkpoint.config, min(settings.threads, cores()))
     member = Member(
         Peer(settings.name, secrets.randbits(63), settings.site, settings.advertise),
         "worker",
         os.getpid(),
         worker_fingerprint(checkpoint),
         layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
+        rated_layer_s=max(rated_s, least.of(TYPICAL_STEP_ROWS)),
         memory_bytes=settings.memory_bytes,
     )
     constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time))

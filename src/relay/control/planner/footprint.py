@@ -14,6 +14,8 @@ from relay.model.checkpoint import Checkpoint, Config
 
 PROCESS_BYTES = 400 * 10**6
 DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter, the draft trees and scheduling.
+# A prompt's rows and skipped drafts never meet the output matrix, and it has no attention to pay for.
+OUTPUT_SHARE = 0.25
 # Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
 MIN_WEIGHED_LAYER_WEIGHTS = 10**6
 
@@ -46,6 +48,9 @@ class Footprint(NamedTuple):
     def work_in_layers(self, layers: range) -> float:
         return len(layers) + sum(end.work_in_layers for end in self._ends(layers))
 
+    def without_drafting(self) -> "Footprint":
+        return self._replace(first=self.first._replace(work_in_layers=0))
+
     def _ends(self, layers: range) -> list[End]:
         ends = (self.first, 0), (self.last, len(self.layer_bytes) - 1)
         return [end for end, index in ends if index in layers]
@@ -76,7 +81,8 @@ def footprint_of(
 
 def _output_work(config: Config) -> float:
     # A row is multiplied by a few of a layer's experts, but a step of many rows reads most of them.
-    return config.vocabulary * config.width / ((multiplied_weights(config) + config.layer_weights) / 2)
+    layer_weights = (multiplied_weights(config) + config.layer_weights) / 2
+    return OUTPUT_SHARE * config.vocabulary * config.width / layer_weights
 
 
 def _draft_model(draft: Checkpoint, served: Config) -> End:

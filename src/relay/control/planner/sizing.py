@@ -1,6 +1,11 @@
-"""Which layers each worker of a ring takes, and how large a KV cache they can all afford."""
+"""Which layers each worker of a ring takes, and how large a KV cache they can all afford.
 
+Nothing here is measured. So the same machines always get the same split, which a drafter is fitted to.
+"""
+
+import math
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import cache, lru_cache
 from typing import NamedTuple
 
@@ -12,7 +17,10 @@ from relay.ring.messages import Cost
 TYPICAL_STEP_ROWS = 128
 MIN_CAPACITY_PAGES = 512
 ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
-CLEARLY_SLOWER = 1.3  # A smaller difference between workers is taken for noise in their measurements.
+CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
+# A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
+# the sake of its drafting only while no other stage gets this much slower than the slowest need be.
+DRAFTING_TOLERANCE = 1.05
 
 
 class _Machine(NamedTuple):
@@ -25,6 +33,7 @@ class _Split(NamedTuple):
 
     missing_bytes: int
     strays: bool  # The first stage does not have the layers that the drafter was fitted to.
+    overloaded: int  # Stages that are past `DRAFTING_TOLERANCE`.
     steps_s: list[float]  # The slowest stage first.
     ranges: tuple[range, ...]
 
@@ -73,7 +82,7 @@ def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
 
 
 def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
-    costs_s = [worker.layer_cost.of(TYPICAL_STEP_ROWS) for worker in workers]
+    costs_s = [worker.rated_layer_s for worker in workers]
     if min(costs_s) == 0 or max(costs_s) <= CLEARLY_SLOWER * min(costs_s):
         costs_s = [1.0] * len(workers)
     return tuple(_Machine(w.memory_bytes, cost_s) for w, cost_s in zip(workers, costs_s, strict=True))
@@ -81,7 +90,14 @@ def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
 
 @lru_cache(maxsize=16)  # While a model does not fit, the planner asks the same on every tick.
 def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
+    plain = replace(settings, footprint=settings.footprint.without_drafting(), first_stage_layers=None)
+    slowest_s = _search(machines, plain, pages, math.inf).steps_s[0]
+    return _search(machines, settings, pages, DRAFTING_TOLERANCE * slowest_s)
+
+
+def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limit_s: float) -> _Split:
     footprint, slots = settings.footprint, min(pages, settings.capacity_pages) * PAGE_SLOTS
+    plain = footprint.without_drafting()
 
     def with_stage(stage: int, layers: range, rest: _Split) -> _Split:
         memory_bytes, layer_s = machines[stage]
@@ -89,6 +105,7 @@ def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) 
         return _Split(
             rest.missing_bytes + (max(needed_bytes - memory_bytes, 0) if memory_bytes else 0),
             stage == 0 and settings.first_stage_layers not in (None, len(layers)),
+            rest.overloaded + (plain.work_in_layers(layers) * layer_s > limit_s),
             sorted([footprint.work_in_layers(layers) * layer_s, *rest.steps_s], reverse=True),
             (layers, *rest.ranges),
         )
@@ -98,7 +115,7 @@ def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) 
         """The best way to give the layers from `start` on to the stages from `stage` on."""
         later_stages = len(machines) - stage - 1
         if not later_stages:
-            return with_stage(stage, range(start, settings.layers), _Split(0, False, [], ()))
+            return with_stage(stage, range(start, settings.layers), _Split(0, False, 0, [], ()))
         stops = range(settings.layers - later_stages, start, -1)  # On a tie, earlier stages take more.
         options = (with_stage(stage, range(start, stop), best_from(stage + 1, stop)) for stop in stops)
         return min(options, key=lambda option: option[:-1])
