@@ -5,13 +5,15 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.drafter.constants import EPSILON
-from relay.backend.formats import Bytes
+from relay.backend.formats import BLOCK, Bytes, to_q8_0
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.products import Matrices, multiply_plain
 from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
 from relay.model.drafter import Tensors
+
+ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept in eight bits, and is then twice as quick.
 
 
 class Linear(NamedTuple):
@@ -22,7 +24,11 @@ class Linear(NamedTuple):
     @staticmethod
     def load(tensors: Tensors, name: str) -> "Linear":
         weights = np.ascontiguousarray(tensors[name], np.float32)
-        matrix, no_bias = Matrix.pack("F32", weights.view(np.uint8)), np.zeros(len(weights), np.float32)
+        rounded = weights.size >= ROUNDED_WEIGHTS and weights.shape[1] % BLOCK == 0
+        matrix = (
+            Matrix.pack("Q8_0", to_q8_0(weights)) if rounded else Matrix.pack("F32", weights.view(np.uint8))
+        )
+        no_bias = np.zeros(len(weights), np.float32)
         return Linear(matrix.record, matrix.packed, tensors.get(f"{name}_bias", no_bias))
 
 
