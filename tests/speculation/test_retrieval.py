@@ -1,5 +1,8 @@
 """A model with no drafter drafts what followed the rows that were most like this one."""
 
+import inspect
+import textwrap
+
 import numpy as np
 
 from relay.backend.interface import Draw, Rows, Sampling
@@ -85,8 +88,7 @@ def streaming_s(*, retrieving: bool) -> float:
         return loaded if retrieving else Loaded(loaded.layers)
 
     sim = Simulation(checkpoint=toy, after_loading=reload)
-    with open(np.ma.core.__file__) as source:
-        prompt = tuple(toy.tokenizer().encode(source.read(20_000)).ids[-300:])
+    prompt = tuple(toy.tokenizer().encode(inspect.getsource(textwrap.TextWrapper._wrap_chunks)).ids[-300:])
     began_s, jobs = sim.clock.now_s, [Job(f"t{seed}", prompt, 80, Sampling(seed, 0.8)) for seed in range(3)]
     streams = [sim.submit_job(job) for job in jobs]
     sim.finish()
