@@ -8,8 +8,8 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from relay.fields import Count, Id
-from relay.ring.messages import Cost, Seconds
+from relay.fields import Count, Id, Seconds
+from relay.ring.messages import Cost
 
 MAX_VERSION = 2**53  # No cluster gets there honestly.
 _MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.

@@ -21,7 +21,7 @@ from relay.backend.kernels.slots import Slots, locate
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, threads, together
 from relay.backend.layers import LayerRange, kernel_rows
 from relay.backend.sampler import settings
-from relay.speculation.interface import CANDIDATES, Candidates, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints
 
 WINDOW = 1024  # In slots.
 MAX_SKETCH_WORDS, WORD_BITS = 32, 32
@@ -36,14 +36,13 @@ _NEARNESS, _RECENCY = -8.7, -0.32  # ...these times its distance over the mean, 
 _VOTES, _ALL_VOTES, _NOISE, _MATCH, _BIAS = 1.09, -0.3, 0.44, 0.45, 3.87
 
 
-class RetrievalDrafter:
-    """See `Drafter` for what each method promises. The layers must have been loaded `for_drafter`.
+class RetrievalDrafter(Drafter):
+    """The layers must have been loaded `for_drafter`.
 
     A slot's memory is its token plus one, and then its sketch. Zero means that it was skipped.
     """
 
     description = "retrieval, untrained. For more speed, run `relay distill --model MODEL --minutes 20`"
-    note_share = 0.0
 
     def __init__(self, layers: LayerRange) -> None:
         self._cache, self._vocabulary = layers.cache, layers.vocabulary
@@ -61,9 +60,6 @@ class RetrievalDrafter:
 
     def skip(self, rows: Rows) -> None:
         clear(self._cache.slots, kernel_rows(rows))
-
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        pass
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
@@ -116,7 +112,7 @@ def _list_voters(cache: Slots, vocabulary: int, sequence: int, slot: int, start:
     count, after = 0, 0
     while slot >= start:
         page, offset = locate(cache.tables, sequence, slot)
-        own = np.float32(cache.drafter_keys[page, 0, offset]).view(np.int32)
+        own = int(np.float32(cache.drafter_keys[page, 0, offset]).view(np.int32))
         if own and 0 < after <= vocabulary:  # A twin's pages may hold another drafter's memory.
             ballot.voters[count], ballot.followers[count] = slot - start, after - 1
             count += 1
