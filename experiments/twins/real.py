@@ -1,33 +1,11 @@
 """The drills on real processes, with HTTP clients. On real packets, as root, if a drill needs them."""
 
-import ctypes
-import os
 import time
-from pathlib import Path
 
 from experiments.twins.drills import wait_until
+from relay.testbed.chaos.hang import hang, release
 from relay.testbed.local import LocalCluster
 from relay.testbed.wan.network import Wan
-
-_SEIZE, _INTERRUPT, _DETACH = 0x4206, 0x4207, 17
-_ANY_THREAD = 0x40000000
-
-
-def _ptrace(request: int, thread: int) -> None:
-    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread, None, None):
-        raise OSError(ctypes.get_errno(), "ptrace failed")
-
-
-def _freeze_computing(pid: int) -> int:
-    """Stop the busiest thread but the event loop's, at a moment when it waits. Then it holds up no other."""
-    threads = (each for each in Path(f"/proc/{pid}/task").iterdir() if each.name != str(pid))
-    busiest = max(threads, key=lambda each: int((each / "stat").read_text().rpartition(")")[2].split()[11]))
-    while (busiest / "stat").read_text().rpartition(")")[2].split()[0] != "S":
-        pass
-    _ptrace(_SEIZE, thread := int(busiest.name))
-    _ptrace(_INTERRUPT, thread)
-    os.waitpid(thread, _ANY_THREAD)
-    return thread
 
 
 class RealRig:
@@ -67,7 +45,7 @@ class RealRig:
         self._cluster.pause(name)
 
     def hang(self, name: str) -> None:
-        self._frozen[name] = _freeze_computing(self._pid(name))
+        self._frozen[name] = hang(self._pid(name))
 
     def cut(self, name: str, *, outward: bool, inward: bool) -> None:
         self._cut_off.add(name)
@@ -84,7 +62,7 @@ class RealRig:
 
     def resume(self, name: str) -> None:
         if name in self._frozen:
-            _ptrace(_DETACH, self._frozen.pop(name))
+            release(self._frozen.pop(name))
         if name in self._cut_off:
             self._cut_off.remove(name)
             self._cluster.heal(name)

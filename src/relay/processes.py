@@ -3,13 +3,16 @@
 import ctypes
 import os
 import random
+import shlex
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
@@ -22,9 +25,9 @@ _PORTS = range(24000, 32000)
 # The kernels have threads of their own. A library's idle pool would only spin against them.
 NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")
 
-# A small shell that leads the process group, and kills it when its input closes. That happens however we die.
+# A watchman is a small shell that runs a command when its input closes. That happens however we die.
 # It ignores SIGHUP, which the kernel sends to an orphaned group with a paused member.
-_WATCHMAN = "trap '' HUP INT TERM; read _; kill -KILL 0"
+_WATCH = "trap '' HUP INT TERM; read _; "
 
 Process = subprocess.Popen[bytes]
 
@@ -35,6 +38,23 @@ def return_freed_memory() -> None:
         trim(0)
 
 
+def _watchman(script: str) -> Process:
+    return subprocess.Popen(["/bin/sh", "-c", _WATCH + script], stdin=subprocess.PIPE, process_group=0)
+
+
+@contextmanager
+def cleaned_up_by(*command: str) -> Iterator[None]:
+    """Run the command when the block ends or this process does, even by SIGKILL."""
+    with _watchman(shlex.join(command)):
+        yield
+
+
+@contextmanager
+def temporary_folder(suffix: str) -> Iterator[Path]:
+    with cleaned_up_by("rm", "-rf", folder := tempfile.mkdtemp(suffix)):
+        yield Path(folder)
+
+
 class GroupClosedError(Exception):
     """Too late to start a process: the group has been ended."""
 
@@ -43,9 +63,7 @@ class ProcessGroup:
     """Every process started here, and all of theirs, ends on `close` or with this process."""
 
     def __init__(self) -> None:
-        self._watchman = subprocess.Popen(
-            ["/bin/sh", "-c", _WATCHMAN], stdin=subprocess.PIPE, process_group=0
-        )
+        self._watchman = _watchman("kill -KILL 0")  # It leads the group.
         self._children: list[Process] = []
         self._lock = threading.Lock()
         self.closed = threading.Event()

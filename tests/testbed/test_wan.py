@@ -2,10 +2,14 @@
 
 import os
 import shutil
+import signal
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
+from relay.processes import wait_until
 from relay.testbed.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
@@ -19,7 +23,26 @@ def has_namespaces() -> bool:
     return tools and os.geteuid() == 0 and subprocess.run(["unshare", "-mn", "true"]).returncode == 0
 
 
-@pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces")
+pytestmark = pytest.mark.skipif(not has_namespaces(), reason="needs root, iproute2 and network namespaces")
+
+HOLD_A_WAN = """
+from relay.testbed.profile import load_profile
+from relay.testbed.wan.network import running_wan
+with running_wan(load_profile("lan")) as wan:
+    input(wan.places.wan + "\\n")
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_namespaces_end_with_the_process_that_made_them(number: signal.Signals) -> None:
+    command = [sys.executable, "-c", HOLD_A_WAN]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as holder:
+        namespaces = list(Path("/run/netns").glob(f"{holder.stdout.readline().strip()}-*"))
+        assert len(namespaces) == 4
+        holder.send_signal(number)
+    assert wait_until(lambda: not any(map(Path.exists, namespaces)), 60)
+
+
 def test_a_ring_on_lossy_packets_is_exact_and_reports_its_links() -> None:
     requests = [Request(f"r{seed}", 0, "t", "def main():\n" * 100, 60, 1.0, 1.0, seed) for seed in range(4)]
     oracle = prepared_oracle(None, requests)

@@ -8,14 +8,17 @@ from typing import Annotated
 
 from typer import Exit, Option
 
-from relay import options
 from relay.cli import load_options
+from relay.cli.groups import with_groups
 from relay.errors import UserError
+from relay.testbed.options import ClusterOptions, Options
 
 PIPE_COLUMNS = 160  # A pipe has no edge to wrap at.
 
 
+@with_groups
 def bench(
+    cluster: ClusterOptions,
     workload: Annotated[
         list[str] | None, Option(help=f"{load_options.WORKLOAD_HELP} May be repeated.")
     ] = None,
@@ -32,14 +35,6 @@ def bench(
     speculation: Annotated[
         list[str] | None, Option(help="An arm to run. May be repeated.", show_default="off, adaptive")
     ] = None,
-    rings: options.Rings = 1,
-    gateways: Annotated[int, Option(min=1, help="Of each cluster.")] = 1,
-    standby: options.Standby = False,
-    tcp_only: options.TcpOnly = False,
-    model: options.Model = None,
-    drafter: options.Drafter = None,
-    draft_model: options.DraftModel = None,
-    threads: options.Threads = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
     packets: Annotated[
@@ -54,7 +49,6 @@ def bench(
 
     from relay.testbed.bench.report import report, save
     from relay.testbed.bench.trials import Bench, schedule
-    from relay.testbed.options import Options
     from relay.testbed.traffic.gateways import Gateways
     from relay.testbed.traffic.load import Load
     from relay.testbed.traffic.oracle import prepared_oracle
@@ -72,18 +66,9 @@ def bench(
             )
         target, profile, speculation = Gateways.at(url, api_key, api_keys), ["url"], ["served"]
     else:
-        target = Options(
-            model=model,
-            drafter=drafter,
-            draft_model=draft_model,
-            threads=threads,
-            rings=rings,
-            gateways=gateways,
-            standby=standby,
-            tcp_only=tcp_only,
-        )
+        target = Options.of(cluster)
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
-    oracle = prepared_oracle(model, [r for load in loads.values() for r in load.requests], reference)
+    oracle = prepared_oracle(cluster.model, [r for load in loads.values() for r in load.requests], reference)
     for name, load in loads.items():
         loads[name] = replace(load, requests=list(map(oracle.until_its_end, load.requests)))
         if (forced := oracle.forced_share(loads[name].requests)) is not None:

@@ -6,23 +6,24 @@ from typing import Annotated
 
 from typer import Exit, Option, echo
 
-from relay import options
 from relay.cli import load_options
+from relay.cli.groups import with_groups
 from relay.errors import UserError
+from relay.testbed.options import ClusterOptions, Options
 
 DRILL_HELP = (
-    "NAME or NAME:STAGE, instead of random faults. May be repeated. kill, pause, cut, cut-link, one-way, "
-    "blip, reset, drain, second-fault, kill-twice, etcd-leader, etcd-quorum, no-spare, planner "
-    "or drain-gateway."
+    "NAME or NAME:STAGE, instead of random faults. May be repeated. kill, pause, hang, cut, cut-link, "
+    "one-way, blip, reset, drain, second-fault, kill-twice, etcd-leader, etcd-quorum, no-spare, "
+    "planner or drain-gateway."
 )
 HANG_UP_SHARE = 0.05  # Of the clients, who leave on purpose.
-GATEWAYS = 2  # So that clients have another to resume on.
-STAGES = 4
 BOUNDED_STREAMS = 300
 EXIT_BROKEN, EXIT_LATE = 1, 3  # 2 is for a mistake on the command line.
 
 
+@with_groups
 def chaos(
+    cluster: ClusterOptions,
     workload: Annotated[str, Option(help=load_options.WORKLOAD_HELP)] = "steady",
     streams: load_options.Streams = None,
     max_tokens: load_options.MaxTokens = None,
@@ -39,12 +40,7 @@ def chaos(
     killed: Annotated[
         list[str] | None, Option(help="With --url or --check: a gateway's URL whose connections may break.")
     ] = None,
-    profile: options.Profile = "harbourline",
-    speculation: options.Speculation = "adaptive",
-    rings: options.Rings = 1,
-    standby: options.Standby = False,
-    model: options.Model = None,
-    drafter: options.Drafter = None,
+    gateways: Annotated[int, Option(min=1, help="With two, clients have another to resume on.")] = 2,
     reference: load_options.Reference = None,
     out: load_options.Out = None,
 ) -> None:
@@ -55,7 +51,7 @@ def chaos(
     from relay.testbed.chaos.findings import examine
     from relay.testbed.chaos.runs import Chaos
     from relay.testbed.chaos.script import random_script
-    from relay.testbed.options import Options
+    from relay.testbed.profile import load_profile
     from relay.testbed.traffic.gateways import Gateways, base_url
     from relay.testbed.traffic.load import Load
     from relay.testbed.traffic.oracle import prepared_oracle
@@ -65,23 +61,15 @@ def chaos(
 
     if sum(map(bool, (drill, url, check))) > 1:
         raise UserError("give only one of --drill, --url and --check")
-    drills = {spec.replace(":", "-"): find_drill(spec, STAGES) for spec in drill or []}
-    gateways = Gateways.at(url, api_key, api_keys) if url else None
+    stages = cluster.stages or len(load_profile(cluster.profile).sites)
+    fresh = Options.of(replace(cluster, stages=stages, gateways=gateways))
+    drills = {spec.replace(":", "-"): find_drill(spec, stages) for spec in drill or []}
+    served = Gateways.at(url, api_key, api_keys) if url else None
     records = read_records(check) if check else []
     requests = [r.request for r in records] if check else find_workload(workload, seed, streams, max_tokens)
-    oracle = prepared_oracle(model, requests, reference)
+    oracle = prepared_oracle(cluster.model, requests, reference)
     dead = {base_url(gateway) for gateway in killed or []}
     judge = Judge(lambda exchange: exchange.url in dead)
-    cluster = Options(
-        profile=profile,
-        speculation=speculation,
-        model=model,
-        drafter=drafter,
-        rings=rings,
-        standby=standby,
-        stages=STAGES,
-        gateways=GATEWAYS,
-    )
     sustained = Load(
         requests, len(requests), 60 * minutes, resumes=True, hang_up_share=HANG_UP_SHARE, seed=seed
     )
@@ -90,22 +78,22 @@ def chaos(
     if check:
         results = [examine(records, oracle.expected, judge)]
         echo("\n".join(results[0].lines()))
-    elif gateways:
-        results = [run.watch(gateways, judge)]
+    elif served:
+        results = [run.watch(served, judge)]
     elif drills:
         once = replace(run, load=Load(requests))
-        if not _is_bounded(workload, len(requests), profile, model):
+        if not _is_bounded(workload, len(requests), cluster):
             drills = {spec: each._replace(timed=False) for spec, each in drills.items()}
-        results = [replace(once, out=run.out / spec).drill(cluster, drills[spec]) for spec in drills]
+        results = [replace(once, out=run.out / spec).drill(fresh, drills[spec]) for spec in drills]
     else:
-        results = [run.script(cluster, random_script(seed, 60 * minutes, gap_s, STAGES, standby))]
+        results = [run.script(fresh, random_script(seed, 60 * minutes, gap_s, stages, cluster.standby))]
     if any(findings.breaches for findings in results):
         raise Exit(EXIT_BROKEN)
     if any(findings.misses for findings in results):
         raise Exit(EXIT_LATE)
 
 
-def _is_bounded(workload: str, streams: int, profile: str, model: Path | None) -> bool:
+def _is_bounded(workload: str, streams: int, cluster: ClusterOptions) -> bool:
     """Recovery takes as long as its rows and trips do, so its times are promised for one load."""
     steady = Path(workload).name.partition(".")[0] == "steady"
-    return steady and streams <= BOUNDED_STREAMS and profile == "harbourline" and model is None
+    return steady and streams <= BOUNDED_STREAMS and cluster.profile == "harbourline" and not cluster.model

@@ -6,7 +6,6 @@ with local_cluster(Options(profile="lan")) as cluster:
 """
 
 import subprocess
-import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
@@ -14,7 +13,16 @@ from pathlib import Path
 from typing import Any
 
 from relay.errors import UserError
-from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
+from relay.processes import (
+    LOOPBACK,
+    RELAY,
+    Ports,
+    Process,
+    ProcessGroup,
+    last_line,
+    temporary_folder,
+    wait_until,
+)
 from relay.testbed import probes
 from relay.testbed.control import Control
 from relay.testbed.options import Options
@@ -71,7 +79,7 @@ class LocalCluster(Control):
 def local_cluster(options: Options) -> Iterator[LocalCluster]:
     """Yields once the cluster is whole. The port defaults to a free one, the state to a temporary folder."""
     with ExitStack() as stack:
-        state_dir = options.state_dir or Path(stack.enter_context(tempfile.TemporaryDirectory("-relay")))
+        state_dir = options.state_dir or stack.enter_context(temporary_folder("-relay"))
         port = options.port or stack.enter_context(closing(Ports())).reserve()
         options = replace(options, port=port, state_dir=state_dir)
         group = stack.enter_context(closing(ProcessGroup()))

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Self
 
 from typer import Option
 
@@ -11,11 +11,22 @@ from relay.testbed.profile import DEFAULT_PROFILE
 
 
 @dataclass(frozen=True, kw_only=True)
-class Options(ApiOptions, ServingOptions):
-    """Each field is the flag of that name; None leaves the choice to whoever uses it."""
+class ClusterOptions(ServingOptions):
+    """What a local cluster is made of. `relay up`, `bench` and `chaos` all take these."""
 
     profile: Profile = DEFAULT_PROFILE
     model: Model = None
+    rings: Rings = 1
+    spares: Annotated[int, Option(min=0, help="Idle workers in each city.")] = 1
+    stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None
+    gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1
+    threads: Threads = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options(ApiOptions, ClusterOptions):
+    """Each field is the flag of that name; None leaves the choice to whoever uses it."""
+
     port: Annotated[
         int | None,
         Option(min=0, max=65535, help="The first gateway's; 0 takes a free one.", show_default="8000"),
@@ -23,14 +34,13 @@ class Options(ApiOptions, ServingOptions):
     state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")] = (
         None
     )
-    rings: Rings = 1
-    spares: Annotated[int, Option(min=0, help="Idle workers in each city.")] = 1
-    stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None
-    gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1
-    threads: Threads = None
     wan: Annotated[
         str | None, Option(help="Run each city in the network namespace WAN-CITY, with no emulated links.")
     ] = None
+
+    @classmethod
+    def of(cls, cluster: ClusterOptions) -> Self:
+        return cls(**vars(cluster))
 
     def arguments(self) -> list[str]:
         return arguments(self)

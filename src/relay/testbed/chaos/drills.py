@@ -38,6 +38,7 @@ def drills(index: int, stages: int) -> dict[str, Drill]:
     return {
         "kill": Drill([kill]),
         "pause": Drill([step("pause", stage)]),
+        "hang": Drill([step("hang", stage)]),
         "cut": Drill([step("cut", stage)]),
         "cut-link": Drill([step("cut", stage, following)]),
         "one-way": Drill([step("mute", stage, following)]),

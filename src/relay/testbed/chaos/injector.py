@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -10,12 +11,15 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from relay.testbed.chaos.hang import hang, release
 from relay.testbed.chaos.script import Action, Part, Step
 from relay.testbed.chaos.targets import Targets
 from relay.testbed.local import LocalCluster
 
-LETHAL: tuple[Action, ...] = ("kill", "stop", "drain")
+LETHAL: tuple[Action, ...] = ("kill", "stop", "drain", "hang")  # A hung worker may end itself.
 ON_DISKS: tuple[Action, ...] = ("empty_disk", "old_disk")
+DELAY_MS, LOSS_PERCENT = 300, 20
+STUTTER_PAUSED_S, STUTTER_RUNNING_S = 0.3, 0.1
 
 Undo = Callable[[], None]
 
@@ -68,10 +72,14 @@ class Injector:
         return self.faults[known:]
 
     def _play(self, step: Step) -> None:
-        names = self._choose(step)
+        if step.parts[0].role == "city":
+            for name in sorted(set(self._targets.players(step.parts[0])) - self._busy):
+                self._strike(step, (name,))
         # Two members without their disks are a lost quorum that only an operator could bring back.
-        if names is None or (step.action in ON_DISKS and not self._etcd_is_safe()):
-            return
+        elif (names := self._choose(step)) and (step.action not in ON_DISKS or self._etcd_is_safe()):
+            self._strike(step, names)
+
+    def _strike(self, step: Step, names: tuple[str, ...]) -> None:
         if step.action in LETHAL:
             self._doomed |= {pid for pid, name in self._living().items() if name in names}
         at_s = time.time()
@@ -107,6 +115,15 @@ class Injector:
             case "cut" | "mute":
                 cluster.cut(name, other, one_way=action == "mute")
                 return partial(cluster.heal, *filter(None, (name, other)))
+            case "delay" | "lose":
+                late = action == "delay"
+                cluster.impair(name, delay_ms=DELAY_MS * late, loss_percent=LOSS_PERCENT * (not late))
+                return partial(cluster.heal, name)
+            case "stutter":
+                return self._stutter(name)
+            case "hang":
+                pids = [pid for pid, living in self._living().items() if living == name]
+                return partial(release, hang(pids[0])) if pids else None
             case "old_disk":
                 return self._keep_old_disk(name)
         once = {
@@ -117,6 +134,18 @@ class Injector:
         }
         once[action](name)
         return None
+
+    def _stutter(self, name: str) -> Undo:
+        over = threading.Event()
+
+        def stutter() -> None:
+            while not over.wait(STUTTER_RUNNING_S):
+                self._cluster.pause(name)
+                over.wait(STUTTER_PAUSED_S)
+                self._cluster.resume(name)
+
+        threading.Thread(target=stutter, daemon=True).start()
+        return over.set
 
     def _keep_old_disk(self, name: str) -> Undo:
         disk, backup = self._cluster.state_dir / name, self._cluster.state_dir / f"{name}-backup"

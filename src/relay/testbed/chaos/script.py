@@ -9,13 +9,17 @@ Action = Literal[
     "stop",  # Killed, and kept down.
     "drain",
     "pause",
+    "stutter",  # Paused for three quarters of the time.
+    "hang",  # A worker's computing stops, and its heartbeats go on.
+    "delay",  # The datagrams that a node sends come late...
+    "lose",  # ...or a fifth of them never come.
     "cut",  # One node from all, or two from each other.
     "mute",  # A cut one way: what the first node sends, to all or to the second.
     "reset",
     "empty_disk",  # An etcd member restarts with nothing.
     "old_disk",  # An etcd member restarts with the disk it had when the fault began.
 ]
-Role = Literal["stage", "standby", "spare", "gateway", "planner", "etcd", "etcd_leader"]
+Role = Literal["stage", "standby", "spare", "gateway", "planner", "etcd", "etcd_leader", "city"]
 
 BLIP_S = 0.3
 MAX_FAULT_S = 10.0
@@ -24,7 +28,7 @@ MAX_BURST_GAP_S = 3.0
 
 
 class Part(NamedTuple):
-    """Any node with this role that is not already under a fault."""
+    """Any node with this role that is not already under a fault. A city is all its workers."""
 
     role: Role
     stage: int | None = None
@@ -41,6 +45,8 @@ class Step(NamedTuple):
 
 
 _ON_NODES: tuple[Action, ...] = ("kill", "kill", "stop", "drain", "pause", "cut", "mute", "reset")
+_LIMPS: tuple[Action, ...] = ("stutter", "hang", "delay", "lose")
+_ON_CITIES: tuple[Action, ...] = ("stop", "cut")
 _ON_ETCD: tuple[Action, ...] = ("kill", "stop", "pause", "cut", "empty_disk", "old_disk")
 _ON_LINKS: tuple[Action, ...] = ("cut", "mute")
 
@@ -65,6 +71,9 @@ def _random_fault(chance: random.Random, stages: int, standby: bool) -> tuple[Ac
     weights: dict[tuple[tuple[Action, ...], tuple[Part, ...]], int] = {
         (_ON_NODES, (stage,)): 8,
         (_ON_NODES, (Part("standby", index),)): 3 * standby,
+        (_LIMPS, (stage,)): 5,
+        (_LIMPS, (Part("standby", index),)): 2 * standby,
+        (_ON_CITIES, (Part("city", index),)): 1,
         (_ON_NODES, (Part("spare"),)): 1,
         (_ON_NODES, (gateway,)): 3,
         (_ON_ETCD, (etcd,)): 4,

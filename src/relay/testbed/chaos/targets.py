@@ -18,10 +18,18 @@ class Targets:
     def __init__(self, cluster: LocalCluster, gateways: Gateways) -> None:
         self._gateways = gateways
         self._members = {node.name: node.url for node in cluster.nodes() if node.kind == "etcd"}
+        self._sites = {node.name: node.site for node in cluster.nodes() if node.kind == "worker"}
         self._tls = Credentials.load(cluster.state_dir / "tls" / "etcd").client_context()
 
     def players(self, part: Part) -> list[str]:
         match part.role:
+            case "city":
+                cities = list(dict.fromkeys(self._sites.values()))
+                return [
+                    name
+                    for name, site in self._sites.items()
+                    if site == cities[(part.stage or 0) % len(cities)]
+                ]
             case "etcd":
                 return list(self._members)
             case "etcd_leader":

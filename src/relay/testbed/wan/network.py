@@ -13,13 +13,13 @@ import shutil
 import struct
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
 
 from relay.errors import UserError
+from relay.processes import cleaned_up_by, temporary_folder
 from relay.testbed.local import LocalCluster, local_cluster
 from relay.testbed.options import Options
 from relay.testbed.profile import Profile, load_profile
@@ -58,7 +58,7 @@ def running_wan(profile: Profile) -> Iterator[Wan]:
     if os.geteuid() != 0 or not shutil.which("ip"):
         raise UserError("a network of real packets needs root, and iproute2's `ip`")
     with ExitStack() as stack:
-        path = Path(stack.enter_context(tempfile.TemporaryDirectory("-wan")), "conditions")
+        path = stack.enter_context(temporary_folder("-wan")) / "conditions"
         wan = Wan(Places(profile.sites, f"relay{secrets.token_hex(3)}"), Table(path, len(profile.sites)))
         alike = {name: getattr(profile, name) for name in Conditions._fields if name != "delay_ms"}
         for source, target in itertools.product(profile.sites, repeat=2):
@@ -86,8 +86,8 @@ def packet_cluster(options: Options) -> Iterator[tuple[LocalCluster, Wan]]:
 def _open_city(wan: Wan, site: str, stack: ExitStack) -> int:
     """Returns the descriptor of the city's only way out."""
     namespace = wan.places.namespace(site)
+    stack.enter_context(cleaned_up_by("ip", "netns", "delete", namespace))
     subprocess.run(["ip", "netns", "add", namespace], check=True)
-    stack.callback(subprocess.run, ["ip", "netns", "delete", namespace])
     with wan.entered(site):
         device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         stack.callback(os.close, device)
