@@ -195,12 +195,33 @@ def cancel(sim: Simulation) -> str:
     return f"cancel stream {number}"
 
 
+def mute(sim: Simulation) -> str:
+    return _cut(sim, (_victim(sim), None))
+
+
+def lose_packets(sim: Simulation) -> str:
+    for name in (*sim.workers, *sim.gateways):
+        sim.network.impairments.setdefault(name, Impairment(loss_share=0.01))
+    return "lose 1% of the packets on every link, until healing"
+
+
+def restart_in_turn(sim: Simulation) -> str:
+    """Each is told to drain, and is killed if it is still there when the next one's turn comes."""
+    names = sim.rng.sample(list(sim.workers), len(sim.workers))
+    turn_s = sim.rng.uniform(1, MAX_S) / len(names)
+    for turn, name in enumerate(names):
+        sim.clock.after(turn * turn_s, partial(sim.drain, name))
+        sim.clock.after((turn + 1) * turn_s, partial(_reinstall, sim, name))
+    return f"restart every worker, one each {turn_s:.2f} s"
+
+
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),
     *(hang, glitch, mismatch),
     *(stutter, impair, flap, cut_cities),
     *(isolate, cut_link, deafen, reset_links, cut_from_etcd, stop_etcd),
 )
+EXTRA_FAULTS = (mute, lose_packets, restart_in_turn)  # Half the runs get one, on top of the others.
 
 
 def heal(sim: Simulation) -> None:

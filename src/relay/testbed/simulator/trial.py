@@ -13,7 +13,7 @@ from relay.gateway.interface import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.faults import FAULTS, heal
+from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal
 from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
@@ -189,7 +189,8 @@ class Trial:
         for _ in range(rng.randint(1, MAX_STREAMS)):
             self._submit(after_s=rng.uniform(0, burst_s))
         kinds = rng.sample(FAULTS, rng.randint(1, len(FAULTS)))
-        for fault in rng.choices(kinds, k=rng.randint(1, MAX_FAULTS)):
+        faults = rng.choices(kinds, k=rng.randint(1, MAX_FAULTS))
+        for fault in faults + rng.choices(EXTRA_FAULTS, k=rng.randint(0, 1)):
             sim.clock.after(rng.uniform(0, FAULTY_S), partial(self._inject, fault))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 
