@@ -6,7 +6,7 @@ import numpy as np
 
 from relay.backend import weight_cache
 from relay.backend.cores import cores
-from relay.backend.footprint import is_16_bit
+from relay.backend.footprint import is_16_bit, packed_bytes
 from relay.backend.interface import Floats
 from relay.backend.kernels.attention import Attention
 from relay.backend.kernels.forward import ROUTER, Weights
@@ -66,6 +66,8 @@ def _load_matrices(checkpoint: Checkpoint, layers: range, processor: Processor) 
         mlp = [*(f"{role}_exps" for role in mlp), "ffn_gate_inp"]
     roles = ["attn_q", "attn_k", "attn_v", "attn_output", *mlp]
     names = [f"blk.{layer}.{role}.weight" for layer in layers for role in roles]
+    if max(packed_bytes(checkpoint, name) for name in names) < weight_cache.KEPT_FROM_BYTES:
+        return [Matrix.load(checkpoint, name, processor) for name in names]  # Sooner than threads start.
     # Both are cached. Compute them now, or every thread would.
     checkpoint.digests()
     for name in names:

@@ -102,8 +102,9 @@ class End:
 
     def _expect(self, frame: bytes | None, arrival_s: float) -> None:
         self._awaited_bytes += len(frame or b"")
-        self._last_arrival_s = max(self._last_arrival_s, arrival_s)
-        self.process.at(self._last_arrival_s, partial(self._arrive, frame))
+        if arrival_s > self._last_arrival_s:
+            self._last_arrival_s = arrival_s
+        self._network.clock.at(self._last_arrival_s, partial(self._arrive, frame), self.process)
 
     def _expect_late(self, frame: bytes, arrival_s: float, detour_s: float) -> None:
         """Later frames may pass it, but it passes none."""

@@ -1,11 +1,15 @@
 """Runs many seeds on many cores, and says how to replay each one that fails."""
 
+import functools
+import gc
 import multiprocessing
+import os
 import traceback
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
+from relay.processes import NODE_ENVIRONMENT
 from relay.testbed.simulator.trial import Sightings, Trial
 from relay.worker.warm import warm
 
@@ -17,15 +21,27 @@ class Clean(NamedTuple):
 
 def try_seed(seed: int) -> Clean | str:
     """What the run saw, or else why it failed."""
+    _settle()
+    gc.disable()  # One collection at the end costs a hundredth of the time. As they come, they cost a tenth.
     try:
         trial = Trial(seed)
         return Clean(trial.run(), trial.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
         return f"{type(error).__name__} in {where}: {error}\n  replay: relay simulate --seed {seed}"
+    finally:
+        gc.enable()
+        gc.collect()
+
+
+@functools.cache
+def _settle() -> None:
+    warm()
+    gc.freeze()  # Or each collection would walk Numba's heap.
 
 
 def try_seeds(seeds: range, processes: int | None) -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
+    os.environ.update(NODE_ENVIRONMENT)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
         yield from pool.map(try_seed, seeds)

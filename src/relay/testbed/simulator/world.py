@@ -33,7 +33,8 @@ class Clock:
         self.digest = zlib.crc32(struct.pack("<d", self.now_s) + event, self.digest)
 
     def at(self, when_s: float, action: Action, process: "Process | None" = None) -> None:
-        heapq.heappush(self._events, (max(when_s, self.now_s), next(self._order), process, action))
+        due_s = when_s if when_s > self.now_s else self.now_s
+        heapq.heappush(self._events, (due_s, next(self._order), process, action))
 
     def after(self, delay_s: float, action: Action) -> None:
         self.at(self.now_s + delay_s, action)
