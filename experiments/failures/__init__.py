@@ -1,1 +1,1 @@
-"""Three known failures of speculation across a ring, each before and after. See docs/failures.md."""
+"""Three known failures of speculation, each before and after. See docs/speculation-limits.md."""

@@ -6,7 +6,8 @@ eviction are all mended in one way, and nothing is sent that the twin has. No to
 this: a page that is missing is computed again.
 
 A resumed stream starts from the last page that the first stage finds, and loses a trip if a later stage
-lacks it. So the first stage holds a page back until the batch that sealed it has been all the way round.
+lacks it. So the first stage holds a page back until the batch that sealed it, and a few more, have
+been all the way round.
 """
 
 from collections import deque
@@ -20,6 +21,7 @@ from relay.ring.stage_cache import StageCache
 
 ROUND_S = 2.0  # In which every stream's keys are sent.
 FIRST_ROUND_S = 0.2  # A new twin lacks everything, and is no use until it has asked.
+HELD_BATCHES = 6  # A stage that dies may have passed on a few batches whose pages it had yet to send.
 MAX_BYTES_PER_S = 128 * 2**20  # Filling a new twin must leave time for the streams.
 MAX_BURST_BYTES = 4 * 2**20
 MESSAGE_BYTES = 2**20  # Or one page, if that is more.
@@ -30,7 +32,7 @@ MAX_CHAINS_A_MESSAGE = 64
 class Mirror:
     def __init__(self, cache: StageCache, layers: range, now_s: float) -> None:
         self._cache, self._layers = cache, layers
-        self._held_back: dict[bytes, int] = {}  # With the serial of the batch that takes their keys round.
+        self._held_back: dict[bytes, int] = {}  # With the serial of the batch that must come back first.
         self._fresh: dict[bytes, None] = {}
         self._wanted: dict[bytes, None] = {}
         self._turns: deque[int] = deque()  # The sequences left in this round.
@@ -50,7 +52,7 @@ class Mirror:
 
     def on_sealed_first(self, keys: Iterable[bytes], sent: int, answered: int) -> None:
         """On the first stage, given the serials of the latest batches to have left and to have come back."""
-        self._held_back.update(dict.fromkeys(keys, sent + 1))
+        self._held_back.update(dict.fromkeys(keys, sent + HELD_BATCHES))
         due = list(takewhile(lambda key: self._held_back[key] <= answered, self._held_back))
         for key in due:
             del self._held_back[key]
