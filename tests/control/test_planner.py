@@ -101,6 +101,15 @@ def test_a_ring_forms_the_moment_each_city_has_a_worker():
     assert cluster.decide(after_s=100) == []
 
 
+def test_a_stage_that_falls_silent_while_it_loads_is_given_a_few_seconds():
+    cluster = Cluster(2)
+    cluster.say(name := cluster.workers()[2], loading=True)
+    cluster.accuse(2)
+    assert cluster.decide() == cluster.decide(after_s=3) == []
+    cluster.decide(after_s=3)
+    assert name not in cluster.workers()
+
+
 def test_a_city_that_never_comes_is_done_without():
     cluster = Cluster()
     cluster.join("syd0", "syd1", "mel0", "per0")

@@ -19,6 +19,7 @@ SUSPECTED_FOR_S = 10.0
 # etcd was in trouble. Then many lapse at once, and their owners are about to register again.
 ABSENT_GRACE_S = 5.0
 PATIENCE_S = 2.5  # How long a suspicion must stand, in a ring with a twin.
+LOADING_PATIENCE_S = 5.0  # Indexing a large vocabulary holds the interpreter, and so stops its heartbeats.
 REMEMBERED_S = 60.0
 
 
@@ -128,7 +129,8 @@ class Liveness:
         is_surrounded = (
             _Accusation(before, suspicion) in standing_s or before == suspect or before in self.seen.unheard_s
         )
-        patience_s = self._patience_s(plan, is_surrounded)
+        is_loading = (member := self.member(suspect)) is not None and member.loading
+        patience_s = LOADING_PATIENCE_S if is_loading else self._patience_s(plan, is_surrounded)
         if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= patience_s:
             self._believed_s[accusation] = self._now_s
             return after if self._is_deaf(accusation) else suspect
