@@ -21,8 +21,8 @@ import aiohttp
 import typer
 from aiohttp import web
 
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 
 COMMAND, ITS_OUTPUT = "expr 123456 + 654321", "777777"
 TASK = "Add 123456 and 654321 in the shell."

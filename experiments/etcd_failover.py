@@ -20,9 +20,9 @@ from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.control.planner import Observation, Planner, Settings
 from relay.processes import LOOPBACK, Ports
+from relay.testbed.cluster.etcd import Etcd, running_etcd
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
-from relay.testbed.etcd import Etcd, running_etcd
 from relay.testbed.profile import CITIES, load_profile
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials

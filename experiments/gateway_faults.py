@@ -20,7 +20,7 @@ from pathlib import Path
 import httpx
 import psutil
 
-from relay.testbed.machines import Machine, Machines
+from relay.testbed.cluster.machines import Machine, Machines
 from tests.agent.test_gateways import is_whole, power_off
 from tests.gateway.readings import Reading, connect, reference
 

@@ -12,8 +12,8 @@ from statistics import median
 import httpx
 
 from relay.model.checkpoint import open_checkpoint
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.profile import DEFAULT_PROFILE, load_profile
 
 HISTORY_TOKENS, RESULT_TOKENS, REPLY_TOKENS, TRIES = 7750, 200, 40, 5

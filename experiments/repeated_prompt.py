@@ -8,8 +8,8 @@ from random import Random
 
 import httpx
 
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 
 PROMPT_TOKENS, TRIES = 4000, 15
 

@@ -8,7 +8,7 @@ to start the right branch?
 
 **The choice.** No. We built it, and it gains 2% if its weights are free, and nothing once they are paid for. The first
 stage's own second choice, which [is already in flight](draft-trees.md), mends as many misses. The code is in
-`experiments/correction/`, and runs only at commit 7713070.
+`experiments/correction/` at commit 7713070, which is where the commands below run.
 
 ```
 Sydney (layers 1, 2) ──20 ms──> Melbourne (3, 4) ──50──> Perth (5, 6) ──60──> Brisbane (7, 8)

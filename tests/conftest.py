@@ -7,8 +7,8 @@ import pytest
 
 from relay.backend.cores import cores
 from relay.processes import NODE_ENVIRONMENT
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
 

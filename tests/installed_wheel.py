@@ -33,7 +33,7 @@ def serve() -> None:
     from relay.backend.interface import Sampling
     from relay.backend.reference import decode, whole_model
     from relay.model.checkpoint import TOY, open_checkpoint
-    from relay.testbed.machines import Machines
+    from relay.testbed.cluster.machines import Machines
 
     assert "site-packages" in TOY.parts
     assert not any(map(importlib.util.find_spec, ("torch", "matplotlib")))

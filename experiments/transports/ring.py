@@ -18,7 +18,7 @@ from contextlib import suppress
 import numpy as np
 
 from relay.testbed.bench.figures import figures
-from relay.testbed.options import Options
+from relay.testbed.cluster.options import Options
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic

@@ -22,8 +22,8 @@ from experiments.twins.real import RealRig
 from experiments.twins.rival import Duplicating
 from experiments.twins.virtual import VirtualRig, toy_cluster
 from relay.testbed.chaos.findings import examine
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import Oracle, prepared_oracle

@@ -15,8 +15,8 @@ from pathlib import Path
 from statistics import median
 
 from experiments.twins.outcome import Arrivals, gaps, speeds
-from relay.testbed import probes
 from relay.testbed.chaos.findings import examine
+from relay.testbed.cluster import probes
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle

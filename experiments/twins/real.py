@@ -4,7 +4,7 @@ import time
 
 from experiments.twins.drills import wait_until
 from relay.testbed.chaos.hang import hang, release
-from relay.testbed.local import LocalCluster
+from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.wan.network import Wan
 
 

@@ -8,8 +8,8 @@ from typing import Any
 import httpx
 import psutil
 
-from relay.testbed.etcd import running_etcd
-from relay.testbed.machines import Machine, Machines
+from relay.testbed.cluster.etcd import running_etcd
+from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport.tls import Credentials
 from tests.gateway.readings import Reading, connect, reference
 

@@ -22,8 +22,8 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.terminal import Terminal
-from relay.testbed import probes
-from relay.testbed.machines import Machine, Machines
+from relay.testbed.cluster import probes
+from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport.frames import header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials, trusting

@@ -19,8 +19,8 @@ import pytest
 from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
-from relay.testbed.etcd import running_etcd
-from relay.testbed.machines import Machines
+from relay.testbed.cluster.etcd import running_etcd
+from relay.testbed.cluster.machines import Machines
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials, trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request

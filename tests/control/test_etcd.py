@@ -17,7 +17,7 @@ from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Observation, Planner, Settings
 from relay.errors import UserError
 from relay.processes import LOOPBACK, Ports
-from relay.testbed.etcd import Etcd, running_etcd
+from relay.testbed.cluster.etcd import Etcd, running_etcd
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
 

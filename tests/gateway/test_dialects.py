@@ -15,8 +15,8 @@ from pydantic import BaseModel, Field
 
 from relay.backend.grammar import json_grammar
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, connect, metric, reference, request
 from tests.gateway.templates import QWEN_CODER, write_coder
 

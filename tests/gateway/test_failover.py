@@ -6,8 +6,8 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.client import Client, RelayError
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from tests.gateway.readings import (
     HALF_CHARACTERS,
     PROMPT,

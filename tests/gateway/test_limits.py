@@ -11,9 +11,9 @@ from relay.errors import UserError
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
-from relay.testbed.local import local_cluster
-from relay.testbed.machines import Machines
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.machines import Machines
+from relay.testbed.cluster.options import Options
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
 
 pytestmark = pytest.mark.xdist_group("gateway-limits")

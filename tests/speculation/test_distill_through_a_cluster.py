@@ -16,8 +16,8 @@ from relay.model.drafter import FILE_NAME
 from relay.processes import RELAY
 from relay.speculation.distill.cluster import ClusterTeacher
 from relay.speculation.distill.samples import ROWS, States
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 
 pytestmark = pytest.mark.xdist_group("distill")
 WAIT_S = 600

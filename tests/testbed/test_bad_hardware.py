@@ -4,8 +4,8 @@ from pathlib import Path
 
 import httpx
 
-from relay.testbed.local import WAIT_TIMEOUT_S, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import WAIT_TIMEOUT_S, local_cluster
+from relay.testbed.cluster.options import Options
 
 # Stands in for bad hardware: each worker looks for a file named after its process and a fault.
 HARDWARE = """

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from relay.cli import app
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import resized

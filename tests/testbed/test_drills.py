@@ -6,7 +6,7 @@ import pytest
 
 from relay.testbed.chaos.drills import find_drill
 from relay.testbed.chaos.runs import Chaos
-from relay.testbed.options import Options
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.load import Load
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import Request

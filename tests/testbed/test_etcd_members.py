@@ -9,7 +9,7 @@ import httpx
 import pytest
 
 from relay.processes import wait_until
-from relay.testbed.etcd import Etcd, EtcdError, EtcdMember, running_etcd
+from relay.testbed.cluster.etcd import Etcd, EtcdError, EtcdMember, running_etcd
 from relay.transport.tls import Credentials
 
 

@@ -20,8 +20,8 @@ from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
 from relay.testbed.chaos.findings import tracebacks
 from relay.testbed.chaos.forged_messages import Forger
-from relay.testbed.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request

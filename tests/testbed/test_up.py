@@ -18,9 +18,9 @@ from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import LOOPBACK, RELAY, Ports, wait_until
 from relay.testbed import demo, probes
-from relay.testbed.control import Control
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
+from relay.testbed.fault_commands import FaultClient
 
 WAIT_S = 120
 PROMPT = [5, 6, 7, 5, 6, 7]
@@ -152,7 +152,7 @@ class TestFaults:
         assert complete(second) == expected
         assert pid_of(breakable, "gateway-1") is None
 
-        Control(second).resume("gateway-1")
+        FaultClient(second).resume("gateway-1")
         breakable.wait_until(breakable.is_whole)
         assert complete(first) == expected
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from relay.processes import wait_until
-from relay.testbed.options import Options
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import prepared_oracle

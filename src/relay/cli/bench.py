@@ -11,7 +11,7 @@ from typer import Exit, Option
 from relay.cli import load_options
 from relay.cli.groups import with_groups
 from relay.errors import UserError
-from relay.testbed.options import ClusterOptions, Options
+from relay.testbed.cluster.options import ClusterOptions, Options
 
 PIPE_COLUMNS = 160  # A pipe has no edge to wrap at.
 

@@ -9,7 +9,7 @@ from typer import Exit, Option, echo
 from relay.cli import load_options
 from relay.cli.groups import with_groups
 from relay.errors import UserError
-from relay.testbed.options import ClusterOptions, Options
+from relay.testbed.cluster.options import ClusterOptions, Options
 
 DRILL_HELP = (
     "NAME or NAME:STAGE, instead of random faults. May be repeated. kill, pause, hang, cut, cut-link, "

@@ -6,7 +6,7 @@ import typer
 from typer import Argument, Option
 
 from relay.cli.client_options import DEFAULT_URL, Url
-from relay.testbed.control import Control
+from relay.testbed.fault_commands import FaultClient
 
 fault = typer.Typer(no_args_is_help=True, help="Kill, pause, cut and heal the nodes of a local cluster.")
 
@@ -16,44 +16,44 @@ Names = Annotated[list[str], Argument(help="As `relay fault nodes` lists them.")
 @fault.command()
 def nodes(url: Url = DEFAULT_URL) -> None:
     """List every process, etcd's members included."""
-    for node in Control(url).nodes():
+    for node in FaultClient(url).nodes():
         typer.echo(f"{node.name:<14}{node.kind:<10}{node.site:<12}{node.pid or 'down':<9}{node.url or ''}")
 
 
 @fault.command()
 def kill(names: Names, url: Url = DEFAULT_URL) -> None:
     """SIGKILL a node. It comes back by itself, a worker as a spare."""
-    Control(url).kill(*names)
+    FaultClient(url).kill(*names)
 
 
 @fault.command()
 def stop(names: Names, url: Url = DEFAULT_URL) -> None:
     """SIGKILL a node, and keep it down until `resume`."""
-    Control(url).stop(*names)
+    FaultClient(url).stop(*names)
 
 
 @fault.command()
 def drain(names: Names, url: Url = DEFAULT_URL) -> None:
     """SIGTERM a node, so that it hands over its work. It then comes back."""
-    Control(url).drain(*names)
+    FaultClient(url).drain(*names)
 
 
 @fault.command()
 def pause(names: Names, url: Url = DEFAULT_URL) -> None:
     """Freeze a node until `resume`."""
-    Control(url).pause(*names)
+    FaultClient(url).pause(*names)
 
 
 @fault.command()
 def resume(names: Names, url: Url = DEFAULT_URL) -> None:
     """Wake a paused node, or start a stopped one."""
-    Control(url).resume(*names)
+    FaultClient(url).resume(*names)
 
 
 @fault.command()
 def wipe(names: Names, url: Url = DEFAULT_URL) -> None:
     """Kill an etcd member and erase its disk. It rejoins as a new member."""
-    Control(url).wipe(*names)
+    FaultClient(url).wipe(*names)
 
 
 @fault.command()
@@ -64,7 +64,7 @@ def cut(
     url: Url = DEFAULT_URL,
 ) -> None:
     """Silently cut one node from all others, or two from each other, until `heal`."""
-    Control(url).cut(name, other, one_way=one_way)
+    FaultClient(url).cut(name, other, one_way=one_way)
 
 
 @fault.command()
@@ -75,13 +75,13 @@ def impair(
     url: Url = DEFAULT_URL,
 ) -> None:
     """Delay or lose the datagrams that a node sends, until `heal`. What goes by TCP is left alone."""
-    Control(url).impair(name, delay_ms=delay_ms, loss_percent=loss_percent)
+    FaultClient(url).impair(name, delay_ms=delay_ms, loss_percent=loss_percent)
 
 
 @fault.command()
 def reset(names: Names, url: Url = DEFAULT_URL) -> None:
     """Break a node's connections, as a blip would. It may reconnect at once."""
-    Control(url).reset(*names)
+    FaultClient(url).reset(*names)
 
 
 @fault.command()
@@ -90,4 +90,4 @@ def heal(
     url: Url = DEFAULT_URL,
 ) -> None:
     """End cuts. What they held is then delivered."""
-    Control(url).heal(*names or [])
+    FaultClient(url).heal(*names or [])

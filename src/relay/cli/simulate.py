@@ -26,14 +26,14 @@ def simulate(
     profile: Annotated[str, typer.Option(help="For a workload: a name or a file.")] = "harbourline",
     speculation: Annotated[str, typer.Option(help="For a workload: adaptive, off or fixed:N.")] = "adaptive",
 ) -> None:
-    """Run the production state machines on a fake clock, network and etcd."""
+    """Run real workers and gateways on a virtual clock, network and etcd."""
     if workload:
         _replay_workload(workload, streams, profile, speculation)
     elif seed is not None:
-        from relay.testbed.simulator.trial import Trial
+        from relay.testbed.simulator.random_run import RandomRun
 
-        trial = Trial(seed, tell=typer.echo)
-        typer.echo(f"{trial.run()}, digest {trial.sim.clock.digest:08x}")
+        run = RandomRun(seed, tell=typer.echo)
+        typer.echo(f"{run.play()}, digest {run.sim.clock.digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
         _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests)
     else:
@@ -55,7 +55,7 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool) -> None:
             typer.echo(outcome)
             totals["failed"] += 1
             continue
-        totals.update({"clean": 1, **outcome.sightings._asdict()})
+        totals.update({"clean": 1, **outcome.coverage._asdict()})
         if digests:
             typer.echo(f"{seed} {outcome.digest:08x}")
     typer.echo(", ".join(f"{count:,} {name.replace('_', ' ')}" for name, count in totals.items()))

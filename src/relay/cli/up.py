@@ -7,7 +7,7 @@ from typer import Option
 
 from relay.cli.groups import with_groups
 from relay.terminal import open_terminal
-from relay.testbed.options import Options
+from relay.testbed.cluster.options import Options
 
 
 @with_groups
@@ -18,8 +18,8 @@ def up(
     """Run a whole cluster on this machine, with emulated links between its cities."""
     with open_terminal() as terminal:
         terminal.wait("Starting")
-        from relay.testbed.demo import show
-        from relay.testbed.supervisor import supervise
+        from relay.testbed.cluster.demo import show
+        from relay.testbed.cluster.supervisor import supervise
 
         with supervise(options, terminal) as cluster:
             terminal.say(f"Healthy. Logs are in {cluster.state_dir / 'logs'}")

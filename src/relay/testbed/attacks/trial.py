@@ -18,8 +18,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from relay.testbed.attacks.attacker import carry_out
 from relay.testbed.attacks.catalogue import ATTACKS, KEY
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.record import Record

@@ -43,7 +43,7 @@ def longest_gap_s(record: Record) -> float:
 
 
 def loops(tokens: Sequence[int]) -> bool:
-    """Whether the output ends in an exact cycle, which any n-gram proposer gets for free."""
+    """Whether the output ends in an exact cycle, which any n-gram drafter gets for free."""
     ending = tokens[-LOOP_TOKENS:]
     periods = range(1, LOOP_TOKENS + 1) if len(tokens) >= 2 * LOOP_TOKENS else ()
     return any(ending == tokens[-LOOP_TOKENS - period : -period] for period in periods)

@@ -16,8 +16,8 @@ from rich.progress import Progress
 from relay.testbed.bench.figures import figures, first_token_s, is_timed, speed
 from relay.testbed.bench.results import Run, Trial
 from relay.testbed.bench.usage import Meter, Usage
-from relay.testbed.local import local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import Oracle

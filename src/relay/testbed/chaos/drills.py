@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from relay.errors import UserError
 from relay.options import ServingOptions
-from relay.testbed.chaos.script import BLIP_S, Action, Part, Step
+from relay.testbed.chaos.script import BLIP_S, Action, Step, Target
 from relay.testbed.chaos.stalls import TWIN_GAP_S
 from relay.testbed.traffic.record import End
 
@@ -24,17 +24,17 @@ class Drill(NamedTuple):
 
 
 def drills(index: int, stages: int) -> dict[str, Drill]:
-    stage, following = Part("stage", index), Part("stage", (index + 1) % stages)
-    leader, planner = Part("etcd_leader"), Part("planner")
+    stage, following = Target("stage", index), Target("stage", (index + 1) % stages)
+    leader, planner = Target("etcd_leader"), Target("planner")
 
-    def step(action: Action, *parts: Part, at_s: float = 0.0, lasts_s: float = FAULT_S) -> Step:
-        return Step(at_s, action, parts, lasts_s)
+    def step(action: Action, *targets: Target, at_s: float = 0.0, lasts_s: float = FAULT_S) -> Step:
+        return Step(at_s, action, targets, lasts_s)
 
     kill = step("kill", stage)
     no_workers = [
-        step("stop", part, lasts_s=3 * SHORT_STALL_S) for part in [Part("spare")] * stages + [stage]
+        step("stop", target, lasts_s=3 * SHORT_STALL_S) for target in [Target("spare")] * stages + [stage]
     ]
-    no_quorum = [step("stop", part, lasts_s=3 * FAULT_S) for part in (leader, Part("etcd"))]
+    no_quorum = [step("stop", target, lasts_s=3 * FAULT_S) for target in (leader, Target("etcd"))]
     return {
         "kill": Drill([kill]),
         "pause": Drill([step("pause", stage)]),

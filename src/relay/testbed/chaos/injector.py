@@ -12,9 +12,9 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from relay.testbed.chaos.hang import hang, release
-from relay.testbed.chaos.script import Action, Part, Step
+from relay.testbed.chaos.script import Action, Step, Target
 from relay.testbed.chaos.targets import Targets
-from relay.testbed.local import LocalCluster
+from relay.testbed.cluster.local import LocalCluster
 
 LETHAL: tuple[Action, ...] = ("kill", "stop", "drain", "hang")  # A hung worker may end itself.
 ON_DISKS: tuple[Action, ...] = ("empty_disk", "old_disk")
@@ -29,12 +29,14 @@ class Fault(Struct, frozen=True):
 
     at_s: float  # Since the epoch.
     action: Action
-    parts: tuple[str, ...]
+    targets: tuple[str, ...]
     names: tuple[str, ...]
     lasts_s: float | None  # None if there was nothing to undo.
 
     def __str__(self) -> str:
-        whom = " from ".join(f"{name} ({part})" for name, part in zip(self.names, self.parts, strict=True))
+        whom = " from ".join(
+            f"{name} ({target})" for name, target in zip(self.names, self.targets, strict=True)
+        )
         return f"{self.action} {whom}" + (f" for {self.lasts_s:.1f} s" if self.lasts_s else "")
 
 
@@ -54,7 +56,7 @@ class Injector:
         self._chance = random.Random(seed)
         self._standing: list[_Standing] = []
         self._pids = self._living()
-        self._doomed: set[int] = set()
+        self._may_die: set[int] = set()
 
     @property
     def is_done(self) -> bool:
@@ -72,8 +74,8 @@ class Injector:
         return self.faults[known:]
 
     def _play(self, step: Step) -> None:
-        if step.parts[0].role == "city":
-            for name in sorted(set(self._targets.players(step.parts[0])) - self._busy):
+        if step.targets[0].role == "city":
+            for name in sorted(set(self._targets.nodes(step.targets[0])) - self._busy):
                 self._strike(step, (name,))
         # Two members without their disks are a lost quorum that only an operator could bring back.
         elif (names := self._choose(step)) and (step.action not in ON_DISKS or self._etcd_is_safe()):
@@ -81,19 +83,19 @@ class Injector:
 
     def _strike(self, step: Step, names: tuple[str, ...]) -> None:
         if step.action in LETHAL:
-            self._doomed |= {pid for pid, name in self._living().items() if name in names}
+            self._may_die |= {pid for pid, name in self._living().items() if name in names}
         at_s = time.time()
         undo = self._apply(step.action, *names)
         if undo:
             self._standing.append(_Standing(at_s + step.lasts_s, names, undo))
         self.faults.append(
-            Fault(at_s, step.action, tuple(map(str, step.parts)), names, undo and step.lasts_s)
+            Fault(at_s, step.action, tuple(map(str, step.targets)), names, undo and step.lasts_s)
         )
 
     def _choose(self, step: Step) -> tuple[str, ...] | None:
         names: list[str] = []
-        for part in step.parts:
-            free = sorted(set(self._targets.players(part)) - self._busy - set(names))
+        for target in step.targets:
+            free = sorted(set(self._targets.nodes(target)) - self._busy - set(names))
             if not free:
                 return None
             names.append(self._chance.choice(free))
@@ -104,7 +106,7 @@ class Injector:
         return {name for standing in self._standing for name in standing.names}
 
     def _etcd_is_safe(self) -> bool:
-        return self._targets.etcd_is_whole() and self._busy.isdisjoint(self._targets.players(Part("etcd")))
+        return self._targets.etcd_is_whole() and self._busy.isdisjoint(self._targets.nodes(Target("etcd")))
 
     def _apply(self, action: Action, name: str, other: str | None = None) -> Undo | None:
         cluster = self._cluster
@@ -167,4 +169,4 @@ class Injector:
 
     def _count_deaths(self) -> None:
         before, self._pids = self._pids, self._living()
-        self.crashed += [before[pid] for pid in before.keys() - self._pids.keys() - self._doomed]
+        self.crashed += [before[pid] for pid in before.keys() - self._pids.keys() - self._may_die]

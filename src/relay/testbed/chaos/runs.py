@@ -15,8 +15,8 @@ from relay.testbed.chaos.injector import Injector
 from relay.testbed.chaos.script import Step
 from relay.testbed.chaos.stalls import misses, stall_after
 from relay.testbed.chaos.targets import Targets
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, Traffic, start_traffic
 from relay.testbed.traffic.oracle import Oracle

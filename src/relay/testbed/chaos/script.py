@@ -1,4 +1,4 @@
-"""Which faults to apply, and when. A script names parts; who plays one is asked when its time comes."""
+"""Which faults to apply, and when. A script names roles; who has one is asked when its time comes."""
 
 import random
 from collections.abc import Iterator
@@ -27,7 +27,7 @@ BURST_SHARE = 0.25  # Of faults, those that follow the last one before it can ha
 MAX_BURST_GAP_S = 3.0
 
 
-class Part(NamedTuple):
+class Target(NamedTuple):
     """Any node with this role that is not already under a fault. A city is all its workers."""
 
     role: Role
@@ -40,7 +40,7 @@ class Part(NamedTuple):
 class Step(NamedTuple):
     at_s: float  # From the start of the script.
     action: Action
-    parts: tuple[Part, ...]
+    targets: tuple[Target, ...]
     lasts_s: float = 0.0  # Before it is undone, for an action that can be.
 
 
@@ -55,30 +55,30 @@ def random_script(seed: int, duration_s: float, gap_s: float, stages: int, stand
     chance = random.Random(seed)
     at_s = gap_s
     while at_s < duration_s:
-        action, parts = _random_fault(chance, stages, standby)
+        action, targets = _random_fault(chance, stages, standby)
         lasts_s = BLIP_S if chance.random() < 0.2 else chance.uniform(1, MAX_FAULT_S)
-        yield Step(at_s, action, parts, lasts_s)
+        yield Step(at_s, action, targets, lasts_s)
         bursts = chance.random() < BURST_SHARE
         at_s += chance.uniform(0, MAX_BURST_GAP_S) if bursts else gap_s * chance.uniform(0.5, 1.5)
 
 
-def _random_fault(chance: random.Random, stages: int, standby: bool) -> tuple[Action, tuple[Part, ...]]:
+def _random_fault(chance: random.Random, stages: int, standby: bool) -> tuple[Action, tuple[Target, ...]]:
     index = chance.randrange(stages)
-    stage, following = Part("stage", index), Part("stage", (index + 1) % stages)
-    gateway = Part(chance.choice(("gateway", "planner")))
-    etcd = Part(chance.choice(("etcd", "etcd_leader")))
-    link = chance.choice([(stage, following), (gateway, Part("stage", 0)), (gateway, etcd), (stage, etcd)])
-    weights: dict[tuple[tuple[Action, ...], tuple[Part, ...]], int] = {
+    stage, following = Target("stage", index), Target("stage", (index + 1) % stages)
+    gateway = Target(chance.choice(("gateway", "planner")))
+    etcd = Target(chance.choice(("etcd", "etcd_leader")))
+    link = chance.choice([(stage, following), (gateway, Target("stage", 0)), (gateway, etcd), (stage, etcd)])
+    weights: dict[tuple[tuple[Action, ...], tuple[Target, ...]], int] = {
         (_ON_NODES, (stage,)): 8,
-        (_ON_NODES, (Part("standby", index),)): 3 * standby,
+        (_ON_NODES, (Target("standby", index),)): 3 * standby,
         (_LIMPS, (stage,)): 5,
-        (_LIMPS, (Part("standby", index),)): 2 * standby,
-        (_ON_CITIES, (Part("city", index),)): 1,
-        (_ON_NODES, (Part("spare"),)): 1,
+        (_LIMPS, (Target("standby", index),)): 2 * standby,
+        (_ON_CITIES, (Target("city", index),)): 1,
+        (_ON_NODES, (Target("spare"),)): 1,
         (_ON_NODES, (gateway,)): 3,
         (_ON_ETCD, (etcd,)): 4,
         (_ON_LINKS, link): 2,
         (_ON_LINKS, link[::-1]): 2,
     }
-    ((actions, parts),) = chance.choices(list(weights), list(weights.values()))
-    return chance.choice(actions), parts
+    ((actions, targets),) = chance.choices(list(weights), list(weights.values()))
+    return chance.choice(actions), targets

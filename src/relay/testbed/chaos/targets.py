@@ -1,4 +1,4 @@
-"""Who plays a script's part right now, as the status route and etcd tell it."""
+"""Which nodes a script's targets are right now, as the status route and etcd tell it."""
 
 import base64
 from collections.abc import Iterator
@@ -8,8 +8,8 @@ from typing import Any
 import httpx
 
 from relay.control.keys import PLANNER
-from relay.testbed.chaos.script import Part
-from relay.testbed.local import LocalCluster
+from relay.testbed.chaos.script import Target
+from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways
 from relay.transport.tls import Credentials
 
@@ -21,14 +21,14 @@ class Targets:
         self._sites = {node.name: node.site for node in cluster.nodes() if node.kind == "worker"}
         self._tls = Credentials.load(cluster.state_dir / "tls" / "etcd").client_context()
 
-    def players(self, part: Part) -> list[str]:
-        match part.role:
+    def nodes(self, target: Target) -> list[str]:
+        match target.role:
             case "city":
                 cities = list(dict.fromkeys(self._sites.values()))
                 return [
                     name
                     for name, site in self._sites.items()
-                    if site == cities[(part.stage or 0) % len(cities)]
+                    if site == cities[(target.stage or 0) % len(cities)]
                 ]
             case "etcd":
                 return list(self._members)
@@ -48,7 +48,7 @@ class Targets:
             (node, "standby" if node.role == "stage" and node.ring in seconds else node.role)
             for node in nodes
         )
-        return [node.name for node, role in roles if (role, node.stage) == (part.role, part.stage)]
+        return [node.name for node, role in roles if (role, node.stage) == (target.role, target.stage)]
 
     def etcd_is_whole(self) -> bool:
         return len(list(self._read_planner())) == len(self._members)

@@ -10,33 +10,35 @@ from pathlib import Path
 
 import msgspec
 
-from relay.testbed.control import Order, Reply, to_line
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Impairment, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
+from relay.testbed.fault_commands import Command, Reply, to_line
 
 
 async def _serve(topology: Topology, control_path: str) -> None:
     network = Network(topology)
     proxy = Proxy(network)
     await proxy.listen()
-    server = await asyncio.start_unix_server(partial(_obey, network, proxy), control_path)
+    server = await asyncio.start_unix_server(partial(_execute, network, proxy), control_path)
     await server.serve_forever()
 
 
-async def _obey(
+async def _execute(
     network: Network, proxy: Proxy, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
-    order = msgspec.json.decode(await reader.readline(), type=Order)
-    match order.action:
+    command = msgspec.json.decode(await reader.readline(), type=Command)
+    match command.action:
         case "cut":
-            network.cut(*order.names, one_way=order.one_way)
+            network.cut(*command.names, one_way=command.one_way)
         case "impair":
-            network.impairments[order.names[0]] = Impairment(order.delay_ms / 1e3, order.loss_percent / 100)
+            network.impairments[command.names[0]] = Impairment(
+                command.delay_ms / 1e3, command.loss_percent / 100
+            )
         case "heal":
-            proxy.heal(*order.names)
+            proxy.heal(*command.names)
         case "reset":
-            for name in order.names:
+            for name in command.names:
                 proxy.reset(name)
     writer.write(to_line(Reply()))
     writer.close()

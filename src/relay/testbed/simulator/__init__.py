@@ -5,6 +5,6 @@ etcd's server is the simulator's own.
 """
 
 from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.world import SimulationError
+from relay.testbed.simulator.virtual_time import SimulationError
 
 __all__ = ["Simulation", "SimulationError"]

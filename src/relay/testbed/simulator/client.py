@@ -7,7 +7,7 @@ from contextlib import closing
 from relay.gateway.interface import Reason, StreamError
 from relay.ring.messages import Job
 from relay.testbed.simulator.nodes import Gateway
-from relay.testbed.simulator.world import Clock, raise_failure
+from relay.testbed.simulator.virtual_time import Clock, raise_failure
 
 RETRY_S = 0.5
 READ_WAIT_S = 10.0

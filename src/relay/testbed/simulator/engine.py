@@ -9,7 +9,7 @@ from typing import Any, cast
 
 from relay.ring.interface import Effect, GatewayId
 from relay.testbed.simulator.invariants import WindowOrder
-from relay.testbed.simulator.world import Action, Process
+from relay.testbed.simulator.virtual_time import Action, Process
 from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task

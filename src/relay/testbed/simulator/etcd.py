@@ -19,7 +19,7 @@ from relay.control.membership import LEASE_S
 from relay.control.plan import Peer, Plan, View
 from relay.testbed.simulator.invariants import check_plans
 from relay.testbed.simulator.network import Network
-from relay.testbed.simulator.world import Action, Process
+from relay.testbed.simulator.virtual_time import Action, Process
 
 ETCD = "etcd"
 EXPIRY_CHECK_S = 0.5

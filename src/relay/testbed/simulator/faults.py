@@ -9,7 +9,7 @@ from relay.testbed.emulator.network import Impairment
 from relay.testbed.simulator.etcd import ETCD
 from relay.testbed.simulator.network import Direction
 from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.world import Action
+from relay.testbed.simulator.virtual_time import Action
 
 # From a blip that must replace nothing, to an absence that outlasts a lease.
 MIN_S, MAX_S = 0.05, 12.0

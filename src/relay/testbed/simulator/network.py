@@ -15,7 +15,7 @@ from typing import NamedTuple, cast
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
 from relay.testbed.simulator.message_faults import MessageFaults
-from relay.testbed.simulator.world import Clock, Process, raise_failure
+from relay.testbed.simulator.virtual_time import Clock, Process, raise_failure
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import check_size

@@ -18,7 +18,7 @@ from relay.ring.messages import RingStatus
 from relay.testbed.simulator.engine import VirtualEngine
 from relay.testbed.simulator.etcd import ETCD, Endpoint, Etcd
 from relay.testbed.simulator.network import Listener, VirtualDialer
-from relay.testbed.simulator.world import Process, raise_failure
+from relay.testbed.simulator.virtual_time import Process, raise_failure
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.tls import Holder
 from relay.worker import process as real

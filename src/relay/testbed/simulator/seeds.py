@@ -10,12 +10,12 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from relay.processes import NODE_ENVIRONMENT
-from relay.testbed.simulator.trial import Sightings, Trial
+from relay.testbed.simulator.random_run import Coverage, RandomRun
 from relay.worker.warm import warm
 
 
 class Clean(NamedTuple):
-    sightings: Sightings
+    coverage: Coverage
     digest: int  # Of every frame read, change in etcd and token streamed, with their times.
 
 
@@ -24,8 +24,8 @@ def try_seed(seed: int) -> Clean | str:
     _settle()
     gc.disable()  # One collection at the end costs a hundredth of the time. As they come, they cost a tenth.
     try:
-        trial = Trial(seed)
-        return Clean(trial.run(), trial.sim.clock.digest)
+        run = RandomRun(seed)
+        return Clean(run.play(), run.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
         return f"{type(error).__name__} in {where}: {error}\n  replay: relay simulate --seed {seed}"

@@ -31,7 +31,7 @@ from relay.testbed.simulator.invariants import FINGERPRINT
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
 from relay.testbed.simulator.network import Direction, Network
 from relay.testbed.simulator.nodes import Gateway, Worker
-from relay.testbed.simulator.world import Clock, SimulationError, raise_failure
+from relay.testbed.simulator.virtual_time import Clock, SimulationError, raise_failure
 from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
@@ -79,8 +79,8 @@ class Simulation:
         sites = self.profile.sites
         for number in range(self.gateway_count):
             self.start_gateway(f"gateway-{number}", sites[number % len(sites)])
-        specs = [sites[stage % len(sites)] for stage in range(self.stages)]
-        for number, site in enumerate([*specs * self.rings * (1 + self.standby), *sites * self.spares]):
+        ring = [sites[stage % len(sites)] for stage in range(self.stages)]
+        for number, site in enumerate([*ring * self.rings * (1 + self.standby), *sites * self.spares]):
             self.start_worker(f"{site}-{number}", site)
         self.run_until(lambda: self.is_whole, "the rings to form")
 

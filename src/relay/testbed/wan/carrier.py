@@ -4,22 +4,56 @@ A device is the descriptor of a city's tun interface. The process ends when its 
 about 50,000 packets a second.
 """
 
+import itertools
+import mmap
 import os
 import select
 import sys
 import time
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from random import Random
+from typing import NamedTuple
 
 from relay.testbed.emulator.network import Line
-from relay.testbed.wan.conditions import Table
 
 _MAX_READS = 64  # Then the packets that are due get their turn.
 _MAX_PACKET_BYTES = 2048
 _REFRESH_S = 0.02
 _LAST_ADDRESS_BYTE = 19  # Of an IPv4 header. It numbers the city, from one.
+
+
+class Conditions(NamedTuple):
+    """Of one direction. The names are a profile's."""
+
+    delay_ms: float
+    jitter_ms: float
+    link_mbit_s: float
+    loss_percent: float
+    loss_burst: float
+
+
+class Table:
+    """The conditions between each two cities, in a file that every process maps, so any may change them."""
+
+    def __init__(self, path: Path, cities: int) -> None:
+        self._cities = cities
+        with path.open("a+b") as file:
+            file.truncate(8 * len(Conditions._fields) * cities**2)
+            self._values = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+
+    def get(self, source: int, target: int) -> Conditions:
+        start = self._start(source, target)
+        return Conditions(*self._values[start : start + len(Conditions._fields)])
+
+    def set(self, sources: Sequence[int], targets: Sequence[int], **changes: float) -> None:
+        for source, target, name in itertools.product(sources, targets, changes):
+            self._values[self._start(source, target) + Conditions._fields.index(name)] = changes[name]
+
+    def _start(self, source: int, target: int) -> int:
+        return (source * self._cities + target) * len(Conditions._fields)
 
 
 class Carrier:

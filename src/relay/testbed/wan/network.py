@@ -20,11 +20,11 @@ from pathlib import Path
 
 from relay.errors import UserError
 from relay.processes import cleaned_up_by, temporary_folder
-from relay.testbed.local import LocalCluster, local_cluster
-from relay.testbed.options import Options
+from relay.testbed.cluster.layout import Places
+from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.profile import Profile, load_profile
-from relay.testbed.wan.conditions import Conditions, Table
-from relay.testbed.wan.places import Places
+from relay.testbed.wan.carrier import Conditions, Table
 
 _TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 

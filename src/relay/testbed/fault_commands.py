@@ -1,7 +1,7 @@
 """How faults reach a local cluster: one JSON line each way over a Unix socket.
 
 The socket is found from a gateway's port, in a folder that only this user can enter. That is the
-whole of the access control, and why no fault can be ordered from another machine.
+whole of the access control, and why no fault can be injected from another machine.
 """
 
 import os
@@ -27,7 +27,7 @@ Action = Literal[
 Kind = Literal["worker", "gateway", "etcd", "emulator"]
 
 
-class Order(Struct, frozen=True):
+class Command(Struct, frozen=True):
     action: Action
     names: tuple[str, ...] = ()
     one_way: bool = False
@@ -60,12 +60,12 @@ def socket_path(name: str | int) -> Path:
     return folder / f"{name}.sock"
 
 
-def send(path: Path, order: Order) -> Reply:
-    """Returns once the order has taken effect. Raises OSError if nobody answers."""
+def send(path: Path, command: Command) -> Reply:
+    """Returns once the command has taken effect. Raises OSError if nobody answers."""
     with socket.socket(socket.AF_UNIX) as sock:
         sock.settimeout(REPLY_TIMEOUT_S)
         sock.connect(str(path))
-        sock.sendall(to_line(order))
+        sock.sendall(to_line(command))
         with sock.makefile("rb") as replies:
             line = replies.readline(MAX_LINE_BYTES)
     if not line:
@@ -73,11 +73,11 @@ def send(path: Path, order: Order) -> Reply:
     return msgspec.json.decode(line, type=Reply)
 
 
-def to_line(message: Order | Reply) -> bytes:
+def to_line(message: Command | Reply) -> bytes:
     return msgspec.json.encode(message) + b"\n"
 
 
-class Control:
+class FaultClient:
     """Faults on the cluster that `relay up` serves at a URL. Each call blocks for a few milliseconds."""
 
     def __init__(self, url: str) -> None:
@@ -85,50 +85,50 @@ class Control:
         self._path = socket_path(_local_port(url))
 
     def nodes(self) -> tuple[NodeState, ...]:
-        return self._order(Order("nodes")).nodes
+        return self._command(Command("nodes")).nodes
 
     def kill(self, *names: str) -> None:
         """SIGKILL. The node comes back by itself, a worker as a spare."""
-        self._order(Order("kill", names))
+        self._command(Command("kill", names))
 
     def stop(self, *names: str) -> None:
         """SIGKILL, and the node stays down until `resume`."""
-        self._order(Order("stop", names))
+        self._command(Command("stop", names))
 
     def drain(self, *names: str) -> None:
         """SIGTERM. The node comes back once it has left."""
-        self._order(Order("drain", names))
+        self._command(Command("drain", names))
 
     def pause(self, *names: str) -> None:
-        self._order(Order("pause", names))
+        self._command(Command("pause", names))
 
     def resume(self, *names: str) -> None:
         """Undo `pause` or `stop`."""
-        self._order(Order("resume", names))
+        self._command(Command("resume", names))
 
     def wipe(self, *names: str) -> None:
         """Kill an etcd member and erase its disk. It rejoins as a new member."""
-        self._order(Order("wipe", names))
+        self._command(Command("wipe", names))
 
     def cut(self, name: str, other: str | None = None, *, one_way: bool = False) -> None:
         """Silently cut `name` from `other`, or from all. If `one_way`, only what `name` sends is held."""
-        self._order(Order("cut", (name,) if other is None else (name, other), one_way))
+        self._command(Command("cut", (name,) if other is None else (name, other), one_way))
 
     def impair(self, name: str, *, delay_ms: float = 0, loss_percent: float = 0) -> None:
         """Delay or lose the datagrams that a node sends, until `heal`."""
-        self._order(Order("impair", (name,), delay_ms=delay_ms, loss_percent=loss_percent))
+        self._command(Command("impair", (name,), delay_ms=delay_ms, loss_percent=loss_percent))
 
     def reset(self, *names: str) -> None:
         """Break a node's connections, losing what is in flight. It may reconnect at once."""
-        self._order(Order("reset", names))
+        self._command(Command("reset", names))
 
     def heal(self, *names: str) -> None:
         """End every cut; or, given names, those of one node or between two."""
-        self._order(Order("heal", names))
+        self._command(Command("heal", names))
 
-    def _order(self, order: Order) -> Reply:
+    def _command(self, command: Command) -> Reply:
         try:
-            reply = send(self._path, order)
+            reply = send(self._path, command)
         except OSError:
             raise UserError(f"no `relay up` of yours is serving {self.url}; check --url") from None
         if reply.error is not None:

@@ -7,7 +7,7 @@ from rich.console import Console
 
 from relay.client import Client, RelayError
 from relay.errors import UserError
-from relay.testbed import probes
+from relay.testbed.cluster import probes
 
 PATIENCE_S = 10.0
 PROMPT = """\

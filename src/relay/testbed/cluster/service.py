@@ -10,8 +10,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from relay.processes import GroupClosedError, Process, ProcessGroup, describe_exit
-from relay.testbed.control import NodeState
-from relay.testbed.etcd import EtcdError
+from relay.testbed.cluster.etcd import EtcdError
+from relay.testbed.fault_commands import NodeState
 
 MIN_BACKOFF_S = 0.5
 MAX_BACKOFF_S = 8.0

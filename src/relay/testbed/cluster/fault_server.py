@@ -1,4 +1,4 @@
-"""The far end of `relay fault`: carries out orders on the processes, and passes cuts to the emulator."""
+"""The far end of `relay fault`: carries out commands on the processes, and passes cuts to the emulator."""
 
 import signal
 import socket
@@ -11,46 +11,45 @@ from pathlib import Path
 import msgspec
 
 from relay.errors import UserError
-from relay.testbed import control
-from relay.testbed.control import Order, Reply
-from relay.testbed.etcd import Etcd
-from relay.testbed.service import Service
+from relay.testbed.cluster.etcd import Etcd
+from relay.testbed.cluster.service import Service
+from relay.testbed.fault_commands import MAX_LINE_BYTES, Action, Command, Reply, send, socket_path, to_line
 
 SHUTDOWN_POLL_S = 0.05
 
 
-class Faults:
+class FaultServer:
     def __init__(self, services: Mapping[str, Service], etcd: Etcd, emulator_socket: Path) -> None:
         self._services = services
         self._members = {member.name: member for member in etcd.members}
         self._emulator_socket = emulator_socket
 
-    def obey(self, order: Order) -> Reply:
+    def execute(self, command: Command) -> Reply:
         try:
-            self._check(order)
-            if order.action in ("cut", "impair", "heal", "reset"):
-                control.send(self._emulator_socket, order)
+            self._check(command)
+            if command.action in ("cut", "impair", "heal", "reset"):
+                send(self._emulator_socket, command)
             else:
-                for name in order.names:
-                    self._act(order.action, self._services[name])
+                for name in command.names:
+                    self._act(command.action, self._services[name])
         except UserError as error:
             return Reply(error=str(error))
         except OSError:
             return Reply(error="the link emulator is not running yet; try again in a moment")
         return Reply(nodes=tuple(service.state for service in self._services.values()))
 
-    def _check(self, order: Order) -> None:
-        for name in order.names:
+    def _check(self, command: Command) -> None:
+        for name in command.names:
             if name not in self._services:
                 raise UserError(f"there is no node {name!r}; the nodes are {', '.join(self._services)}")
-            if order.action == "wipe" and name not in self._members:
+            if command.action == "wipe" and name not in self._members:
                 raise UserError(f"{name} has no disk to lose; only {', '.join(self._members)} do")
-        if order.action in ("cut", "heal", "reset") and "emulator" not in self._services:
-            raise UserError(f"with --wan the links are not emulated, so there are none to {order.action}")
-        if order.action in ("cut", "heal") and len(order.names) > 2:
-            raise UserError(f"{order.action} takes one node, or two")
+        if command.action in ("cut", "heal", "reset") and "emulator" not in self._services:
+            raise UserError(f"with --wan the links are not emulated, so there are none to {command.action}")
+        if command.action in ("cut", "heal") and len(command.names) > 2:
+            raise UserError(f"{command.action} takes one node, or two")
 
-    def _act(self, action: control.Action, service: Service) -> None:
+    def _act(self, action: Action, service: Service) -> None:
         match action:
             case "kill":
                 service.kill()
@@ -69,15 +68,15 @@ class Faults:
 
 
 @contextmanager
-def serving(faults: Faults, ports: Sequence[int]) -> Iterator[None]:
-    """Take orders from whoever names the port of any of the cluster's gateways."""
+def serving(faults: FaultServer, ports: Sequence[int]) -> Iterator[None]:
+    """Take commands from whoever names the port of any of the cluster's gateways."""
 
     class Handler(socketserver.StreamRequestHandler):
         def handle(self) -> None:
-            if line := self.rfile.readline(control.MAX_LINE_BYTES):
-                self.wfile.write(control.to_line(faults.obey(msgspec.json.decode(line, type=Order))))
+            if line := self.rfile.readline(MAX_LINE_BYTES):
+                self.wfile.write(to_line(faults.execute(msgspec.json.decode(line, type=Command))))
 
-    first, *others = paths = [control.socket_path(port) for port in ports]
+    first, *others = paths = [socket_path(port) for port in ports]
     if _answers(first):
         raise UserError(f"another `relay up` has port {ports[0]}; stop it, or choose another with --port")
     _remove(paths)

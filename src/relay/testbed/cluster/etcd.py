@@ -18,7 +18,7 @@ import httpx
 from relay.control.etcd.server import ENVIRONMENT, State, member_command
 from relay.errors import UserError
 from relay.processes import Ports, Process, ProcessGroup, wait_until
-from relay.testbed.wan.places import Places
+from relay.testbed.cluster.layout import Places
 from relay.transport.tls import Credentials
 
 MEMBERS = 3

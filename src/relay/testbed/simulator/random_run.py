@@ -18,7 +18,7 @@ from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
 from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.world import SimulationError
+from relay.testbed.simulator.virtual_time import SimulationError
 from relay.worker.loading import Loaded
 
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
@@ -31,7 +31,9 @@ FINISHING_S = 300.0
 FREEING_S = 10.0
 
 
-class Sightings(NamedTuple):
+class Coverage(NamedTuple):
+    """How often a run took each of the protocol's hard paths."""
+
     accepted: int
     rejects: int
     fenced_windows: int
@@ -39,7 +41,7 @@ class Sightings(NamedTuple):
     recoveries: int
 
 
-class Trial:
+class RandomRun:
     def __init__(self, seed: int, tell: Callable[[str], object] = lambda _: None) -> None:
         self._rng, self._tell = Random(seed), tell
         self._on_toy = seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
@@ -51,7 +53,7 @@ class Trial:
         self._expected: dict[Stream, list[int]] = {}
         self.sim = self._cluster(seed)
 
-    def run(self) -> Sightings:
+    def play(self) -> Coverage:
         """Raises SimulationError, or whatever the code under test does."""
         sim = self.sim
         self._provoke_rejects()
@@ -68,7 +70,7 @@ class Trial:
             raise SimulationError("two placements of one request gave different tokens")
         sim.run_until(lambda: sim.is_whole, "every ring to be whole", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
-        return self._sightings()
+        return self._coverage()
 
     def _pages_are_free(self) -> bool:
         """A hung worker frees its pages by exiting, which may be only now."""
@@ -121,9 +123,9 @@ class Trial:
         self._expected[stream] = output
         return stream
 
-    def _sightings(self) -> Sightings:
+    def _coverage(self) -> Coverage:
         statuses = self.sim.statuses
-        return Sightings(
+        return Coverage(
             accepted=sum(status.tally.accepted for status in statuses),
             rejects=sum(status.tally.rejects for status in statuses),
             fenced_windows=sum(load.fenced_windows for status in statuses for load in status.loads),
@@ -131,9 +133,9 @@ class Trial:
             recoveries=sum(gateway.dispatcher.recoveries for gateway in self.sim.every_gateway),
         )
 
-    def _provoke(self, what: str, seen: Callable[[Sightings], object], provoke: Callable[[], object]) -> None:
+    def _provoke(self, what: str, seen: Callable[[Coverage], object], provoke: Callable[[], object]) -> None:
         deadline_s = self.sim.clock.now_s + PROVOKING_S
-        while not seen(self._sightings()):
+        while not seen(self._coverage()):
             if self.sim.clock.now_s > deadline_s:
                 raise SimulationError(f"the run saw no {what}, and so proves nothing")
             provoke()

@@ -4,6 +4,7 @@ etcd starts empty every time. It holds only who is alive and who is in which rin
 outlasts the processes, so the last run's members and plans could only mislead this one.
 """
 
+import socket
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -17,16 +18,18 @@ from relay.agent.preflight import check_api, check_serving
 from relay.disk import claimed
 from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.processes import LOOPBACK, NODE_ENVIRONMENT, Ports, ProcessGroup, last_line, wait_until
 from relay.terminal import Terminal
-from relay.testbed import control, faults, preflight, probes
-from relay.testbed.control import NodeState
+from relay.testbed.cluster import probes
+from relay.testbed.cluster.etcd import Etcd
+from relay.testbed.cluster.fault_server import FaultServer, serving
+from relay.testbed.cluster.layout import Layout
+from relay.testbed.cluster.options import Options
+from relay.testbed.cluster.service import Service
 from relay.testbed.emulator.network import Host, Topology
-from relay.testbed.etcd import Etcd
-from relay.testbed.layout import Layout
-from relay.testbed.options import Options
+from relay.testbed.fault_commands import Kind, NodeState, socket_path
 from relay.testbed.profile import load_profile
-from relay.testbed.service import Service
 from relay.transport.certificates import issue
 
 DEFAULT_PORT = 8000
@@ -40,7 +43,7 @@ class Supervisor:
         self.layout = layout
         self.state_dir = state_dir
         self.url = layout.url(layout.gateways[0])
-        self.emulator_socket = control.socket_path(f"{layout.gateways[0].port}-emulator")
+        self.emulator_socket = socket_path(f"{layout.gateways[0].port}-emulator")
         places = replace(layout.places, sites=layout.sites)
         addresses = [places.address(site) for site in places.sites]
         self.etcd = Etcd(state_dir, issue(state_dir / "tls", "etcd", addresses), group, ports, places)
@@ -66,7 +69,7 @@ class Supervisor:
         for service in self.services.values():
             service.keep(self._group, terminal.say)
 
-    def _start(self, *kinds: control.Kind) -> None:
+    def _start(self, *kinds: Kind) -> None:
         for service in self.services.values():
             if service.node.kind in kinds:
                 service.start()
@@ -122,22 +125,39 @@ class Supervisor:
 def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     """Yields once the cluster is healthy, and ends every process on the way out."""
     profile = load_profile(options.profile)
-    checkpoint = preflight.open_model(options)
+    checkpoint = _open_model(options)
     stages = min(len(profile.sites), checkpoint.config.layers) if options.stages is None else options.stages
     check_api(options)
     check_serving(checkpoint, options, stages, terminal.say)
     with ExitStack() as stack:
         ports = stack.enter_context(closing(Ports()))
         port = DEFAULT_PORT if options.port is None else options.port or ports.reserve()
-        preflight.check_port(options.host, port)
+        _check_port(options.host, port)
         state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
         layout = Layout(
             ensure_keys(options, state_dir / "api-keys", terminal.say), profile, stages, port, ports
         )
         group = stack.enter_context(closing(ProcessGroup()))
         supervisor = Supervisor(layout, state_dir, group, ports)
-        obeying = faults.Faults(supervisor.services, supervisor.etcd, supervisor.emulator_socket)
-        stack.enter_context(faults.serving(obeying, [gateway.port for gateway in layout.gateways]))
+        faults = FaultServer(supervisor.services, supervisor.etcd, supervisor.emulator_socket)
+        stack.enter_context(serving(faults, [gateway.port for gateway in layout.gateways]))
         stack.callback(supervisor.emulator_socket.unlink, missing_ok=True)
         supervisor.start(terminal)
         yield supervisor
+
+
+def _open_model(options: Options) -> Checkpoint:
+    try:
+        return open_checkpoint(options.model)
+    except CheckpointError as error:
+        raise UserError(f"{error}; check --model") from None
+
+
+def _check_port(host: str, port: int) -> None:
+    try:
+        socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+    except OSError as error:
+        reason = (error.strerror or str(error)).partition(" (")[0]
+        raise UserError(
+            f"cannot listen on {host}:{port} ({reason}); choose another --port or --host"
+        ) from None

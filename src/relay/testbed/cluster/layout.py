@@ -13,12 +13,29 @@ from typing import Literal
 from relay.backend.cores import cores
 from relay.options import ApiOptions, ServingOptions, arguments, flags
 from relay.processes import LOOPBACK, RELAY, Ports
+from relay.testbed.cluster.options import Options
 from relay.testbed.emulator.network import Host
-from relay.testbed.options import Options
 from relay.testbed.profile import Profile
-from relay.testbed.wan.places import Places
 
 MAX_THREADS = 6  # A step of the toy is too short for more to help.
+
+
+@dataclass(frozen=True, slots=True)
+class Places:
+    """Where the processes run: all on loopback, or each in its city's network namespace."""
+
+    sites: Sequence[str]
+    wan: str | None = None  # Its name. None is loopback.
+
+    def address(self, site: str) -> str:
+        return f"10.201.0.{self.sites.index(site) + 1}" if self.wan else LOOPBACK
+
+    def namespace(self, site: str) -> str:
+        return f"{self.wan}-{site}"
+
+    def inside(self, site: str, command: Sequence[str]) -> list[str]:
+        """`ip` replaces itself with the command, so signals reach the right process."""
+        return ["ip", "netns", "exec", self.namespace(site), *command] if self.wan else list(command)
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,7 +18,7 @@ from relay.errors import UserError
 from relay.gateway.monitoring.status import Node
 from relay.options import flags
 from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
-from relay.testbed import probes
+from relay.testbed.cluster import probes
 
 _PORT_BLOCKS = range(12000, 24000, 100)
 WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.

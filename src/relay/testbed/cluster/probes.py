@@ -9,8 +9,8 @@ import msgspec
 
 from relay.gateway.keys import own_headers, read_keys
 from relay.gateway.monitoring.status import Status
-from relay.testbed.control import NodeState
-from relay.testbed.options import Options
+from relay.testbed.cluster.options import Options
+from relay.testbed.fault_commands import NodeState
 
 PROBE_TIMEOUT_S = 5.0
 

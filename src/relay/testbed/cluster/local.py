@@ -23,16 +23,16 @@ from relay.processes import (
     temporary_folder,
     wait_until,
 )
-from relay.testbed import probes
-from relay.testbed.control import Control
-from relay.testbed.options import Options
+from relay.testbed.cluster import probes
+from relay.testbed.cluster.options import Options
+from relay.testbed.fault_commands import FaultClient
 
 START_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.
 WAIT_TIMEOUT_S = 120.0
 STOP_TIMEOUT_S = 10.0
 
 
-class LocalCluster(Control):
+class LocalCluster(FaultClient):
     def __init__(self, url: str, options: Options, state_dir: Path, process: Process) -> None:
         super().__init__(url)
         self.options = options
