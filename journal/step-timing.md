@@ -31,8 +31,8 @@ A *level* is one more token of depth in the draft tree, and a *verdict* is the l
 
 | idea | without | with | why |
 |---|---|---|---|
-| **Two levels from one pass**, the second nearly as good as the first, and free (synthetic: `played.LEVELS_AHEAD=1,played.SPOILED=0.3`) | 3.14 | 3.22 | A real second level costs another pass of the drafter, which takes 3%. |
-| Four levels, likewise | 3.14 | 3.23 | The tree can send such runs (`Choices.ahead`), and grammars use that for forced tokens. |
+| **Two levels from one pass**, the second nearly as good as the first, and free (synthetic: `played.LEVELS_AHEAD=1,played.SPOILED=0.3`, at commit b376e53) | 3.14 | 3.22 | A real second level costs another pass of the drafter, which takes 3%. |
+| Four levels, likewise | 3.14 | 3.23 | So drafters no longer have a way to offer such chains. Only a grammar's forced tokens travel like that. |
 | **Waiting for the next verdicts**, if they are due within 0.2, 0.35 or 0.5 of a step | 2.88 | 2.88, 2.87, 2.86 | A correction waits half a step on average, which is 3% of a trip. But an idle first stage costs as much. |
 | **Sizing each step to end as verdicts arrive**, within a quarter or a half of its length | 2.88 | 2.85, 2.84 | Prompts make steps uneven, so the phase never locks, and good drafts are cut to fit. |
 | **Asking the drafter only once a row's children could be sent** | 2.88 | 2.89 | Most of its cost is the pass, not the rows. It would need old rows' states kept. |

@@ -3,9 +3,7 @@
 import numpy as np
 
 from experiments.traced.record import Trace
-from relay.speculation.interface import Ahead, Candidates
-
-LEVELS_AHEAD, SPOILED = 0, 0.0  # A sweep may set these.
+from relay.speculation.interface import Candidates
 
 
 class Played:
@@ -55,7 +53,6 @@ class PlayedDrafter:
     def __init__(self, traces: list[Trace], draft_share: float, note_share: float) -> None:
         self.draft_share, self.note_share = draft_share, note_share
         self._choices = list(map(np.concatenate, zip(*(t.choices[:2] for t in traces), strict=True)))
-        self._rng = np.random.default_rng(0)
         starts = np.cumsum([0, *(len(trace.output) for trace in traces)])
         self._offsets = {
             t.request.seed: int(at) - len(t.prompt) for at, t in zip(starts, traces, strict=False)
@@ -64,14 +61,7 @@ class PlayedDrafter:
     def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]
         tokens, chances = (column.take(indices, axis=0, mode="clip") for column in self._choices)
-        return Candidates(tokens, chances, self._ahead(np.array(indices)) if LEVELS_AHEAD else None)
-
-    def _ahead(self, indices) -> Ahead:
-        """Synthetic: the drafter's own later choices, spoiled at random, more often where it is unsure."""
-        later = indices[:, None] + np.arange(1, LEVELS_AHEAD + 1)
-        tokens, chances = (column[:, 0].take(later, mode="clip") for column in self._choices)
-        kept = 1 - SPOILED * (1 - 0.9 * chances**3)
-        return Ahead(tokens * (self._rng.random(kept.shape) < kept), chances * kept)
+        return Candidates(tokens, chances)
 
     def note(self, *_):
         pass

@@ -48,7 +48,7 @@ class ServingOptions:
     suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
     served_model_name: Annotated[
         str | None,
-        Option(help="What clients call the model. Commas part several.", show_default="its file's"),
+        Option(help="What clients call the model. Separate several with commas.", show_default="its file's"),
     ] = None
     chat_template: Annotated[
         Path | None, Option(exists=True, dir_okay=False, help="A Jinja file.", show_default="the model's")

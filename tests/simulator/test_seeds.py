@@ -16,7 +16,7 @@ SEEDS, SEEDS_A_TEST = 200, 10
 
 # The file, the text that is right, and what to put in its place.
 PLANTED_BUGS = {
-    "no epoch fence": ("ring/sequence_state.py", "window.epoch < self.epoch or (", "False and ("),
+    "no epoch fence": ("ring/sequence_state.py", "window.epoch < self.epoch or", "False and"),
     "no generation fence": ("ring/batch_queue.py", "if batch.generation != self._generation:", "if False:"),
     "no generation fence on verdicts": (
         "ring/first_stage.py",

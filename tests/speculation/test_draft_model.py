@@ -12,13 +12,14 @@ from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.draft_model import open_draft_model
+from relay.options import ServingOptions
 from relay.ring.messages import Job
 from relay.speculation.draft_model import DraftModel, HintBoost
 from relay.speculation.draft_model_cache import CATCH_UP_ROWS, PathCache
 from relay.speculation.interface import Hints, Path
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint
-from relay.worker.loading import load_with_draft_model
+from relay.worker.loading import load
 
 SIBLING = TOY / "sibling"
 PROMPT = "def read_settings(path):\n    with open(path) as file:\n"
@@ -99,14 +100,14 @@ def test_a_model_of_another_family_is_refused_and_a_worker_does_without_it(tmp_p
 
     with pytest.raises(CheckpointError, match="share only"):
         open_draft_model(stranger, toy_checkpoint())
-    assert load_with_draft_model(toy_checkpoint(), stranger, range(2), 64).drafter is None
+    assert load(toy_checkpoint(), None, range(2), 64, ServingOptions(draft_model=stranger)).drafter is None
 
 
 def streaming_s(draft_model, *, crash: bool = False) -> float:
     toy = toy_checkpoint()
 
     def reload(layers, _):
-        return load_with_draft_model(toy, draft_model, layers, 2048)
+        return load(toy, None, layers, 2048, ServingOptions(draft_model=draft_model))
 
     sim = Simulation(checkpoint=toy, after_loading=reload)
     prompt, began_s = tuple(toy.tokenizer().encode(PROMPT).ids), sim.clock.now_s

@@ -5,10 +5,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relay.backend.interface import Sampling
-from relay.speculation.interface import Ahead, Candidates
+from relay.speculation.interface import Candidates
 from relay.speculation.ngram import hints_along
 from relay.speculation.tree.forest import Drafts, Forest, Outcome
-from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.selection import Rules, Terms
 
 TERMS = Terms(
@@ -25,11 +25,13 @@ TERMS = Terms(
 LOOP = (1, 2, 3) * 30
 
 
-def stream(prompt, prediction=(), tenant="tenant") -> Stream:
-    return Stream(tenant, Sampling(0), prompt, len(prompt), len(prompt) + 50, len(prompt) + 200, prediction)
+def stream(prompt, prediction=(), tenant="tenant") -> SequenceInfo:
+    return SequenceInfo(
+        tenant, Sampling(0), prompt, len(prompt), len(prompt) + 50, len(prompt) + 200, prediction
+    )
 
 
-def planted(*streams: Stream) -> Forest:
+def planted(*streams: SequenceInfo) -> Forest:
     """In the step in which their prompts leave."""
     forest = Forest()
     for number, each in enumerate(streams):
@@ -38,12 +40,12 @@ def planted(*streams: Stream) -> Forest:
     return forest
 
 
-def advise(forest: Forest, *rows: dict[int, float], ahead: Ahead | None = None) -> None:
+def advise(forest: Forest, *rows: dict[int, float]) -> None:
     """As the drafter would, after each of the step's rows from the root on."""
     tokens, chances = np.array([list(row) for row in rows]), np.array([list(row.values()) for row in rows])
     queries = forest.queries(TERMS, row_cost=-1.0)
     assert len(queries.records) == len(rows)
-    forest.take_candidates(queries, Candidates(tokens, chances, ahead))
+    forest.take_candidates(queries, Candidates(tokens, chances))
 
 
 def grown(forest: Forest, sequence: int = 0, **terms) -> Drafts:
@@ -86,12 +88,6 @@ def test_a_true_token_matches_only_a_child_of_the_root():
     advise(forest, {5: 0.9})
     next_step(forest)
     assert forest.commit([(0, 5), (0, 4)], now_s=0) == [Outcome(None, drafted=True), Outcome(None, False)]
-
-
-def test_a_drafters_run_leaves_in_one_step_as_far_as_it_pays():
-    forest = planted(stream((1, 2, 3)))
-    advise(forest, {4: 0.9, 9: 0.09}, ahead=Ahead(np.array([[5, 6, 7]]), np.array([[0.9, 0.9, 0.01]])))
-    assert next_step(forest)[2:] == ([4, 5, 6, 9], [1, 1, 1, 4])
 
 
 def test_drafts_follow_a_prediction_from_its_first_token():

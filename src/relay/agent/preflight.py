@@ -36,10 +36,7 @@ def check_serving(
     layers = checkpoint.config.layers
     if not 1 <= stages <= layers:
         raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
-    try:
-        speculation = SpeculationConfig.parse(serving.speculation)
-    except ValueError as error:
-        raise UserError(str(error)) from None
+    speculation = SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")

@@ -27,7 +27,10 @@ class _Line(msgspec.Struct):
 
 
 def reference(
-    workload: Annotated[Path, typer.Argument(help="Requests, one a line: .jsonl or .jsonl.gz.")],
+    workload: Annotated[
+        Path,
+        typer.Argument(help="A .jsonl or .jsonl.gz file. Each line has id, prompt, max_tokens and seed."),
+    ],
     out: Annotated[Path, typer.Option(help='Gets {"id": ..., "token_ids": [...]} for each request.')],
     model: options.Model = None,
     processes: options.Processes = None,

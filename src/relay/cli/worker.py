@@ -32,17 +32,12 @@ def worker(
     from relay.backend.cores import cores
     from relay.control.host import RealHost
     from relay.ring.messages import Cost
-    from relay.speculation.config import SpeculationConfig
     from relay.testbed.modelled_cost import ModelledCost
     from relay.transport.tls import Credentials
     from relay.worker.process import WorkerSettings, serve
 
     logs.configure(name)
     listen_at = _check_addresses(listen, advertise)
-    try:
-        mode = SpeculationConfig.parse(serving.speculation)
-    except ValueError as error:
-        raise UserError(str(error)) from None
     host = RealHost(
         Credentials.load(tls_dir, name),
         options.listed(etcd),
@@ -56,12 +51,9 @@ def worker(
         advertise=advertise or listen,
         model=model,
         replica=replica,
-        drafter=serving.drafter,
-        draft_model=serving.draft_model,
-        speculation=mode,
+        serving=serving,
         floor=ModelledCost(Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6)),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
-        suspect_after_s=serving.suspect_after_s,
         memory_bytes=int(
             (compute.memory_gb or 0) * 1e9 or options.MEMORY_SHARE * psutil.virtual_memory().total
         ),

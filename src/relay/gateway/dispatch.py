@@ -122,7 +122,7 @@ class Dispatcher:
         twin = self.health.twin_of(ring)
         stalled = list(hedges_from(twin, now_s)) if twin else []
         if twin and stalled:
-            twin.stalled_s = now_s  # Or evening out would send it streams at once.
+            twin.stalled_s = now_s  # So that load balancing does not send them straight back.
         return [e for record in stalled for e in self.placements.place(record, ring, "recover", now_s)]
 
     def _on_admission(self, placement: Placement, admission: Admission, now_s: float) -> list[Effect]:

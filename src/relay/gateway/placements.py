@@ -68,7 +68,7 @@ class Placements:
     def commit(self, placement: Placement, commit: Commit, now_s: float) -> list[Effect]:
         record = placement.record
         if not record.agrees_with(commit):
-            self.disagreements += 1  # The client has the other's tokens, so this one's can lead nowhere.
+            self.disagreements += 1  # The client already has different tokens, so this placement is useless.
             return self.withdraw(placement)
         is_level = commit.offset + len(commit.tokens) >= len(record.tokens)
         record.extend(commit, now_s)

@@ -90,7 +90,8 @@ class LastStage(LaterStage):
         for state, window, first in merged.admitted:
             offsets = self._verifier.select(window)
             self._load_meter.skipped_rows += len(window.tokens) - len(offsets)
-            if self._verifier.knows(window.sequence):  # With no row to run, it may still bring keys to seal.
+            # Even with no row to run, it may bring the hashes that let pages into the prefix cache.
+            if self._verifier.knows(window.sequence):
                 rows.add(state, window, offsets)
                 sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, merged.states(layers)[sources])

@@ -43,7 +43,7 @@ class Cost(Struct, frozen=True, array_like=True):
 
     step_s: Seconds
     row_s: Seconds
-    far_slot_s: Seconds = 0  # Added to a row for each slot of a long context: see `row_weight`.
+    far_slot_s: Seconds = 0  # Attention's extra cost to a row, for each slot of context past `NEAR_SLOTS`.
 
     def of(self, rows: float) -> float:
         return self.step_s + rows * self.row_s
@@ -77,7 +77,7 @@ class Load(Struct, frozen=True, array_like=True):
     link: LinkReport | None = None  # The one that leaves this stage.
     # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
-    owes_pages: bool = False  # Its twin still lacks some that it has asked for, or has yet to be offered.
+    owes_pages: bool = False  # This stage has KV cache pages that it has yet to mirror to its twin.
 
 
 class Batch(Struct, frozen=True, tag=True):
@@ -93,7 +93,8 @@ class Batch(Struct, frozen=True, tag=True):
     live_sequences: LiveSequences | None = None
     gaps: tuple[Gap, ...] = ()
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
-    pack_by: Literal[2, 4] | None = None  # The size of a number in `states`, if links are to compress them.
+    # If set, links compress `states`, whose numbers take this many bytes each.
+    pack_by: Literal[2, 4] | None = None
 
 
 class Verdicts(Struct, frozen=True, tag=True):

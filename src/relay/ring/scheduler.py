@@ -43,7 +43,7 @@ from relay.speculation.interface import Candidates, Path
 from relay.speculation.row_weight import row_weight
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
-from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
 from relay.speculation.windows import Verdict, Window
 
@@ -125,7 +125,7 @@ class Scheduler:
         self.tally.cached_rows += held
         self.queue.add(sequence, now_s)
         if self.policy and sequence.job.speculate:
-            self._forest.add(sequence.number, _stream(sequence, self._history))
+            self._forest.add(sequence.number, _info(sequence, self._history))
         self._grow(sequence)
         return True
 
@@ -312,9 +312,9 @@ class Scheduler:
         self.queue.add(sequence, now_s)
 
 
-def _stream(sequence: Sequence, history: History) -> Stream:
+def _info(sequence: Sequence, history: History) -> SequenceInfo:
     job = sequence.job
-    return Stream(
+    return SequenceInfo(
         job.tenant,
         job.sampling,
         sequence.text,

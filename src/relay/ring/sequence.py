@@ -52,7 +52,7 @@ class Sequence:
         self._rollback: tuple[int, ...] | None = None  # For the next window, if it opens an epoch.
         self._header_due = False
         self._keys: list[bytes] = []
-        self._keys_sent = self._keys_sent_before = 0
+        self._keys_sent = self._keys_sent_before = 0  # How many, so far and when this epoch began.
 
     @property
     def has_begun(self) -> bool:
@@ -109,7 +109,8 @@ class Sequence:
         self.epoch += 1
         self.slots = start
         self._has_root, self._rollback, self._moved = False, moved, []
-        # The windows that this epoch fences may have carried keys.
+        # A fenced window's page keys never arrive. So send again all that the last epoch was the first to
+        # send.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
     def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:
@@ -119,15 +120,14 @@ class Sequence:
         if committed:
             self._committed_slots, self._has_root = len(self.text), committed == self.unsent
         assert not count or (self._has_root and drafts.start == start + committed), (drafts, start, committed)
+        is_branching = sum(drafts.parent_offsets) > count  # In a chain, every offset is 1.
         window = Window(
             self.number,
             self.epoch,
             start,
             tokens=(*self.text[start : start + committed], *drafts.tokens),
             committed_slots=self._committed_slots,
-            parent_offsets=(*[1] * committed, *drafts.parent_offsets)
-            if sum(drafts.parent_offsets) > count
-            else None,
+            parent_offsets=(*[1] * committed, *drafts.parent_offsets) if is_branching else None,
             rollback=self._rollback,
             header=self._header() if self._header_due else None,
             keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,

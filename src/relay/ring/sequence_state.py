@@ -1,10 +1,11 @@
-"""A stage's state for one sequence, and the fencing rules that say which window may touch its KV cache.
+"""A stage's state for one sequence, and the rules that say which window may touch its KV cache.
 
 What must always hold: the first `length` slots are exactly those that the first stage sent in `epoch`. A
 window that would break this is either *stale*, and dropped, or follows a *gap*, which is reported.
 
-The *fence* saves work. As soon as a rollback arrives, windows of older epochs that it will discard count as
-stale, even though they are ahead of it in the queue.
+Windows of an ended epoch are *fenced* off in two ways. For safety, one that is older than the stage's own
+epoch is always dropped. To save work, `batch_queue` also raises the fence as soon as a rollback arrives, so
+that windows queued ahead of it are dropped too if it would discard them.
 """
 
 from dataclasses import dataclass, field
@@ -31,10 +32,11 @@ class SequenceState:
     length: int = 0
     written: int = 0  # No row from here on has been run. On the last stage it may be short of `length`.
     committed_slots: int = 0
-    keys: list[bytes] = field(default_factory=list)
+    keys: list[bytes] = field(default_factory=list)  # The prefix-cache hash of each committed page.
     pages: int = 0  # The most pages that its rows have ever reached.
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
-    # The newest rollback to have arrived, which may still be waiting its turn.
+    # The newest rollback to have arrived, which may still be queued: its epoch, and the first slot it
+    # discards.
     fence_epoch: int = 0
     fence_start: int = 0
 
@@ -48,9 +50,7 @@ class SequenceState:
             self.fence_epoch, self.fence_start = window.epoch, window.start
 
     def fit(self, window: Window) -> Fit:
-        if window.epoch < self.epoch or (
-            window.epoch < self.fence_epoch and window.start >= self.fence_start
-        ):
+        if window.epoch < self.epoch or self._is_behind_fence(window):
             return Fit.STALE
         if window.start + len(window.tokens) > self.limit_slots:
             return Fit.GAP
@@ -59,6 +59,10 @@ class SequenceState:
         if window.start == self.length:
             return Fit.NEXT
         return Fit.STALE if window.start < self.length else Fit.GAP
+
+    def _is_behind_fence(self, window: Window) -> bool:
+        """Whether a rollback that is still in the queue will discard all of the window's rows."""
+        return window.epoch < self.fence_epoch and window.start >= self.fence_start
 
     def _can_roll_back(self, window: Window) -> bool:
         moved = window.rollback

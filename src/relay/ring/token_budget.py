@@ -1,9 +1,11 @@
 """The token budget: how many rows the first stage may send in a step, and the price of a draft row.
 
-Both come from what every stage and link has measured of itself, so nothing is configured. Two things must be
-avoided. Steps of unbounded size form convoys: all streams end up in one batch, and only one stage works at a
-time. And a queue anywhere but at the first stage delays committed tokens, because only the first stage can
-put them ahead of prompts and drafts.
+Every stage and link reports a fitted `Cost`: a step takes `step_s + rows * row_s`. The *bottleneck* is the
+one with the largest `row_s`. Everything here follows from those reports, so nothing is configured.
+
+Two things must be avoided. Steps of unbounded size form convoys: all streams end up in one batch, and only
+one stage works at a time. And a queue anywhere but at the first stage delays committed tokens, because only
+the first stage can put them ahead of prompts and drafts.
 """
 
 import math
@@ -14,49 +16,56 @@ from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
 from relay.ring.sizes import MAX_STEP_BYTES
 
+# The size of a step. See journal/step-timing.md.
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
 _WAITING_STEPS = 10  # Steps grow so as to clear the waiting queue in this many.
-_MIN_STEP_S = 0.01
-_MIN_ROW_S = 1e-6
+_MIN_STEP_S = 0.01  # A step's rows may always take this long.
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
-_MAX_EFFICIENT_S = 1.0  # No step is made longer than this for the sake of efficiency.
-_QUEUE_ALLOWANCE_S = 0.03  # Queueing up to this is put down to jitter, and to steps that are out of phase.
-_MIN_PATIENCE_S = 1.0
-_PATIENCE_TRIPS = 3
-_MIN_OVERDUE_S = 0.5
-_MAX_UNANSWERED = 4096
+_MAX_EFFICIENT_S = 1.0  # No step is made longer than this just to fill a batch.
 _EVENNESS = 1.4  # A step may carry this many times its even share of the streams.
-_BLEND = 0.1
-_PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2: see journal/step-timing.md.
+# When committed rows fill a step, drafts may still add this share to it: the step's fixed cost is paid
+# anyway. That holds only if the first stage is the bottleneck. A link has no fixed cost to share.
+_EXTRA_DRAFT_SHARE = 0.6
+
+# When to stop sending.
+_MIN_PATIENCE_S, _PATIENCE_TRIPS = 1.0, 3  # The ring is down after the longer of these with no answer.
+_MIN_OVERDUE_S = 0.5  # No batch is overdue sooner than this.
+_QUEUE_ALLOWANCE_S = 0.03  # Queueing up to this is put down to jitter, and to steps that are out of phase.
+
+# The price of a draft. See journal/draft-budget.md.
+_PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
 _MIN_PRICE = 0.002
+_MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
 # falls to the real one over this time.
 _SLOW_START_PRICE, _SLOW_START_S = 0.3, 1.5
-_MAX_LOAD = 0.98
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
 _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
-# Drafts may lengthen a full step by this share, since they ride on its fixed cost. That does not hold when
-# the bottleneck is further on: a link has no fixed cost to share.
-_DRAFT_RIDE = 0.6
-_CLEARLY_SLOWER = 1.5
+
+# Measuring.
+_BLEND = 0.1  # The weight of a new sample in a moving mean.
 _RATE_SPAN_S = 1.0
+_CLEARLY_SLOWER = 1.5  # A later stage or link counts as the bottleneck only if it is this much slower.
+_MIN_ROW_S = 1e-6  # Avoids dividing by zero.
+_MAX_UNANSWERED = 4096  # Batches whose times of sending are remembered.
 
 
 class TokenBudget:
     def __init__(self, costs: list[Cost], row_bytes: int, now_s: float, efficient_rows: int = 1) -> None:
         self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
-        self.serial = self.answered = 0
-        self.trip_s = self.latest_trip_s = 0.0
+        self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
+        self.trip_s = self.latest_trip_s = 0.0  # Round the ring: a moving mean, and the latest.
         self.loads: tuple[Load, ...] = ()
-        self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)
-        self.step_s = median_low(cost.step_s for cost in costs)
-        self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # On the slowest stage or link.
+        self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
+        self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
+        self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
         self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
-        self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)
-        self._answered_s = self._clear_s = now_s
-        self._queue_s = 0.0
+        self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)  # Serials, and when they left.
+        self._answered_s = now_s
+        self._drained_s = now_s  # When the bottleneck should have got through all that has been sent.
+        self._queue_s = 0.0  # The time that a batch spends queueing after the first stage.
         # The first stage's time beyond its steps' fixed cost. Unlike `row_s`, it counts the drafter too.
         self._own_load = Rate(_RATE_SPAN_S)
         self._steps = Rate(_RATE_SPAN_S)
@@ -64,7 +73,7 @@ class TokenBudget:
         self._last_rows = 0.0
         self.last_row_weight = 1.0  # The mean, in the last step.
         self._held_share = 1.0  # The share of a trip that is spent in stages and queues.
-        self.first_is_slowest = True
+        self.first_is_bottleneck = True
         self._carrying_from_s = math.inf  # When rows first came back.
 
     @property
@@ -77,10 +86,7 @@ class TokenBudget:
 
     @property
     def _min_step_rows(self) -> int:
-        """A mixture of experts' rows get cheaper in bulk, which the linear fit misses.
-
-        So steps have a floor.
-        """
+        """Enough rows to use the weights efficiently. A linear `Cost` cannot show that for an MoE."""
         efficient = min(self._efficient_rows * self.last_row_weight, _MAX_EFFICIENT_S / self.row_s)
         return max(_MIN_STEP_ROWS, int(efficient))
 
@@ -98,10 +104,7 @@ class TokenBudget:
         return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
 
     def is_backed_up(self, now_s: float) -> bool:
-        """Whether a batch is long overdue.
-
-        This notices a queue before any stage's report of it comes back.
-        """
+        """Whether a batch is long overdue. That shows a queue sooner than any stage's report can."""
         usual_s = max(self.trip_s - self._queue_s, 0) + len(self.loads) * self.longest_step_s / 2
         return bool(self.loads and self._sent) and now_s - self._sent[0][1] > max(2 * usual_s, _MIN_OVERDUE_S)
 
@@ -114,13 +117,13 @@ class TokenBudget:
 
     def room(self, step_rows: int, now_s: float) -> int:
         """The rows that may be sent now: a step's, less those that the bottleneck has yet to get through."""
-        return step_rows - int(max(self._clear_s - now_s, 0) / self.row_s)
+        return step_rows - int(max(self._drained_s - now_s, 0) / self.row_s)
 
     def draft_room(self, room: int, left: int) -> int:
         """The rows that drafts may take, when committed rows have `left` this much of the step's `room`."""
         if self._carrying_from_s == math.inf:
             return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
-        return max(left, int(_DRAFT_RIDE * room)) if self.first_is_slowest else left
+        return max(left, int(_EXTRA_DRAFT_SHARE * room)) if self.first_is_bottleneck else left
 
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
@@ -131,15 +134,19 @@ class TokenBudget:
 
     def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
-        grace_s = _PROMPT_GRACE_S if self.first_is_slowest else 0
+        grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
         return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
 
     def load_price(self, now_s: float) -> float:
         """The tokens that one more row costs all other streams, by delaying them.
 
-        Steps run back to back, so each lasts `step_s / (1 - load)`. One more row a second therefore
-        lengthens the part of every trip that is not spent on the wire by `row_s / (1 - load)` of itself.
+        Roughly `price = tokens_per_s * held_share * row_s / (1 - load)`, for these reasons:
+        - One more row keeps the bottleneck busy for `row_s`.
+        - Rows pile up meanwhile, and lengthen later steps. As in any queue, the whole delay comes to `row_s /
+          (1 - load)`, where `load` is the share of its time that the bottleneck spends on rows.
+        - Only the `held_share` of a trip that is spent in stages grows, and not its time on the wire.
+        - For each second of delay, the ring loses the `tokens_per_s` that it would have committed.
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
@@ -161,7 +168,7 @@ class TokenBudget:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
         excess_s = self._excess_queue_s
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
-        self._clear_s = max(self._clear_s, now_s) + rows * self.row_s * slowing
+        self._drained_s = max(self._drained_s, now_s) + rows * self.row_s * slowing
         self.rows.add(rows, now_s)
         self._steps.add(1, now_s)
         if self._began_s is not None:
@@ -194,9 +201,9 @@ class TokenBudget:
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         self.far_share = max(load.cost.far_slot_s for load in loads) / self.row_s
-        self.first_is_slowest = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
+        self.first_is_bottleneck = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)
-        longest_step_s = 2 * (1 + _MAX_STEP_RATIO) * self.step_s
-        queue_s = sum(load.link_queue_s + max(load.held_s - longest_step_s, 0) for load in loads)
+        unqueued_s = 2 * (1 + _MAX_STEP_RATIO) * self.step_s  # Waiting out one step, then running in another.
+        queue_s = sum(load.link_queue_s + max(load.held_s - unqueued_s, 0) for load in loads)
         self._queue_s += _BLEND * (queue_s - self._queue_s)

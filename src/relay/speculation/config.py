@@ -3,6 +3,7 @@
 import re
 from typing import Literal, NamedTuple
 
+from relay.errors import UserError
 from relay.speculation.interface import Drafter
 from relay.speculation.tree.budget import DraftBudget, DraftPolicy, FixedDepth
 
@@ -34,6 +35,6 @@ class SpeculationConfig(NamedTuple):
             return cls("off")
         if (fixed := re.fullmatch(r"fixed:([0-9]+)", text)) and 0 < int(fixed[1]) <= MAX_FIXED_DEPTH:
             return cls("fixed", int(fixed[1]))
-        raise ValueError(
+        raise UserError(
             f"speculation is adaptive, off or fixed:N with N up to {MAX_FIXED_DEPTH}, not {text!r}"
         )

@@ -11,7 +11,6 @@ from typing import NamedTuple
 from relay.backend.interface import Draw, Floats, Ints, Rows
 
 CANDIDATES = 4
-MAX_AHEAD = 3
 
 
 class Path(NamedTuple):
@@ -30,20 +29,13 @@ class Hints(NamedTuple):
     get_paths: Callable[[], Sequence[Path]] = tuple  # Each row's `Path`, for a drafter that reads the text.
 
 
-class Ahead(NamedTuple):
-    """For each row, a chain of up to `MAX_AHEAD` tokens to follow its best candidate."""
-
-    tokens: Ints
-    chances: Floats  # That each is right, given that those before it are.
-
-
 class Candidates(NamedTuple):
     """For each row, up to `CANDIDATES` proposals for the next token, best first."""
 
     tokens: Ints  # Shape (rows, candidates).
     chances: Floats  # That each is right. A low chance keeps a candidate from being sent.
-    ahead: Ahead | None = None
-    extra_rows: int = 0  # How many more rows the drafter ran than it was asked about. May be negative.
+    # Only for the testbed's modelled cost: the rows that the drafter ran, less those that it was asked about.
+    extra_rows: int = 0
 
 
 class Drafter(ABC):
@@ -60,10 +52,13 @@ class Drafter(ABC):
     ) -> Candidates:
         """Propose the token after each of some rows that the first stage has just run.
 
-        Each argument has one entry for each row: its place in the KV cache, its own token, the first
-        stage's hidden state for it, prompt lookup's suggestion, and how the next token will be sampled.
-        A draft is accepted only if it equals that sample. So a drafter does best if it samples with the
-        request's own noise, which the `Draw` fixes: see `relay.backend.sampler`.
+        Each argument has one entry for each row: its place in the KV cache, its own token, the first stage's
+        hidden state for it, prompt lookup's suggestion, and how the next token will be sampled.
+        - A draft is accepted only if it equals that sample. So a drafter does best if it samples with the
+          request's own noise, which the `Draw` fixes: see `relay.backend.sampler`.
+        - The answer replaces prompt lookup's candidates for these rows. So a drafter that has nothing better
+          should return the token in `hints`.
+        - It is called only for rows that are worth its cost, and only with `--speculation adaptive`.
         """
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:

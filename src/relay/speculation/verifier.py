@@ -185,8 +185,8 @@ class Verifier:
         for row, report in zip(self._rows, logprobs, strict=True):
             if row.is_scored and report:
                 row.progress.prompt_logprobs[row.slot :] = [report]
-        runs = self._accept(tokens)
-        verdicts = tuple(self._verdict(run, tokens, logprobs) for run in runs)
+        groups = self._accept(tokens)
+        verdicts = tuple(self._verdict(group, tokens, logprobs) for group in groups)
         verified, feedback = self._feed_back(outputs)
         too_costly = tuple(self._too_costly)
         self._begin_step()
@@ -205,9 +205,9 @@ class Verifier:
     def _accept(self, tokens: list[int]) -> list[list[int]]:
         """Walk the rows in order, accepting each draft that is the awaited token of its sequence.
 
-        Returns the accepted rows' indices, grouped into one run for each verdict.
+        Returns the accepted rows' indices, in one group for each verdict.
         """
-        runs: list[list[int]] = []
+        groups: list[list[int]] = []
         latest: dict[_Progress, list[int]] = {}
         for number, (row, draw, token) in enumerate(zip(self._rows, self._draws, tokens, strict=True)):
             progress = row.progress
@@ -216,22 +216,22 @@ class Verifier:
                 continue
             if row.draft is None or progress not in latest:
                 latest[progress] = []
-                runs.append(latest[progress])
+                groups.append(latest[progress])
             latest[progress].append(number)
             progress.awaited, progress.position = (row.slot, token), draw.position
             if progress.text:
                 progress.text[draw.position :] = [token]
             if row.window.wants_feedback:
                 self._fed.append(row)
-        return runs
+        return groups
 
-    def _verdict(self, run: list[int], tokens: list[int], logprobs: list[Logprobs | None]) -> Verdict:
-        first, position = self._rows[run[0]], self._draws[run[0]].position
+    def _verdict(self, group: list[int], tokens: list[int], logprobs: list[Logprobs | None]) -> Verdict:
+        first, position = self._rows[group[0]], self._draws[group[0]].position
         return Verdict(
             first.window.sequence,
             position,
-            tuple([tokens[number] for number in run]),
-            tuple([found for number in run if (found := logprobs[number])]),
+            tuple([tokens[number] for number in group]),
+            tuple([found for number in group if (found := logprobs[number])]),
             tuple(first.progress.prompt_logprobs) if position == first.progress.header.prompt_length else (),
         )
 

@@ -41,13 +41,13 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
         # chain.
         None
     )
-    # Set only on an epoch's first window, which is how a rollback travels. It lists the old slots of accepted
-    # rows that sit past their positions. The stage compacts its KV cache by moving those rows down, so that
-    # they end just before `start`, and discards everything from `start` on.
-    rollback: Tokens | None = None
+    # None, except on an epoch's first window, which is how a rollback travels. The stage then discards
+    # everything from `start` on. The tuple lists the old slots of accepted rows that sit past their
+    # positions, which the stage first moves down to end just before `start`. It is empty if no row need move.
+    rollback: tuple[Count, ...] | None = None
     header: SequenceHeader | None = None
     keys_from: Count = 0
-    keys: tuple[bytes, ...] = ()  # Prefix-cache keys of committed pages, from page `keys_from` on.
+    keys: tuple[bytes, ...] = ()  # Prefix-cache hashes of committed pages, from page `keys_from` on.
     wants_feedback: bool = False  # The drafter wants the final hidden states of the rows that are accepted.
 
 

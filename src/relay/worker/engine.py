@@ -14,7 +14,7 @@ from relay.ring.interface import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.worker.assignment import Assignment, Shard
-from relay.worker.loading import Loaded, drafter_for
+from relay.worker.loading import Loaded, newly_distilled
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
@@ -60,7 +60,7 @@ class Engine:
         asked = Future[Loaded | None]()
         self._inbox.put(lambda: asked.set_result(self._runner.loaded))  # After any load that is under way.
         loaded = await asyncio.shield(asyncio.wrap_future(asked))
-        if loaded and (drafter := await asyncio.to_thread(drafter_for, loaded.layers, file)):
+        if loaded and (drafter := await asyncio.to_thread(newly_distilled, loaded, file)):
 
             def change() -> None:
                 drafter.forget()

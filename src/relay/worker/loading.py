@@ -16,12 +16,14 @@ from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.model.draft_model import open_draft_model
 from relay.model.drafter import DrafterFile
+from relay.options import ServingOptions
 from relay.ring.messages import Cost
 from relay.speculation.distilled import DistilledDrafter
 from relay.speculation.draft_model import DraftModel
 from relay.speculation.interface import Drafter
 from relay.speculation.retrieval import RetrievalDrafter
 
+_DEFAULTS = ServingOptions()
 _TIMED_ROWS = 128
 _MIN_TIMINGS, _TIMING_S = 5, 0.3
 # Multiply-adds a second on one thread, by the best instructions that it has: journal/quantized-kernels.md.
@@ -41,37 +43,47 @@ def load(
     file: DrafterFile | None,
     layers: range,
     capacity_pages: int,
+    serving: ServingOptions = _DEFAULTS,
     *,
-    drafting: bool = True,
     poison: bool = False,
 ) -> Loaded:
-    """If `drafting`, a first stage gets the drafter in `file`, or without one drafts by retrieval."""
-    for_drafter = drafting and layers.start == 0 and layers.stop < checkpoint.config.layers
+    """Load a stage. `file` is the model's distilled drafter, if it has one."""
+    is_first_of_several = layers.start == 0 and layers.stop < checkpoint.config.layers
+    drafts = is_first_of_several and serving.speculation == "adaptive"
+    for_drafter = drafts and not serving.draft_model  # A draft model has a KV cache of its own.
     checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
     loaded = LayerRange(
         checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, poison=poison
     )
-    if not for_drafter:
-        return Loaded(loaded)
-    return Loaded(loaded, DistilledDrafter(file, loaded) if file else RetrievalDrafter(loaded))
+    return Loaded(loaded, make_drafter(serving, loaded, file) if drafts else None)
 
 
-def load_with_draft_model(checkpoint: Checkpoint, path: Path, layers: range, capacity_pages: int) -> Loaded:
-    """A draft model decides no token, so one that cannot be used is logged, and the stage does without."""
-    loaded = load(checkpoint, None, layers, capacity_pages, drafting=False)
-    if layers.start > 0 or layers.stop == checkpoint.config.layers:
-        return loaded
+def make_drafter(serving: ServingOptions, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
+    """Choose a first stage's drafter. A new kind of drafter is one more branch here."""
+    if serving.draft_model:
+        return _draft_model(serving.draft_model, layers)
+    return DistilledDrafter(file, layers) if file else RetrievalDrafter(layers)
+
+
+def _draft_model(path: Path, layers: LayerRange) -> DraftModel | None:
+    """A drafter decides no token, so one that cannot be used is logged, and the stage does without."""
+    served = layers.checkpoint
     try:
-        drafter = DraftModel(open_draft_model(path, checkpoint), checkpoint.config, capacity_pages)
+        return DraftModel(open_draft_model(path, served), served.config, layers.capacity_pages)
     except CheckpointError as error:
         log.warning("passing over the draft model", reason=str(error))
-        return loaded
-    return loaded._replace(drafter=drafter)
+        return None
 
 
-def drafter_for(layers: Layers, file: DrafterFile) -> DistilledDrafter | None:
-    """None if these layers are not a first stage that drafts. It leaves them alone, so any thread may ask."""
-    return DistilledDrafter(file, layers) if isinstance(layers, LayerRange) and layers.for_drafter else None
+def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | None:
+    """The drafter in a file that has just appeared, unless the stage has none or was given another kind.
+
+    This leaves the layers alone, so any thread may call it.
+    """
+    layers, drafter = loaded
+    if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
+        return DistilledDrafter(file, layers)
+    return None
 
 
 def rate_one_layer(config: Config, threads: int) -> float:

@@ -27,6 +27,7 @@ from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.model.checkpoint import Config, open_checkpoint
+from relay.options import ServingOptions
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -34,7 +35,7 @@ from relay.worker.callers import Callers
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
-from relay.worker.loading import Loaded, load, load_with_draft_model, rate_one_layer, time_one_layer
+from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
 from relay.worker.stage_runner import StageRunner, TimeFloor
 from relay.worker.survey import survey
 from relay.worker.warm import warm
@@ -58,23 +59,21 @@ class WorkerSettings:
     advertise: str
     model: Path | None
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
-    drafter: Path | None
-    draft_model: Path | None
-    speculation: SpeculationConfig
+    serving: ServingOptions
     floor: TimeFloor
     threads: int
-    suspect_after_s: float
     memory_bytes: int
 
 
 async def serve(host: RealHost, settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
-    credentials = host.credentials
+    credentials, serving = host.credentials, settings.serving
+    speculation = SpeculationConfig.parse(serving.speculation)
     set_threads(settings.threads)
     checkpoint = (
         open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
     )
-    watch = DrafterWatch(checkpoint, settings.drafter)
+    watch = DrafterWatch(checkpoint, serving.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer
     rated_s = rate_one_layer(checkpoint.config, min(settings.threads, cores()))
@@ -90,16 +89,13 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time))
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
-        drafting = settings.speculation.mode == "adaptive"
-        if drafting and settings.draft_model:
-            return load_with_draft_model(checkpoint, settings.draft_model, layers, capacity_pages)
-        return load(checkpoint, watch.file, layers, capacity_pages, drafting=drafting)
+        return load(checkpoint, watch.file, layers, capacity_pages, serving)
 
-    runner = StageRunner(load_layers, settings.speculation, settings.floor, constraints)
+    runner = StageRunner(load_layers, speculation, settings.floor, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
-    worker = Worker(host, member, checkpoint.config, runner, settings.suspect_after_s)
+    worker = Worker(host, member, checkpoint.config, runner, serving.suspect_after_s)
     try:
         await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh)
     except* UnfitError as unfit:

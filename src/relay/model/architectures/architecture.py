@@ -39,8 +39,8 @@ class Architecture:
     from_hugging_face: Callable[[Config, Fields], Config]
     defaults: Fields = field(default_factory=dict)  # For what `config.json` may leave out.
     names: Mapping[str, str] = field(default_factory=dict)  # Tensor names that differ from those above.
-    gguf_adjacent_pairs: bool = False  # See `StoredTensor` for these two.
-    gains_less_one: bool = False
+    gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
+    gains_less_one: bool = False  # Its RMSNorm multiplies by `1 + weight`, as Gemma's does.
 
     def hugging_face_name(self, name: str) -> str:
         *block, role, suffix = name.split(".")

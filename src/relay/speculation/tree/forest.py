@@ -19,7 +19,7 @@ from relay.speculation.tree import nodes
 from relay.speculation.tree.acceptance import MatchTable
 from relay.speculation.tree.grammar_guide import GrammarGuide
 from relay.speculation.tree.nodes import (
-    Stream,
+    SequenceInfo,
     Tree,
     Trees,
     commit,
@@ -27,7 +27,6 @@ from relay.speculation.tree.nodes import (
     node_at,
     plant,
     take_candidates,
-    take_run,
 )
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
 from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains
@@ -71,16 +70,16 @@ class Forest:
     def __contains__(self, sequence: int) -> bool:
         return sequence in self._samplings
 
-    def add(self, sequence: int, stream: Stream) -> None:
-        tree = nodes.make_tree(stream, self._matches.for_request(stream.sampling))
+    def add(self, sequence: int, info: SequenceInfo) -> None:
+        tree = nodes.make_tree(info, self._matches.for_request(info.sampling))
         if self._trees is None:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
-        self._samplings[sequence], self._limits[sequence] = stream.sampling, tree.state["limit_slots"]
-        if (grammar := stream.sampling.grammar) is not None:
+        self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
+        if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
-            constraint = Constraint(self._constraints, stream.tenant, grammar, stream.prompt_length)
-            self._guides[sequence] = GrammarGuide(tree, constraint, stream.text)
+            constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
+            self._guides[sequence] = GrammarGuide(tree, constraint, info.text)
 
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
@@ -153,9 +152,6 @@ class Forest:
         """Store the drafter's answers to `queries`. No token may have been committed in between."""
         tokens = np.array(candidates.tokens, np.int32)
         _take_candidates(self._trees, queries.records, tokens, _probabilities(candidates.chances))
-        if ahead := candidates.ahead:
-            tokens = np.array(ahead.tokens, np.int32)
-            _take_runs(self._trees, queries.records, tokens, _probabilities(ahead.chances))
         if self._guides:
             for sequence, slot in zip(queries.sequences, queries.slots.tolist(), strict=True):
                 if guide := self._guides.get(sequence):
@@ -214,7 +210,7 @@ def _begin_step(trees: Trees, roots: Table, now_s: float) -> None:
 
 @kernel
 def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
-    """Sequence, start, position and count for each tree that has grown; and all their tokens and backs."""
+    """For each tree that has grown: its sequence, start, position and count. Then all the new rows."""
     spans, grown = np.empty((len(trees), 4), np.int64), 0
     for sequence, tree in trees.items():
         state = tree.state[0]
@@ -239,12 +235,6 @@ def _take_candidates(trees: Trees, queries: Records, tokens: Ints, chances: Floa
     for number, query in enumerate(queries):
         tree = trees[query.sequence]
         take_candidates(tree, node_at(tree, query.slot), tokens[number], chances[number])
-
-
-@kernel
-def _take_runs(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
-    for number, query in enumerate(queries):
-        take_run(node_at(trees[query.sequence], query.slot), tokens[number], chances[number])
 
 
 @kernel

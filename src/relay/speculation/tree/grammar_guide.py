@@ -10,8 +10,8 @@ from contextlib import suppress
 
 from relay.backend.constraint import Constraint, Place
 from relay.backend.grammar import GrammarError, GrammarState
-from relay.speculation.interface import CANDIDATES, MAX_AHEAD
-from relay.speculation.tree.nodes import TREE_SLOTS, Tree
+from relay.speculation.interface import CANDIDATES
+from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
 
 _FEW_TOKENS = 12  # If the grammar allows no more tokens than this, all of them become candidates.
 _LEAST_UNKNOWN = 0.05  # The least chance that is left for tokens which are not candidates.
@@ -63,12 +63,11 @@ class GrammarGuide:
         for token in place.state.end_tokens if place else ():
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if candidates != named:
-            node["candidates"], node["claim"], node["ahead_chances"][0] = len(candidates), 0, 0
+            node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
             node["tokens"][: len(candidates)] = list(candidates)
             node["chances"][: len(candidates)] = list(candidates.values())
-        if place and (run := place.state.forced[1 : 1 + MAX_AHEAD]):
-            node["ahead_tokens"][: len(run)] = run
-            node["ahead_chances"] = [1] * len(run) + [0] * (MAX_AHEAD - len(run))
+        if place and (forced := place.state.forced[1 : 1 + MAX_FORCED]):
+            node["forced"], node["forced_tokens"][: len(forced)] = len(forced), forced
 
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""

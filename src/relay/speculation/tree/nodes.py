@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from relay.backend.interface import Floats, Ints, Sampling
 from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import inline, inner
-from relay.speculation.interface import CANDIDATES, MAX_AHEAD
+from relay.speculation.interface import CANDIDATES
 from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
 from relay.speculation.ngram_followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
 from relay.speculation.tree.acceptance import (
@@ -34,6 +34,7 @@ from relay.speculation.tree.acceptance import (
 )
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
+MAX_FORCED = 3
 LONG_MATCH = 16  # After a match this long, no other n-gram candidates are looked for.
 _FULL_HEAT = 0.8  # The temperature at which the followers' weights were fitted.
 _SPEED_SPAN_S = 2.0
@@ -57,8 +58,8 @@ _NODE = np.dtype(
         ("tokens", "i4", CANDIDATES),
         ("chances", "f4", CANDIDATES),
         ("sent", "u1", CANDIDATES),  # Whether the candidate has become a child.
-        ("ahead_tokens", "i4", MAX_AHEAD),  # A chain of tokens to follow the best candidate...
-        ("ahead_chances", "f4", MAX_AHEAD),  # ...which ends at the first zero here.
+        ("forced", "i2"),  # How many tokens a grammar forces after the only candidate...
+        ("forced_tokens", "i4", MAX_FORCED),  # ...which are these.
     ],
     align=True,
 )
@@ -75,7 +76,7 @@ _STATE = np.dtype(
         ("stop", "i8"),  # The next free slot.
         ("speed", "f8"),  # Tokens a second, as a moving mean.
         ("speed_at_s", "f8"),
-        ("unseen", "f8"),  # The share of that mean's span that was before the first token.
+        ("unseen", "f8"),  # The weight that the mean still gives to the time before the first token.
     ],
     align=True,
 )
@@ -83,7 +84,7 @@ Node = Any  # A record of `_NODE`.
 State = Any  # A record of `_STATE`.
 
 
-class Stream(NamedTuple):
+class SequenceInfo(NamedTuple):
     """What a tree needs to know of its sequence."""
 
     tenant: str
@@ -107,17 +108,17 @@ class Tree(NamedTuple):
 Trees = dict[int, Tree]  # By sequence. Numba's own kind of dictionary, which only kernels may touch.
 
 
-def make_tree(stream: Stream, acceptance: AcceptanceStats) -> Tree:
+def make_tree(info: SequenceInfo, acceptance: AcceptanceStats) -> Tree:
     # The prediction is indexed as if it had once followed the prompt. So drafts start at its
     # beginning, and find their place in it again after a difference.
-    prompt_end = stream.text[max(stream.prompt_length - LONGEST_MATCH, 0) : stream.prompt_length]
-    preface = [*stream.history, *prompt_end, *stream.prediction] if stream.prediction else stream.history
-    ngrams = index_text([*preface, *stream.text], len(preface) + stream.total)
+    prompt_end = info.text[max(info.prompt_length - LONGEST_MATCH, 0) : info.prompt_length]
+    preface = [*info.history, *prompt_end, *info.prediction] if info.prediction else info.history
+    ngrams = index_text([*preface, *info.text], len(preface) + info.total)
     state = np.zeros(1, _STATE)
-    state["total"], state["limit_slots"], state["speed_at_s"] = stream.total, stream.limit_slots, math.inf
+    state["total"], state["limit_slots"], state["speed_at_s"] = info.total, info.limit_slots, math.inf
     state["unseen"] = 1
-    state["tenant"] = int.from_bytes(blake2b(stream.tenant.encode(), digest_size=7).digest())
-    state["seed"], state["heat"] = stream.sampling.seed, min(stream.sampling.temperature / _FULL_HEAT, 1)
+    state["tenant"] = int.from_bytes(blake2b(info.tenant.encode(), digest_size=7).digest())
+    state["seed"], state["heat"] = info.sampling.seed, min(info.sampling.temperature / _FULL_HEAT, 1)
     return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), acceptance)
 
 
@@ -181,8 +182,8 @@ def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
         if goes_on:
             node.matched = max(node.matched, parent.matched + 1)  # The index caps its lengths.
     _take_hint(tree, node)
-    if token == parent.tokens[0] and parent.ahead_chances[0]:
-        _inherit_run(parent, node)
+    if token == parent.tokens[0] and parent.forced:
+        _inherit_forced(parent, node)
     return node
 
 
@@ -202,7 +203,7 @@ def _write_path(tree: Tree, node: Node) -> None:
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
     """Give a new node its candidates from prompt lookup."""
-    node.claim = node.children = node.candidates = node.ahead_chances[0] = 0
+    node.claim = node.children = node.candidates = node.forced = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched >= LONG_MATCH:
         node.follower, node.prior = node.hint, prior_of_long_match(node.matched)
@@ -234,16 +235,12 @@ def _take_followers(tree: Tree, node: Node) -> None:
 
 
 @inner
-def _inherit_run(parent: Node, node: Node) -> None:
-    """Offer the next token of the parent's chain as the only candidate, unless the n-gram is surer."""
-    token, chance = parent.ahead_tokens[0], parent.ahead_chances[0]
-    if node.candidates and node.chances[0] > chance and node.follower != token:
-        return
-    node.tokens[0], node.chances[0], node.sent[0], node.candidates = token, chance, False, 1
-    for level in range(1, MAX_AHEAD):
-        node.ahead_tokens[level - 1] = parent.ahead_tokens[level]
-        node.ahead_chances[level - 1] = parent.ahead_chances[level]
-    node.ahead_chances[MAX_AHEAD - 1] = 0
+def _inherit_forced(parent: Node, node: Node) -> None:
+    """The next forced token is the node's only candidate, so that several can leave in one step."""
+    node.tokens[0], node.chances[0], node.sent[0], node.candidates = parent.forced_tokens[0], 1, False, 1
+    node.forced = parent.forced - 1
+    for index in range(node.forced):
+        node.forced_tokens[index] = parent.forced_tokens[index + 1]
 
 
 @inline
@@ -304,7 +301,7 @@ def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> Non
     """Replace the node's candidates with the drafter's, which has already weighed the n-gram hint."""
     best = chance_of_claim(tree.acceptance, claims[0])
     rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
-    node.claim, node.candidates, node.ahead_chances[0] = claims[0], 0, 0
+    node.claim, node.candidates, node.forced = claims[0], 0, 0
     _add_candidate(node, tokens[0], best)
     for rank in range(1, len(tokens)):
         if claims[rank] >= _MIN_CHANCE:
@@ -312,18 +309,11 @@ def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> Non
 
 
 @inner
-def take_run(node: Node, tokens: Ints, chances: Floats) -> None:
-    for level in range(MAX_AHEAD):
-        known = level < len(tokens)
-        node.ahead_tokens[level] = tokens[level] if known else 0
-        node.ahead_chances[level] = chances[level] if known else 0
-
-
-@inner
 def commit(tree: Tree, token: int, now_s: float) -> bool:
-    """Take the next verified token. A child of the root that matches it is accepted, and becomes the root.
+    """Take the next verified token, and set `has_root` to whether a draft of it was accepted.
 
-    If none matches, the whole tree is rejected and has no root. Returns whether the root had any child.
+    An accepted draft is a child of the root, and becomes the root. Otherwise the whole tree is rejected.
+    Returns whether the root had any child: if not, nothing was drafted, so this is no reject.
     """
     state = tree.state[0]
     fade = _fade(state, now_s)

@@ -148,6 +148,7 @@ def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
     boost = _fairness_boost(own_speed, terms) / _row_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
+    # The lateness discount stops here: however late, a draft still gains about one step.
     least = terms.step_s * max(own_speed, terms.mean_speed)
     return float(parent.survival * boost * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
 

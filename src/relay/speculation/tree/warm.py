@@ -3,15 +3,15 @@
 import numpy as np
 
 from relay.backend.interface import Sampling
-from relay.speculation.interface import CANDIDATES, Ahead, Candidates
+from relay.speculation.interface import CANDIDATES, Candidates
 from relay.speculation.tree.forest import Forest
-from relay.speculation.tree.nodes import Stream
+from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.selection import Rules, Terms
 
 
 def warm() -> None:
     forest = Forest()
-    forest.add(0, Stream("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
+    forest.add(0, SequenceInfo("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
     forest.begin_step({0: 0}, now_s=0.0)
     terms = Terms(
         0.1, 1.0, 0.0, room=1, step_s=0.0, mean_speed=0.0, has_drafter=False, now_s=0.0, rules=Rules()
@@ -24,7 +24,7 @@ def warm() -> None:
     forest.drafts_down_to(queries)
     shape = len(queries.records), CANDIDATES
     tokens, chances = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
-    forest.take_candidates(queries, Candidates(tokens, chances, Ahead(tokens, chances)))
+    forest.take_candidates(queries, Candidates(tokens, chances))
     forest.commit([(0, 0)], now_s=0.0)
     forest.uproot(0)
     forest.remove(0)

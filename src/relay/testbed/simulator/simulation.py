@@ -21,6 +21,7 @@ from relay.control.planner import Settings
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
+from relay.options import ServingOptions
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.modelled_cost import ModelledCost
@@ -168,10 +169,8 @@ class Simulation:
 
     def start_worker(self, name: str, site: str, *, mismatched: bool = False) -> None:
         def load_layers(layers: range, capacity_pages: int) -> Loaded:
-            file, drafting = read_drafter(self.checkpoint), self.speculation.mode == "adaptive"
-            loaded = load(
-                self.checkpoint, file, layers, capacity_pages, drafting=drafting, poison=self.poison
-            )
+            file, serving = read_drafter(self.checkpoint), ServingOptions(speculation=self.speculation.mode)
+            loaded = load(self.checkpoint, file, layers, capacity_pages, serving, poison=self.poison)
             return self.after_loading(layers, loaded)
 
         me = replace(
