@@ -8,25 +8,27 @@ import torch
 
 from relay.backend.synthetic import random_rows
 
+# By `model_type`: its name in `gguf.MODEL_ARCH`, and whether llama.cpp's converter permutes its Q and K.
 ARCHITECTURES = {
-    "llama": "LLAMA",
-    "qwen2": "QWEN2",
-    "qwen3": "QWEN3",
-    "qwen3_moe": "QWEN3MOE",
-    "gemma3_text": "GEMMA3",
+    "llama": ("LLAMA", True),
+    "qwen2": ("QWEN2", False),
+    "qwen3": ("QWEN3", False),
+    "qwen3_moe": ("QWEN3MOE", False),
+    "gemma3_text": ("GEMMA3", False),
 }
 
 
 def write_gguf(path, model, kinds=("F32",), parts=1):
     """Its matrices take the `kinds` in turn. The model is left with the weights that were stored."""
-    config, architecture = model.config, gguf.MODEL_ARCH[ARCHITECTURES[model.config.model_type]]
+    known_as, is_permuted = ARCHITECTURES[model.config.model_type]
+    config, architecture = model.config, gguf.MODEL_ARCH[known_as]
     tensors, turns = list(_tensors(model, architecture)), itertools.cycle(kinds)
     most = -(-len(tensors) // parts) if parts > 1 else 0
     writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture], split_max_tensors=most)
     head_width = model.model.layers[0].self_attn.head_dim
     _describe(writer, config, head_width)
     for name, weights in tensors:
-        if config.model_type == "llama" and name.split(".")[-2] in ("attn_q", "attn_k"):
+        if is_permuted and name.split(".")[-2] in ("attn_q", "attn_k"):
             weights = weights.unflatten(0, (-1, 2, head_width // 2)).transpose(1, 2)
             shape = weights.numel() // config.hidden_size, config.hidden_size
         else:

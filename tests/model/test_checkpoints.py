@@ -18,8 +18,10 @@ import relay
 from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
+from relay.model.architectures import ARCHITECTURES
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
 from relay.model.drafter import default_path, read_drafter
+from relay.model.errors import SUPPORTED
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
 from relay.worker.loading import time_one_layer
@@ -64,7 +66,8 @@ CONFIGS = {
     "gemma3": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 16}),
     "gemma3_27b": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 8}),
 }
-IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]  # It cannot describe the others.
+# Those that are also tested as GGUF files. That format has no fields for the others' options.
+IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
 
 
 def random_model(name, deviation=0.15, **changes):
@@ -293,3 +296,9 @@ def test_a_gateway_can_open_a_checkpoint_without_numba():
     )
 
     subprocess.run([sys.executable, "-c", script], cwd=Path(relay.__file__).parents[1], check=True)
+
+
+@pytest.mark.parametrize("architecture", ARCHITECTURES, ids=lambda each: each.gguf_name)
+def test_each_architecture_is_tested_here_and_named_in_refusals(architecture):
+    assert set(architecture.model_types) & {model_type for model_type, _ in CONFIGS.values()}
+    assert architecture.gguf_name in SUPPORTED.lower().replace(" ", "")

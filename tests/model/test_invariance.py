@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -16,8 +17,10 @@ from hypothesis import strategies as st
 import relay
 from relay.backend.interface import Draw, Sampling
 from relay.backend.layers import LayerRange, set_threads
+from relay.backend.probe import shrink
 from relay.backend.reference import whole_model
-from tests.model.shapes import CONFIGS, mixed
+from relay.model.config import Config
+from tests.model.shapes import CONFIGS, PLAIN, mixed
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
 examples = settings(max_examples=40, deadline=None)
@@ -212,3 +215,23 @@ def test_an_avx2_build_has_the_bits_of_the_native_one(toy, pytestconfig):
 
     assert processor == "haswell"
     assert avx2 == build_report()[1]
+
+
+def test_the_small_models_use_every_option_of_config():
+    """Otherwise no test would hold that option's kernel to the specification."""
+    options = {field.name: field.default for field in msgspec.structs.fields(Config) if not field.required}
+    used = {name for config in CONFIGS.values() for name in options if getattr(config, name) != options[name]}
+
+    assert options.keys() - used == {
+        "norm_epsilon",
+        "rope",
+    }  # Every model has these two, whatever their values.
+
+
+def test_the_probe_applies_an_option_that_names_only_late_layers():
+    class WithOption(Config, frozen=True):
+        special_layers: tuple[int, ...] = ()
+
+    config = WithOption(**msgspec.structs.asdict(PLAIN) | {"layers": 8, "special_layers": (3, 7)})
+
+    assert shrink(config, ["F32"]).special_layers == (0,)

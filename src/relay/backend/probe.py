@@ -9,7 +9,7 @@ import itertools
 import math
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from relay.backend.footprint import is_16_bit
 from relay.backend.interface import Draw, Rows, Sampling
@@ -47,15 +47,18 @@ def warm() -> None:
 def probe_arithmetic(checkpoint: Checkpoint) -> str:
     """The hash, for a model of this one's architecture and types. No real weights are read."""
     kinds = sorted({tensor.kind for tensor in checkpoint.tensors.values() if len(tensor.shape) > 1})
-    return _probe(_shrink(checkpoint.config, kinds), kinds)
+    return _probe(shrink(checkpoint.config, kinds), kinds)
 
 
-def _shrink(config: Config, kinds: list[str]) -> Config:
+def shrink(config: Config, kinds: list[str]) -> Config:
     """A tiny model with every option of this one, and a width that each of its types allows."""
     width = 256 if is_16_bit(config) or any(kind.endswith("_K") for kind in kinds) else 32
     heads = width // math.gcd(width, config.head_width)
+    # An option that lists layers might name neither of the two that are left, so it is given the first.
+    listing = [name for name, value in asdict(config).items() if name.endswith("_layers") and value]
     return replace(
         config,
+        **dict.fromkeys(listing, (0,)),
         layers=2,
         width=width,
         mlp_width=width,

@@ -46,6 +46,7 @@ class Experts(Struct, frozen=True):
     normalised: bool  # Their shares sum to one.
 
 
+# An option for only some layers is a tuple of indices named `*_layers`, as `backend.probe` expects.
 # Defaults are left out of a checkpoint's digest, so a new option does not rename existing models.
 class Config(Struct, frozen=True, omit_defaults=True):
     layers: int

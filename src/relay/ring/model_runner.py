@@ -52,7 +52,9 @@ class ModelRunner:
         if not (queries := plan.queries):
             return None
         at, hints = _rows_of(queries, plan.windows), queries.hints._replace(get_paths=plan.get_paths)
-        return drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
+        candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
+        assert len(candidates.tokens) == len(candidates.chances) == len(at), drafter.description
+        return _within_vocabulary(candidates, self._cache.layers.vocabulary)
 
     def absorb(self, verdicts: Verdicts) -> None:
         """Hand the last stage's feedback to the drafter.
@@ -78,3 +80,10 @@ def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:
     firsts = accumulate((len(window.tokens) for window in windows), initial=0)
     shifts = {window.sequence: row - window.start for window, row in zip(windows, firsts, strict=False)}
     return queries.slots + np.array([shifts[sequence] for sequence in queries.sequences], np.int32)
+
+
+def _within_vocabulary(candidates: Candidates, vocabulary: int) -> Candidates:
+    """A token that the model lacks, such as -1 for padding, gets no chance, and so is never sent."""
+    tokens, chances, extra_rows = candidates
+    is_known = (tokens >= 0) & (tokens < vocabulary)
+    return candidates if is_known.all() else Candidates(tokens * is_known, chances * is_known, extra_rows)
