@@ -17,7 +17,7 @@ from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import LOOPBACK, RELAY, Ports, wait_until
-from relay.testbed import demo, probes
+from relay.testbed.cluster import demo, probes
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
