@@ -8,7 +8,7 @@ and the planner counted withdrawn ones. A lost city's dead spares were tried fir
 hands the planner an `Observation` beside etcd's view. Workers only report which neighbours they cannot hear. Three rules replace the excuses:
 
 1. **A ring whose batches are coming back is not repaired,** whatever etcd says of it.
-2. **While most workers are unheard, and for as long again, nobody is at fault.** This is the only rule for outages (`control/planner/outage.py`).
+2. **While most workers are unheard, and for as long again, nobody is at fault.** This is the only rule for outages (`control/planner/liveness.py`).
 3. **A ring with a [twin](twins.md) is given 2.5 s more,** unless the twin is down too and the stage is unheard on both sides.
 
 ## How we knew

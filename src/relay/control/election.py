@@ -1,4 +1,4 @@
-"""Which gateway's planner is heard, and how its decisions become facts.
+"""Elects one gateway's planner, and commits its decisions to etcd.
 
 Every gateway plans, so each has the history that planning needs; the elected one commits, and any may
 commit a repair. A commit is one transaction that holds only if the election and every plan are as the
@@ -20,18 +20,19 @@ from relay.control.planner import Observation, Planner
 from relay.control.stopwatch import Stopwatch
 
 TICK_S = 0.1
-# Streams wait for a repair, and the elected planner may have died with the stage. So the others give it
-# only until their next tick, by which one that has just woken from a pause has a fresh view.
+# The elected planner may have died with the stage, and streams are waiting. So the other gateways leave a
+# repair to it only until their next tick. That is long enough for one that has just woken from a pause to get
+# a fresh view.
 DEPOSE_AFTER_S = TICK_S / 2
 
 log = structlog.get_logger()
 
 
-Holder = Literal["us", "another", "nobody"]  # Of the election.
+Holder = Literal["us", "another", "nobody"]  # Who holds the election.
 
 
 class Candidacy:
-    """One gateway's planner, and when it may be heard. No I/O."""
+    """One gateway's planner, and the rule for when it may commit. No I/O."""
 
     def __init__(self, planner: Planner, observe: Callable[[float], Observation]) -> None:
         self._planner, self._observe = planner, observe
@@ -55,7 +56,7 @@ class Candidacy:
 
 
 async def run_planner(membership: Membership, candidacy: Candidacy) -> None:
-    """For ever. `membership` must watch members, and be running."""
+    """Plan on every tick and every new view. Never returns. `membership` must be running."""
     while True:
         membership.changed.clear()
         seen = membership.snapshot

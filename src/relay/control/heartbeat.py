@@ -1,13 +1,15 @@
 """How long a peer has gone unheard, counting only time in which we could have heard it."""
 
 BEAT_S = 0.1
-FIRST_CONTACT_S = 1.5  # Extra, for a peer that must first learn of its stage and connect.
+FIRST_CONTACT_S = 1.5  # Extra time for a new peer, which must learn its stage and connect.
 DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
-DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off: they flow again three round trips sooner than that.
+DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept for longer.
 _LONGEST_TICK_S = 2.5 * BEAT_S  # A longer gap between ticks was our own pause, and says nothing of the peer.
 
 
 class HeartbeatTimer:
+    """Counts the seconds since `hear`. Call `tick` at every beat: time between distant ticks is left out."""
+
     def __init__(self, now_s: float, grace_s: float = 0) -> None:
         self.seconds = -grace_s
         self._counted_s = now_s

@@ -67,7 +67,7 @@ class Membership:
                 if self.etcd.is_there:
                     log.warning("etcd is not ready; trying again", reason=str(error))
                 else:
-                    backoff.reset()  # Nobody is there to be spared.
+                    backoff.reset()  # Backing off helps only an etcd that is overloaded.
             await backoff.wait()
 
     async def run(self) -> None:
@@ -125,7 +125,7 @@ class Membership:
     def _show(self, snapshot: Snapshot) -> None:
         self.snapshot, self.view = snapshot, keys.view_of(snapshot)
         if self.view.generation_of(self.member.peer) > self._version_seen:
-            self._unwritten.set()  # Tells the planner that whom it assigned is alive.
+            self._unwritten.set()  # This tells the planner that the worker it assigned is alive.
         self._version_seen = max(self._version_seen, self.view.latest_version)
         self.changed.set()
         self._on_view(self.view)

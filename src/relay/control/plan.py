@@ -25,7 +25,7 @@ class Peer(Struct, frozen=True):
 
 
 class Suspicion(Struct, frozen=True):
-    """A node has stopped hearing a stage: a worker one of its neighbours, a gateway a first stage."""
+    """A node has stopped hearing a stage. Workers suspect their neighbours, and gateways first stages."""
 
     generation: Id
     suspect: Peer
@@ -39,12 +39,12 @@ class Member(Struct, frozen=True):
     pid: int
     fingerprint: str  # See `relay.control.fingerprint`.
     layer_cost: Cost = field(default_factory=lambda: Cost(0, 0))  # Measured, for one layer.
-    rated_layer_s: Seconds = 0  # From its threads and its kind of processor. The split follows this.
-    memory_bytes: Id = 0  # That it may use for weights and cache.
+    rated_layer_s: Seconds = 0  # A layer's time, estimated from its threads and CPU. The split follows this.
+    memory_bytes: Id = 0  # What it may use for weights and KV cache.
     round_trips_ms: dict[str, float] = field(default_factory=dict)  # Measured, by site.
     suspicions: tuple[Suspicion, ...] = ()
     draining: bool = False
-    first_layer: Count | None = None  # Of those that it has loaded, as a stage or as a spare.
+    first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has been fetching or loading layers for a while.
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
 
@@ -71,7 +71,7 @@ class Plan(Struct, frozen=True, tag=True):
     version: Id  # Unique across all rings.
     generation: Id  # The version at which its workers or their layers last changed.
     stages: tuple[StageSpec, ...]
-    capacity_pages: Count  # Of every stage's cache.
+    capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
 
     @property

@@ -1,4 +1,7 @@
-"""Whether a plan is one that a planner could have made. Every node asks, wherever the plan came from."""
+"""Checks that a plan is one that a planner could have made.
+
+Every node does so, wherever the plan came from.
+"""
 
 from msgspec.structs import replace
 

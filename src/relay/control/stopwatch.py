@@ -1,4 +1,4 @@
-"""How long each of some things has been in a state without a break."""
+"""Times how long each of a set of keys has been in some state without a break."""
 
 from collections.abc import Hashable, Iterable
 from typing import Generic, TypeVar
@@ -12,7 +12,7 @@ class Stopwatch(Generic[Key]):
         self._since_s: dict[Key, float] = {}
 
     def observe(self, keys: Iterable[Key], now_s: float) -> None:
-        """These are in the state now, and no others."""
+        """Say which keys are in the state now. The time of any other is reset."""
         self._since_s = {key: self._since_s.get(key, now_s) for key in keys}
         self.seconds = {key: now_s - since_s for key, since_s in self._since_s.items()}
 

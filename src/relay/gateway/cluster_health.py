@@ -80,7 +80,7 @@ class ClusterHealth:
         )
 
     def _wake(self, now_s: float) -> None:
-        """If we have been held up ourselves, the rings' answers are still waiting to be read."""
+        """Do not count our own pauses against the rings: their answers are waiting to be read."""
         asleep_s, self._awake_s = now_s - self._awake_s, now_s
         if asleep_s > 1.2 * BEAT_S:
             for ring in self.rings.values():

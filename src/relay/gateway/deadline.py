@@ -9,8 +9,8 @@ import math
 from relay.control.heartbeat import HeartbeatTimer
 
 ADMISSION_LIMIT_S = 10.0
-_PATIENCES = 3  # A ring whose honest steps take many seconds gets this many of its slowest trips...
-_MAX_STRETCH = 10  # ...but whatever it says of itself, no more than this many times the limit.
+_PATIENCES = 3  # A slow ring's limit is stretched to this many of its longest trips...
+_MAX_STRETCH = 10  # ...but never to more than this many times the usual limit.
 _MIN_EXCUSE_S = 2.0
 
 

@@ -15,10 +15,11 @@ from relay.gateway.cluster_health import ClusterHealth
 from relay.gateway.record import Record
 from relay.gateway.ring_health import RingHealth
 
-# Begun at each beat, off one ring. If a stream's pages have not been mirrored, its move is a whole prefill.
+# How many moves off one ring begin at each beat. They are few, because a stream whose pages have not been
+# mirrored needs a whole prefill.
 LIMPING_MOVES, OTHER_MOVES = 12, 6
-MOVING_BEATS = 5  # No more are under way than were begun in this many.
-MAX_WAITING_S = 0.1  # Of prompts, on a ring that is given streams which could stay where they are.
+MOVING_BEATS = 5  # At most this many beats' worth of moves are under way at once.
+MAX_WAITING_S = 0.1  # Optional moves go only to a ring with less prefill waiting than this.
 UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins may differ by both of these together.
 
 
@@ -54,7 +55,7 @@ def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tupl
 
 
 def _movable(ring: RingHealth, now_s: float) -> list[Record]:
-    """The newest first: they have the most left to gain."""
+    """The records that could get a second placement, newest first: they have the most left to gain."""
     records = (placement.record for placement in reversed(ring.placements.values()))
     return [record for record in records if len(record.placements) == 1 and record.retry_s <= now_s]
 
@@ -72,6 +73,6 @@ def _refuge(health: ClusterHealth, ring: RingHealth, now_s: float) -> RingHealth
 
 
 def _is_busier(ring: RingHealth, twin: RingHealth) -> bool:
-    """Each gateway evens out its own streams, so that several do not all mend the same difference."""
+    """Each gateway balances only its own streams, so that several do not correct the same imbalance."""
     ours, theirs = len(ring.placements) - _moving(ring), len(twin.placements)
     return ours - theirs > UNEVEN_SHARE * ours + UNEVEN_STREAMS

@@ -1,4 +1,4 @@
-"""Notices a ring that works, but far too slowly, and finds the stage to blame. No I/O.
+"""Straggler detection: notices a ring that works but *limps*, and finds the stage to blame. No I/O.
 
 A stage is slow only if it stands out from every witness: its twin, and the other stages of its ring.
 So whatever slows them all, such as an outage, long contexts or a crowded machine, is no symptom.

@@ -1,7 +1,9 @@
-"""Where each record is placed, and which of two placements keeps it. No I/O.
+"""Which rings each request is placed on, and which of two placements keeps it. No I/O.
 
-What must always hold: an open record is waiting, or has one placement, or has two on different rings.
-No ticket is used twice, so nothing from a placement that has ended can reach its record.
+A *placement* is one submission of a request to a ring, named by a *ticket*.
+
+What must always hold: an open record is waiting, or has one placement, or has two on different rings. No
+ticket is used twice, so nothing from a placement that has ended can reach its record.
 """
 
 import itertools
@@ -58,7 +60,7 @@ class Placements:
         return [Send(ring.first_stage, submit)]
 
     def withdraw(self, placement: Placement) -> list[Effect]:
-        """If that was its only one, the record is left waiting for another."""
+        """Cancel a placement. If it was the record's only one, the record waits for another."""
         self._end(placement)
         return [Send(self._rings[placement.ring].first_stage, Cancel(placement.ticket))]
 
@@ -81,6 +83,7 @@ class Placements:
         return [Wake(record)]
 
     def _settle(self, record: Record, leader: Placement, now_s: float) -> list[Effect]:
+        """Choose between a record's two placements, now that `leader` has brought the latest token."""
         first, second = record.placements
         if leader is second:
             return self.withdraw(first)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from relay.control.plan import Peer, Plan, StageSpec
 from relay.worker.failure_detector import FailureDetector
 
-MAX_EARLY_SPARES = 2  # The first may be a stage that has died since we last looked.
+MAX_EARLY_SPARES = 2  # Links are opened to this many, since the first may have died unnoticed.
 
 
 class Shard(NamedTuple):
@@ -61,7 +61,7 @@ class Assignments:
         return True
 
     def shard_to_hold(self, held: Shard | None) -> Shard | None:
-        """A stage's own. A spare loads one that it may have to take over; a city's spares share them out."""
+        """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self.assignment.shard
         stages = [
@@ -104,14 +104,14 @@ class Assignments:
 
     @property
     def downstream(self) -> list[Peer]:
-        """Who takes our windows, or probably would after a failover, which then need not wait for a link."""
+        """The next stage and its likeliest replacements, so that a failover need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)
         if not following:
             return []
         return [following.worker, *self._spares(following.worker.site)[:MAX_EARLY_SPARES]]
 
     def _spares(self, site: str) -> list[Peer]:
-        """In the order that the planner takes them."""
+        """The spares at a site, in the order in which the planner takes them."""
         placed = {spec.worker for plan in self._plans.values() for spec in plan.stages}
         spares = (peer for peer in self.workers if peer.site == site and peer not in placed)
         return sorted(spares, key=lambda peer: peer.name)

@@ -18,7 +18,7 @@ from relay.worker.loading import Loaded, newly_distilled
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
 
-# Past this, what is bulky is turned away: the ring mends a lost batch, and a gateway has an answer to `full`.
+# Past this, messages are dropped. The ring recovers from a lost batch, and a gateway from the answer `full`.
 MAX_WAITING_BYTES = 256 * 2**20
 _LONGEST_WAIT_S = 1.0
 _MAX_BETWEEN_STEPS = 512
@@ -85,7 +85,8 @@ class Engine:
         elif isinstance(message, Submit):
             self._perform([Reply(source, Admission(message.ticket, "full"))])
         elif isinstance(message, Cancel):
-            self._reject(source, "too many messages are waiting")  # Which cancels all that it had.
+            # Dropping the link cancels all its requests.
+            self._reject(source, "too many messages are waiting")
 
     def disconnect(self, source: GatewayId) -> None:
         self._inbox.put(lambda: self._runner.disconnect(source))
@@ -105,7 +106,7 @@ class Engine:
         self._emit(self._runner.advance(self._now_s()))
 
     def _read_inbox(self) -> None:
-        """Until it is empty and the runner has something to do."""
+        """Handle messages until the inbox is empty and the runner has something to do."""
         for _ in range(_MAX_BETWEEN_STEPS):
             wait_s = min(max(self._runner.wake_s - self._now_s(), 0), _LONGEST_WAIT_S)
             self.task = None

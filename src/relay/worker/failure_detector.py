@@ -6,8 +6,9 @@ It only reports. Whether that is a death, a broken link or an outage is for the 
 from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
 from relay.control.plan import Peer, Suspicion
 
-# The stage before us also beats on a second connection, because one may stall by itself. But a stage that
-# lives and whose windows do not come is no use, once they are this many times as late.
+# The previous stage also sends heartbeats on a second connection, since one connection may stall by itself.
+# But a live stage whose windows never come is no use, so it is suspected after this many times the usual
+# silence.
 _STALLED_LINK = 3.0
 
 
@@ -20,7 +21,7 @@ class FailureDetector:
         self._on_ring_link = HeartbeatTimer(0)
 
     def guard(self, generation: int, previous: Peer | None, following: Peer | None, now_s: float) -> None:
-        """A neighbour that stays through a change of generation gets no fresh start."""
+        """Watch these neighbours. One that stays through a change of generation keeps its timer."""
         if previous != self._previous:
             self._on_ring_link = HeartbeatTimer(now_s, FIRST_CONTACT_S)
         self._neighbours = {
@@ -41,7 +42,7 @@ class FailureDetector:
             timer.hear(now_s)
 
     def tick(self, now_s: float) -> tuple[Suspicion, ...]:
-        """Call at every beat. Returns what to publish."""
+        """Call at every beat. Returns the suspicions to publish in etcd."""
         stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._suspect_after_s
         return tuple(
             Suspicion(self._generation, peer)

@@ -19,7 +19,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import KeyChain, Pages
 from relay.ring.stage_cache import StageCache
 
-ROUND_S = 2.0  # In which every stream's keys are sent.
+ROUND_S = 2.0  # Every stream's keys are sent once in this time.
 FIRST_ROUND_S = 0.2  # A new twin lacks everything, and is no use until it has asked.
 HELD_BATCHES = 6  # A stage that dies may have passed on a few batches whose pages it had yet to send.
 MAX_BYTES_PER_S = 128 * 2**20  # Filling a new twin must leave time for the streams.
@@ -73,7 +73,7 @@ class Mirror:
         if range(pages.first_layer, pages.stop_layer) != self._layers:
             return []
         if pages.keys:
-            with suppress(ValueError):  # Of another size, as under another drafter: we will run them instead.
+            with suppress(ValueError):  # The twin's pages are of another size, so they will be recomputed.
                 self._cache.layers.import_pages(pages.keys, pages.contents)
         _queue(self._wanted, pages.wanted)
         missing = [key for chain in pages.in_use[:MAX_CHAINS_A_MESSAGE] for key in self._refresh(chain)]
@@ -102,7 +102,8 @@ class Mirror:
             self._chains_due -= 1
             if state := sequences.get(sequence := self._turns.popleft()):
                 self._rounds[sequence] += 1
-                # Ever more seldom, or a twin with no room for them would be sent its pages for ever.
+                # Only in rounds 1, 2, 4, 8 and so on. Otherwise a twin with no room would be sent the same
+                # pages for ever.
                 may_ask = self._rounds[sequence].bit_count() == 1
                 keys = state.keys[: state.sealed_slots // PAGE_SLOTS]
                 chains.append(KeyChain(tuple(takewhile(self._has_left, keys)), may_ask))

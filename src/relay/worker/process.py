@@ -43,8 +43,8 @@ from relay.worker.watchdog import UnfitError
 
 DRAIN_LIMIT_S = 600.0
 _LONG_LOAD_S = 1.0
-_YOUNG_OBJECTS = 20_000  # A step makes thousands. Collected sooner, they are walked again and again.
-# The longest that a frame waits for the engine's Python, and the other way round.
+_YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
+# How often the GIL changes hands between the event loop and the engine.
 _SWITCH_INTERVAL_S = 0.0005
 
 Chore = Callable[[], Coroutine[None, None, None]]
@@ -94,7 +94,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     runner = StageRunner(load_layers, speculation, settings.floor, constraints)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
-    gc.freeze()  # Or each full collection would stall a step to walk Numba's heap.
+    gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
     worker = Worker(host, member, checkpoint.config, runner, serving.suspect_after_s)
     try:
         await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh)
@@ -172,7 +172,7 @@ class Worker:
             await asyncio.sleep(BEAT_S)
 
     async def _report_loading(self) -> None:
-        """Only a long wait is told, so that a failover costs etcd no further write."""
+        """Publish `loading` only for a long load, so that a quick failover costs etcd no extra write."""
         while True:
             task = self.engine.task
             await asyncio.sleep(_LONG_LOAD_S)

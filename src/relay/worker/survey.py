@@ -30,7 +30,7 @@ async def survey(
         outdated.clear()
         workers = [member.peer for member in (await membership.members()).values() if member.role == "worker"]
         random.shuffle(workers)
-        if workers:  # Or else etcd did not answer, since we are one.
+        if workers:  # We are one ourselves, so none means that etcd did not answer.
             on_workers(workers)
         new = {peer.site: peer for peer in workers if peer.site not in (me.peer.site, *round_trips_ms)}
         found = await asyncio.gather(*(_round_trip_ms(membership.host, me, peer) for peer in new.values()))

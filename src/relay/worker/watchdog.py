@@ -13,7 +13,8 @@ from relay.control.heartbeat import HeartbeatTimer
 from relay.ring.messages import Cost
 
 MIN_HANG_S = 10.0
-# A task has hung once it has taken this many times what a step should, and the longest that one has.
+# A task has hung once it has taken both this many times a step's expected time, and this many times the
+# longest step so far.
 EXPECTED_STEPS, LONGEST_STEPS = 10, 3
 EXPECTED_STEP_ROWS = 256
 LOADING_LIMIT_S = 1800.0

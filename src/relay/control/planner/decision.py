@@ -1,4 +1,4 @@
-"""One decision in the making: the rings as they would be, and who is still free.
+"""One decision in the making: the rings' plans as they would be, and which workers are still free.
 
 Every change goes through `put`, which is what keeps a worker in at most one place.
 """
@@ -51,7 +51,7 @@ class Decision:
         return [member for member in self._eligible if member.peer not in self._assigned]
 
     def spares(self) -> list[Member]:
-        """Those that can be relied on."""
+        """The unassigned workers that are heard, and have not lately been blamed."""
         return [member for member in self.unassigned() if self.liveness.is_trusted(member.peer)]
 
     def put(self, plan: Plan) -> None:
@@ -70,6 +70,10 @@ class Decision:
         self.put(replace(self.plans[ring], stages=(), draining=False))
 
     def changes(self) -> list[Plan]:
+        """The plans that have changed, numbered.
+
+        One whose workers or layers changed gets a new generation.
+        """
         changed = [self.plans[r] for r in sorted(self._changed) if self.plans[r] != self.view.plans.get(r)]
         versions = count(self.view.latest_version + 1) if changed else count()
         return [self._numbered(plan, version) for plan, version in zip(changed, versions, strict=False)]

@@ -8,9 +8,9 @@ from relay.control.plan import Member, Plan
 from relay.control.planner.decision import Decision
 from relay.control.planner.sizing import affordable_pages, spec_for, split
 
-# How long after the latest arrival a ring is formed without what it would like to have.
-SETTLE_S = 2.0  # Measurements, or cities that nobody has named.
-AWAIT_SITES_S = 10.0  # Cities that the operator has named. A ring stays lopsided, so this is worth a wait.
+# After the latest worker has arrived, a ring waits this long for what it still lacks:
+SETTLE_S = 2.0  # Round-trip measurements, or more cities if the operator has named none.
+AWAIT_SITES_S = 10.0  # Cities that the operator has named. A lopsided ring stays so, hence the wait.
 
 
 def form_ring(decision: Decision) -> bool:
@@ -33,7 +33,7 @@ def form_ring(decision: Decision) -> bool:
 
 
 def _available(decision: Decision) -> list[Member]:
-    """Whom a new ring may take, the best first. One that nobody asked for leaves a spare in each city."""
+    """The workers that a new ring may take, best first. Without `--rings`, each city keeps a spare."""
     settings = decision.settings
     workers = sorted(decision.spares(), key=lambda w: -affordable_pages(w, range(settings.layers), settings))
     if settings.rings is not None or not decision.rings:

@@ -27,19 +27,20 @@ def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
         return False
     wanted, is_covered = _reassigned(decision, plan, may_go_home=True), twin.generation in seen.answering
     if plan.draining and is_covered and (is_idle or draining_for_s >= MOVING_S):
-        decision.put(
-            reassigned := _reassigned(decision, plan, may_go_home=is_idle)
-        )  # That is never worth a gap.
+        # Going home is never worth a gap in the streams, so only an idle ring does it.
+        reassigned = _reassigned(decision, plan, may_go_home=is_idle)
+        decision.put(reassigned)
         if reassigned != plan:
             return _has_draining_worker(decision, reassigned)
     return (plan.draining or is_covered) and (wanted != plan or _has_draining_worker(decision, plan))
 
 
 def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
-    """With no spares, each twin may hold the worker that the other needs, and neither can go home alone.
+    """Bring stages back to their home cities when there are no spares. Returns whether it did.
 
-    So this ring takes its twin's workers for its displaced stages, and the twin is formed afresh. They have
-    those stages' pages, so the streams pause only for as long as it takes to place them again.
+    Each twin may hold the worker that the other needs, so that neither can go home alone. This ring then
+    takes its twin's workers for its displaced stages, and the twin is formed afresh. They have those stages'
+    pages, so the streams pause only for as long as it takes to place them again.
     """
     specs, liveness = (*plan.stages, *twin.stages), decision.liveness
     pairs = enumerate(zip(plan.stages, twin.stages, strict=True))
@@ -78,7 +79,7 @@ def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
 
 
 def _is_at_home(decision: Decision, spare: Member, spec: StageSpec) -> bool:
-    """And is likely to do better there than those before it."""
+    """Whether the spare is in the stage's home city, and that city has been healthy for a while."""
     peer, liveness = spare.peer, decision.liveness
     settled = liveness.present_for_s(peer) >= HOME_AFTER_S
     return peer.site == spec.home and settled and not liveness.live_culprits(peer.site)

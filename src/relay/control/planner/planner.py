@@ -1,4 +1,4 @@
-"""The order of the planner's concerns: repairs first, then handovers, then new rings and their twins."""
+"""The planner's main loop, in order of urgency: repairs, then handovers, then new rings and their twins."""
 
 from msgspec.structs import replace
 
@@ -7,8 +7,7 @@ from relay.control.plan_checks import PlanAudit
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over
-from relay.control.planner.liveness import Liveness
-from relay.control.planner.observation import Observation
+from relay.control.planner.liveness import Liveness, Observation
 from relay.control.planner.repair import is_broken, merge, repair
 from relay.control.planner.settings import Settings
 from relay.control.planner.twins import form_twins, introduce_twins
@@ -22,7 +21,7 @@ class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._audit, self._liveness = PlanAudit(settings.layers), Liveness()
-        self._beyond_repair = Stopwatch[int]()  # Both by generation.
+        self._beyond_repair = Stopwatch[int]()  # This and the next are keyed by generation.
         self._draining = Stopwatch[int]()
 
     def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
@@ -37,7 +36,7 @@ class Planner:
         return decision.changes()
 
     def _groups(self, decision: Decision) -> list[int]:
-        """For each ring, what it counts as. Twins count as one."""
+        """A number for each ring, which twins share, since `--rings` counts them as one."""
         return [ring // 2 if self.settings.standby else ring for ring in decision.rings]
 
     def _wanted(self, decision: Decision) -> list[int]:
@@ -91,6 +90,6 @@ class Planner:
 
 
 def _lost_city(decision: Decision, plan: Plan) -> bool:
-    """Which will not be back in a moment."""
+    """Whether a ring with a twin has lost a whole city, which will not be back in a moment."""
     workers = [spec.worker for spec in plan.stages]
     return plan.twin is not None and any(map(decision.liveness.fell_with_its_site, workers))

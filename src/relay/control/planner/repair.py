@@ -1,4 +1,4 @@
-"""Fills the stages of lost workers. A repair keeps a ring's layer ranges and their order."""
+"""Replaces the lost workers of a ring. A repair keeps the ring's layer ranges and their order."""
 
 from collections.abc import Sequence
 
@@ -30,7 +30,7 @@ def repair(decision: Decision, ring: int) -> None:
 
 
 def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
-    """Dissolve the last of these rings, wherever their survivors make an earlier one whole."""
+    """With no spares, dissolve the last of these rings so that their survivors can repair the first."""
     waiting = list(beyond_repair)
     while waiting and not decision.is_full:
         ring = waiting.pop(0)
@@ -66,7 +66,7 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
 
 
 def replacement(decision: Decision, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
-    """The nearest to the stage's home, of those that are likeliest to work; then one with its layers."""
+    """The best worker for a stage: the likeliest to work, the nearest its home, then one with its layers."""
 
     def rank(worker: Member) -> tuple[tuple[bool, float, bool], float, bool]:
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)

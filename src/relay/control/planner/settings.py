@@ -10,11 +10,12 @@ class Settings:
     layers: int
     fingerprint: str  # Only workers that have it are assigned.
     stages: int = 4
-    rings: int | None = None  # None for as many as leave a spare in each city.
+    rings: int | None = None  # None means as many as possible, while each city keeps a spare.
     standby: bool = False  # Each of those rings has a twin as well.
     sites: tuple[str, ...] = ()  # The order to visit them in. Without one, the shortest is found.
-    footprint: Footprint = field(default_factory=Footprint)  # By default it weighs nothing.
-    first_stage_layers: int | None = None  # A drafter that reads the first stage's output fixes them.
+    footprint: Footprint = field(default_factory=Footprint)  # By default, layers take no memory.
+    # Fixed by a distilled drafter, which reads the first stage's output.
+    first_stage_layers: int | None = None
     capacity_pages: int = 75_000  # Less if memory demands.
 
     def __post_init__(self) -> None:

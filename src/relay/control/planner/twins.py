@@ -1,6 +1,6 @@
-"""Gives each ring a twin: a second ring with the same layers in the same cities, which mirrors its pages.
+"""Gives each ring a twin: a second ring with the same layers in the same cities, which mirrors its KV cache.
 
-Rings 0 and 1 are twins, as are 2 and 3, and so on. Neither is the senior: both serve.
+Rings 0 and 1 are twins, as are 2 and 3, and so on. Both serve: neither is a passive standby.
 """
 
 from msgspec.structs import replace
@@ -47,7 +47,7 @@ def _form_twin(decision: Decision, plan: Plan) -> None:
 
 
 def _may_take(decision: Decision, spare: Member, spec: StageSpec, at_home: bool) -> bool:
-    """One in another city will do, once it is clear that none is coming in the right one."""
+    """A spare in another city will do, once it is clear that none is coming in the right one."""
     suits = (
         spare.peer.site == spec.home
         if at_home
