@@ -155,7 +155,7 @@ def test_memory_limits_layers_and_capacity():
     assert (cluster.layers(), cluster.plans[0].capacity_pages) == ([1, 3, 2, 2], 1000)
 
 
-def test_capacity_leaves_room_for_the_early_heads_memory():
+def test_capacity_leaves_room_for_the_drafters_memory():
     cluster = Cluster(footprint=Footprint((0,) * 8, layer_slot_bytes=1000, first=End(slot_bytes=500)))
     cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
     cluster.decide()
@@ -231,7 +231,7 @@ def test_gateways_must_agree():
     assert cluster.workers()[0] == "syd1"
 
 
-def test_who_accuses_a_live_replacement_too_is_taken_for_deaf():
+def test_a_stage_that_also_accuses_a_live_replacement_is_itself_blamed():
     cluster = Cluster(2)
     cluster.accuse(1)
     cluster.decide()
@@ -370,7 +370,7 @@ def test_the_dead_of_a_lost_city_are_not_passed_from_ring_to_ring():
     assert cluster.decide(after_s=1) == []
 
 
-def test_nor_are_the_stages_of_a_city_that_only_the_gateway_can_hear():
+def test_the_stages_of_a_city_that_only_the_gateway_hears_are_not_passed_from_ring_to_ring():
     cluster = Cluster(7, rings=6)
     for ring in range(6):
         cluster.accuse(2, ring)
@@ -386,7 +386,7 @@ def test_nor_are_the_stages_of_a_city_that_only_the_gateway_can_hear():
 
 
 @pytest.mark.parametrize("lose", [Cluster.lose_perth, Cluster.accuse_perth])
-def test_the_last_broken_ring_of_a_lost_city_is_not_given_its_dead_either(lose):
+def test_the_last_broken_ring_is_not_repaired_with_a_lost_citys_dead_workers(lose):
     cluster = Cluster(5, rings=5)
     lose(cluster)
     cluster.decide()

@@ -40,7 +40,7 @@ def test_a_conversation_returns_to_where_it_spilled():
     assert router.choose(job("a", 900), idle) == 1 - home
 
 
-def test_a_full_or_backlogged_home_is_passed_over():
+def test_a_ring_that_holds_the_prefix_is_passed_over_when_full_or_queueing():
     home = Router().choose(job("a"), [ring(0), ring(1)])
     for busy in (ring(home, reserved_pages=990), ring(home, waiting_rows=100_000)):
         assert Router().choose(job("a"), [busy, ring(1 - home)]) == 1 - home

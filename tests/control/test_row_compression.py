@@ -27,7 +27,7 @@ def test_nonsense_is_refused_or_unpacks_to_no_more_than_twice_its_size(packed):
         assert len(unpack(packed, 2)) <= 2 * len(packed)
 
 
-def test_a_bomb_is_refused():
+def test_a_decompression_bomb_is_refused():
     bomb = pack(bytes(2**20), 2)[: -(2**19)]
     with pytest.raises(ProtocolError):
         unpack(bomb, 2)

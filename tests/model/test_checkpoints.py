@@ -19,11 +19,12 @@ from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
 from relay.model.architectures import ARCHITECTURES
-from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.drafter import default_path, read_drafter
 from relay.model.errors import SUPPORTED
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
+from relay.testbed.random_model import write_random_checkpoint
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
@@ -144,7 +145,7 @@ def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
     assert relative_errors(tmp_path / "wide.gguf", oracle).max() < (0.04 if "Q" in kind else 0.01)
 
 
-def test_a_gemma_that_also_sees_is_read_from_a_config_as_google_publishes_it(tmp_path):
+def test_a_multimodal_gemma_is_read_from_a_config_as_google_publishes_it(tmp_path):
     text = random_model("gemma3")
     eyes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 1}
     both = transformers.Gemma3ForConditionalGeneration(

@@ -86,7 +86,7 @@ def test_bits_do_not_change_with_the_batch_or_the_tree(tiny, forest, seed, step_
 
 @examples
 @given(trees(), seeds, st.data())
-def test_a_branch_that_is_kept_continues_as_if_it_had_been_straight(tiny, parent_offsets, seed, data):
+def test_a_compacted_branch_continues_as_if_it_had_been_a_plain_chain(tiny, parent_offsets, seed, data):
     model = LayerRange(tiny, range(4), 512, poison=True)
     tokens, (sequence, _) = some_tokens(len(parent_offsets), seed), model.open(128, [])
     rows = rows_of(*((sequence, slot, back) for slot, back in enumerate(parent_offsets)))

@@ -11,7 +11,8 @@ from relay.backend import weight_cache
 from relay.backend.footprint import layer_bytes, slot_bytes
 from relay.backend.layers import LayerRange
 from relay.backend.reference import whole_model
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import open_checkpoint
+from relay.testbed.random_model import write_random_checkpoint
 from tests.model.steps import alone, feed, same_bits
 
 WIDTH = 1024  # Its matrices are large enough to be kept, and its tensors' digests too.

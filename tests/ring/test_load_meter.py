@@ -20,11 +20,11 @@ def row_s_when_tokens_cost_130_us(recalled: int) -> float:
     return load_meter.cost.row_s
 
 
-def test_dear_tokens_set_the_pace_of_a_stage_that_runs_nothing_else():
+def test_costly_decode_rows_set_the_row_cost_of_a_stage_that_runs_nothing_else():
     assert row_s_when_tokens_cost_130_us(recalled=0) > 110e-6
 
 
-def test_dear_tokens_do_not_set_the_pace_of_rows_that_are_only_recalled():
+def test_costly_decode_rows_do_not_set_the_cost_of_rows_from_the_prefix_cache():
     """As at a slow first stage, while a replacement further on is prefilled."""
     assert row_s_when_tokens_cost_130_us(recalled=400) < 40e-6
 

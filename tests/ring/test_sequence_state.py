@@ -4,10 +4,11 @@ import pytest
 
 from relay.backend.interface import Sampling
 from relay.backend.layers import LayerRange
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Gap, LiveSequences
 from relay.ring.stage_cache import StageCache, StepRows
 from relay.speculation.windows import SequenceHeader, Window
+from relay.testbed.random_model import write_random_checkpoint
 
 OPENING = SequenceHeader(limit_slots=64, sampling=Sampling(seed=1), prompt_length=4, text=())
 PROMPT = Window(7, epoch=1, start=0, tokens=(1, 2, 3, 4), committed_slots=4, rollback=(), header=OPENING)
@@ -81,7 +82,7 @@ def test_an_ended_sequence_does_not_come_back_to_life(stage):
     assert stage.cache.layers.used_pages == 0
 
 
-def test_a_roster_makes_good_a_lost_ending(stage):
+def test_the_list_of_live_sequences_frees_one_whose_ending_was_lost(stage):
     stage.cache.take_live_sequences(LiveSequences(next_sequence=9, live=frozenset({8})))
     assert stage.cache.layers.used_pages == stage.cache.held_pages == 0
 

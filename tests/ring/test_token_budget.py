@@ -57,7 +57,7 @@ def test_rows_stop_when_answers_only_trickle_back_and_go_on_when_the_queue_has_d
     assert not budget.is_backed_up(now_s=3)
 
 
-def test_on_a_quiet_ring_a_large_output_matrix_makes_drafts_dear():
+def test_on_a_quiet_ring_a_large_lm_head_raises_the_price_of_drafts():
     def price(draft_row_s: float) -> float:
         budget, cheap = TokenBudget([Cost(0.002, 1e-4)] * 2, row_bytes=512, now_s=0), Cost(0.002, 1e-4)
         for now_s in (trip / 5 for trip in range(50)):

@@ -2,9 +2,10 @@
 
 from relay.backend.grammar import MAX_GRAMMAR_BYTES, regex_grammar
 from relay.backend.interface import Sampling
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
+from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
 
 # Rows cost so little that only their bytes limit a step.

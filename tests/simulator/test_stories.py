@@ -148,7 +148,7 @@ def test_an_outage_of_the_whole_network_replaces_nothing(outage_s, seed):
 
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("outage_s", [1.5, 3, 4.8])
-def test_nor_does_one_after_which_a_connection_backs_off_for_as_long_again(outage_s, seed):
+def test_an_outage_replaces_nothing_even_if_a_connection_then_backs_off_for_as_long_again(outage_s, seed):
     """As TCP does, since it doubles its wait with each loss."""
     assert_outage_replaces_nothing(
         seed, outage_s, lambda rng: rng.choice([0, rng.uniform(0, outage_s)]), longest_gap_s=2 * outage_s + 3

@@ -85,7 +85,7 @@ def test_a_link_that_flaps_between_two_cities_replaces_nothing(hop):
 
 
 @pytest.mark.parametrize("outage_s", [1, 3, 8])
-def test_an_outage_replaces_nothing_and_races_each_stream_once_at_most(outage_s):
+def test_an_outage_replaces_nothing_and_hedges_each_stream_once_at_most(outage_s):
     sim = busy_twins(max_tokens=30)
     before = generations(sim)
     sim.network.cut(sim.between_cities(None, None))
@@ -96,7 +96,7 @@ def test_an_outage_replaces_nothing_and_races_each_stream_once_at_most(outage_s)
     assert gateway(sim).recoveries <= len(sim.streams)
 
 
-def test_a_flood_of_prompts_starts_no_race():
+def test_a_flood_of_prompts_starts_no_hedge():
     sim = busy_twins(profile=load_profile("saturated"), capacity_pages=8000)
     for first in range(60):
         sim.submit([first % 50, first // 50, *[1] * 400], max_tokens=3)
@@ -105,7 +105,7 @@ def test_a_flood_of_prompts_starts_no_race():
 
 
 @pytest.mark.parametrize("standby", [False, True])
-def test_honest_steps_of_many_seconds_are_neither_an_outage_nor_a_reason_to_race(standby):
+def test_honest_steps_of_many_seconds_are_neither_an_outage_nor_a_reason_to_hedge(standby):
     slow = replace(load_profile(DEFAULT_PROFILE), layer_step_ms=1000, layer_row_us=100_000)
     sim = Simulation(standby=standby, profile=slow, speculation=SpeculationConfig("off"))
     before = generations(sim)

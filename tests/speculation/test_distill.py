@@ -10,12 +10,13 @@ from typer.testing import CliRunner
 from relay.backend.layers import LayerRange
 from relay.cli import app
 from relay.errors import UserError
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import WEIGHT_LIMIT, read_drafter
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.distill.recipe import choose_shape
 from relay.speculation.distilled import DistilledDrafter
+from relay.testbed.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 

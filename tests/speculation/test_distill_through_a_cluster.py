@@ -11,13 +11,14 @@ import pytest
 
 from relay.backend.interface import Rows, Sampling
 from relay.backend.reference import decode, whole_model
-from relay.model.checkpoint import TOY, open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import TOY, open_checkpoint
 from relay.model.drafter import FILE_NAME
 from relay.processes import RELAY
 from relay.speculation.distill.cluster import ClusterTeacher
 from relay.speculation.distill.samples import ROWS, States
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
+from relay.testbed.random_model import write_random_checkpoint
 
 pytestmark = pytest.mark.xdist_group("distill")
 WAIT_S = 600

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
-from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model
 from relay.options import ServingOptions
 from relay.ring.messages import Job
 from relay.speculation.draft_model import DraftModel, HintBoost
 from relay.speculation.draft_model_cache import CATCH_UP_ROWS, PathCache
 from relay.speculation.interface import Hints, Path
+from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import load
@@ -82,7 +83,7 @@ def test_a_model_that_drafts_for_itself_is_always_right_however_the_vocabulary_i
 
 
 @pytest.mark.parametrize(("true_token", "rises"), [(7, True), (8, False)])
-def test_the_boost_follows_the_hints_that_were_misjudged(true_token, rises):
+def test_the_hint_boost_is_learned_from_the_hints_that_it_got_wrong(true_token, rises):
     boost, text = HintBoost(), [1]
     before = boost.logits
     boost.expect(path_of(text, (2,)), token=7, strength=2.0, drafted=not rises)

@@ -15,7 +15,7 @@ from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.backend.tensors import output_matrix
-from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape, default_path, read_drafter
 from relay.speculation.distill.calibration import Examiner
 from relay.speculation.distill.lessons import plain_lesson
@@ -24,6 +24,7 @@ from relay.speculation.distill.samples import ROWS, Sample, States
 from relay.speculation.distilled import DistilledDrafter
 from relay.speculation.interface import CANDIDATES, Candidates, Hints
 from relay.speculation.ngram import hints_along
+from relay.testbed.random_model import write_random_checkpoint
 
 TOY = open_checkpoint()
 PROMPTS = [
@@ -149,7 +150,7 @@ def random_drafter(model: Checkpoint, readout_tokens: int) -> DrafterFile:
 
 
 @pytest.mark.parametrize("width", [48, 192, 288])
-def test_so_do_drafters_of_other_shapes(tmp_path: Path, width: int) -> None:
+def test_served_drafters_of_other_shapes_draft_what_the_trained_ones_do(tmp_path: Path, width: int) -> None:
     model = open_checkpoint(write_random_checkpoint(tmp_path, width=width, context=1024))
     assert_served_as_trained(Bench(list(range(64)), Sampling(seed=1), model, random_drafter(model, 50)))
 

@@ -14,7 +14,7 @@ from relay.control import keys, wire
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, StageSpec, View
-from relay.model.checkpoint import open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
 from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
@@ -22,6 +22,7 @@ from relay.testbed.chaos.findings import tracebacks
 from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.cluster.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
+from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request

@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from relay.backend.formats import Bytes
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
-from relay.model.source import Source
-from relay.model.stored import KINDS, Extent, StoredTensor
+from relay.model.stored import KINDS, Extent, Source, StoredTensor
 
 MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
 # For each type: where a block's scale lies, how much its levels vary, and the minimum that centres them.

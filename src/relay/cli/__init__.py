@@ -35,7 +35,7 @@ def _show_version(asked: bool) -> None:
 def relay(
     _: Annotated[bool, typer.Option("--version", callback=_show_version, help="Show the version.")] = False,
 ) -> None:
-    """One language model, split across cities, made fast by drafting ahead."""
+    """One language model, split across cities, made fast by speculative decoding."""
 
 
 app.command()(serve)

@@ -19,8 +19,7 @@ from relay.gateway.browsers import BrowserGate
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Cluster
 from relay.gateway.keys import ApiKeys, KeyGate
-from relay.gateway.monitoring.loop_lag import watch_loop
-from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.gateway.monitoring.request_metrics import RequestMetrics, watch_loop
 from relay.gateway.monitoring.ring_metrics import RingMetrics
 from relay.gateway.monitoring.routes import monitoring_router
 

@@ -13,11 +13,9 @@ from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, read_gguf
 from relay.model.hugging_face import read_folder
-from relay.model.random_model import write_random_checkpoint
-from relay.model.source import Source
-from relay.model.stored import Extent
+from relay.model.stored import Extent, Source
 
-__all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint", "write_random_checkpoint"]
+__all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
 
 TOY = Path(__file__).parent / "toy"
 LFS_POINTER = b"version https://git-lfs"

@@ -14,8 +14,7 @@ from relay.model.config import OUTPUT, Config, Rope
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
-from relay.model.source import Source
-from relay.model.stored import StoredTensor
+from relay.model.stored import Source, StoredTensor
 
 # Chat models end a turn with these, which their files do not always list as end-of-text.
 END_OF_TURN = {"<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<end_of_turn>"}

@@ -10,8 +10,7 @@ from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import Architecture, Fields, read_rope
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.source import Source
-from relay.model.stored import Extent, StoredTensor, cut_short, stored_at
+from relay.model.stored import Extent, Source, StoredTensor, cut_short, stored_at
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
 INDEX = "model.safetensors.index.json"

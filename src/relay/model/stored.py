@@ -1,9 +1,13 @@
-"""Where a tensor's bytes lie, and in which of GGUF's types."""
+"""What every checkpoint format provides: where each tensor's bytes lie, and in which of GGUF's types."""
 
 import math
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from tokenizers import Tokenizer
+
+from relay.model.config import Config
 from relay.model.errors import CheckpointError
 
 
@@ -74,3 +78,14 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
 
 def cut_short(file: Path) -> CheckpointError:
     return CheckpointError(f"{file} is cut short, at {file.stat().st_size:,} bytes: fetch it again")
+
+
+class Source(NamedTuple):
+    """An opened checkpoint. No weights have been read yet."""
+
+    config: Config
+    tensors: dict[str, StoredTensor]  # Each of `config.shapes`.
+    header_extents: tuple[Extent, ...]  # The bytes that opening it, and its tokenizer, read.
+    tokenizer: Callable[[], Tokenizer]
+    chat_template: str | None
+    special_tokens: dict[str, str]  # Such as `eos_token`: the variables that a chat template expects.

@@ -22,7 +22,7 @@ from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, Reason, Stream, StreamError
-from relay.gateway.monitoring.request_metrics import RequestMetrics, Stopwatch
+from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
 
 KEEP_ALIVE_S = 5.0
 
@@ -125,7 +125,7 @@ class RequestHandler(Response):
             writer.put(choice, choice.take(Progress((), (), ())))
             return
         stream = self._streams[choice.index]
-        stopwatch = Stopwatch(self._metrics, len(choice.job.prompt), self._arrived_s)
+        timer = ChoiceTimer(self._metrics, len(choice.job.prompt), self._arrived_s)
         progress = await self._first_progress(choice, stream, writer, buffer)
         while True:
             for number, part in enumerate(_in_parts(progress)):
@@ -134,7 +134,7 @@ class RequestHandler(Response):
                 buffer.check_share()
                 piece = choice.take(part)
                 writer.put(choice, piece)
-                stopwatch.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
+                timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
                 if choice.finish_reason is not None:
                     self._streams.pop(choice.index).close()
                     return

@@ -42,14 +42,14 @@ function drawTimeline(marks, spanMs) {
   byId("legend").replaceChildren(
     ...KINDS.toReversed().map((kind) => html("span", { class: kind }, `${byKind[kind].length} ${NOUNS[kind]}`)),
   );
-  const judged = [...byKind.accepted, ...byKind.rejected].map((mark) => mark.position);
-  if (!judged.length) {
+  const verified = [...byKind.accepted, ...byKind.rejected].map((mark) => mark.position);
+  if (!verified.length) {
     const hint = marks.length ? "No draft has come back yet." : "Start a race to see its drafts.";
     byId("timeline").replaceChildren(svg("text", { x: "50%", y: "50%", "text-anchor": "middle" }, hint));
     return;
   }
-  const first = Math.min(...judged);
-  const height = Math.max(...judged, byKind.sent.at(-1).position) - first + HEADROOM_ROWS;
+  const first = Math.min(...verified);
+  const height = Math.max(...verified, byKind.sent.at(-1).position) - first + HEADROOM_ROWS;
   const { x, y, axes } = chart(
     byId("timeline"),
     { span: spanMs, title: "seconds since the request began", label: (ms) => ms / 1000 },

@@ -1,1 +1,1 @@
-"""A view inside the cluster: its status, its metrics and the live page."""
+"""Monitoring: the cluster's status, its Prometheus metrics, and the routes for operators."""

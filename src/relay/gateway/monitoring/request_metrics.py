@@ -1,10 +1,18 @@
-"""Metrics of the requests that this gateway has served, under vLLM's names. Each choice counts as one."""
+"""This gateway's own metrics: of its requests, under vLLM's names, and of its event loop.
+
+Each choice counts as one request.
+"""
+
+import asyncio
+import time
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
 _FRACTIONS_OF_A_SECOND = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5)
 _SECONDS = (*_FRACTIONS_OF_A_SECOND, 1, 2.5, 5, 10, 20, 60, 180, 600)
 _TOKENS = tuple(step * 10**power for power in range(6) for step in (1, 2, 5))
+LAG_PERIOD_S = 0.02
+_LAG_SECONDS = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
 
 
 class RequestMetrics:
@@ -39,7 +47,7 @@ class RequestMetrics:
         self._successes.labels(self._model_name, finish_reason).inc()
 
 
-class Stopwatch:
+class ChoiceTimer:
     """Times one choice."""
 
     def __init__(self, metrics: RequestMetrics, prompt_tokens: int, arrived_s: float) -> None:
@@ -70,3 +78,17 @@ class Stopwatch:
         self._metrics.output_length.observe(self._tokens)
         if self._tokens > 1:
             self._metrics.token_s.observe((self._latest_s - self._first_s) / (self._tokens - 1))
+
+
+async def watch_loop(registry: CollectorRegistry) -> None:
+    """Measure how late the event loop runs, since every stream's tokens are late by as much.
+
+    Never returns.
+    """
+    lag = Histogram(
+        "relay:event_loop_lag_seconds", "How late a timer ran.", registry=registry, buckets=_LAG_SECONDS
+    )
+    while True:
+        due_s = time.monotonic() + LAG_PERIOD_S
+        await asyncio.sleep(LAG_PERIOD_S)
+        lag.observe(max(0, time.monotonic() - due_s))

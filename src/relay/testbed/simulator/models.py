@@ -9,8 +9,9 @@ from pathlib import Path
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
-from relay.model.checkpoint import Checkpoint, open_checkpoint, write_random_checkpoint
+from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
+from relay.testbed.random_model import write_random_checkpoint
 
 
 @functools.cache
