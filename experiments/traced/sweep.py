@@ -23,7 +23,7 @@ from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 
 _MODULES = {"played": "experiments.traced.backend"}
-RATIOS = ("median", "slowest", "total", "easy", "hot")
+RATIOS = ("median", "middle", "slowest", "total", "easy", "hot")
 
 
 def shipped_shares() -> Shares:
@@ -71,7 +71,7 @@ def main(folder: Path, cases: list[str], arms: list[str]) -> None:
     for (case, arm), ours in results.items():
         off = results[case, "mode=off"]
         shown = {k: v / off[k] if k in RATIOS and ours is not off else v for k, v in ours.items()}
-        print(f"{case:24} {arm:44}", *(f"{name[:7]} {value:.3g}" for name, value in shown.items()), sep="  ")
+        print(f"{case:24} {arm:44}", *(f"{name[:7]} {value:.4g}" for name, value in shown.items()), sep="  ")
 
 
 if __name__ == "__main__":
