@@ -18,6 +18,7 @@ from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
 from relay.backend.memory import reserve
 from relay.backend.pages import PagePool
+from relay.backend.prefault import prefault_after
 from relay.model.config import Config
 from relay.model.drafter import slot_words
 
@@ -134,7 +135,7 @@ class PagedCache:
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:
-                self.pool.name(page := self.pool.take(), key)
+                self.pool.name(page := self._take_page(), key)
                 held.append(page)
                 places.append(page)
                 indices.append(index)
@@ -148,11 +149,17 @@ class PagedCache:
         record = self._open[sequence]
         assert slot < record.limit_slots, (slot, record.limit_slots)
         for index in range(len(record.pages), slot // PAGE_SLOTS + 1):
-            self.slots.tables[sequence, index] = page = self.pool.take()
+            self.slots.tables[sequence, index] = page = self._take_page()
             record.pages.append(page)
             if self._poison:
                 self._poison_pages(page)
         self._hold(sequence)
+
+    def _take_page(self) -> int:
+        fresh_page = self.pool.resident
+        if (page := self.pool.take()) == fresh_page:
+            prefault_after(page, [part for part in self.slots[:-1] if isinstance(part, np.ndarray)])
+        return page
 
     def _hold(self, sequence: int) -> None:
         self._held_slots[sequence] = held = len(self._open[sequence].pages) * PAGE_SLOTS

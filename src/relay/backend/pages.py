@@ -23,6 +23,11 @@ class PagePool:
     def used(self) -> int:
         return len(self._holders) - len(self._free) - len(self._idle)
 
+    @property
+    def resident(self) -> int:
+        """How many pages are not fresh, which is also the number of the next fresh one."""
+        return len(self._holders)
+
     def find(self, key: bytes) -> int | None:
         return self._pages.get(key)
 

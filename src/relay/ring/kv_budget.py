@@ -55,17 +55,24 @@ class KvBudget:
             held[tenant], lacking = theirs - freed, lacking - freed
         return victims
 
+    @property
+    def _ahead_slots(self) -> int:
+        is_roomy = self.granted_pages + AMPLE_SLOTS // PAGE_SLOTS < _AMPLE_BELOW * self.capacity_pages
+        return AMPLE_SLOTS if is_roomy else LEAN_SLOTS
+
+    def is_short(self, sequence: Sequence) -> bool:
+        """Whether `grow` has anything to do, which for most tokens it has not."""
+        return self.slots_of(sequence) < min(sequence.reach + self._ahead_slots, sequence.limit_slots)
+
     def grow(self, sequence: Sequence) -> bool:
         """Grant what its text needs, and slots for its drafts. False if someone must be preempted first."""
         pages = self._pages_of(sequence)
-        is_roomy = self.granted_pages + pages_for(AMPLE_SLOTS) < _AMPLE_BELOW * self.capacity_pages
-        ahead = AMPLE_SLOTS if is_roomy else LEAN_SLOTS
         most = pages + self.capacity_pages - self.granted_pages
         if most < pages_for(len(sequence.text)) or (
             most < self._pages_ahead(sequence, LEAN_SLOTS) and self._is_outweighed(sequence.job.tenant)
         ):
             return False
-        if (more := min(self._pages_ahead(sequence, ahead), most) - pages) > 0:
+        if (more := min(self._pages_ahead(sequence, self._ahead_slots), most) - pages) > 0:
             self._grants.setdefault(sequence.job.tenant, {})[sequence] = pages + more
             self._held[sequence.job.tenant] += more
             self.granted_pages += more

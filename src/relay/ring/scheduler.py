@@ -40,7 +40,7 @@ from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.history import History
 from relay.speculation.interface import Candidates, Path
-from relay.speculation.row_weight import row_weight
+from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import SequenceInfo
@@ -190,17 +190,18 @@ class Scheduler:
         drafting = self._plan_drafts(
             roots, budget.draft_room(room, int(left)), self.queue.rows - chunked_rows, now_s
         )
-        windows = tuple(
-            self._cut_window(self._sequences[number], rows.get(number, 0), drafting, now_s)
-            for number in {**rows, **drafting.drafts}
-        )
+        windows, noted = self._cut_windows(rows, drafting, now_s)
         if not windows:
             return None
-        weighed_rows = sum([len(w.tokens) * row_weight(w.start, budget.far_share) for w in windows])
-        budget.last_row_weight = weighed_rows / sum([len(w.tokens) for w in windows])
-        budget.on_step(weighed_rows, now_s)
-        noted = tuple(drafting.noting and window.sequence in self._forest for window in windows)
+        self._charge(windows, now_s)
         return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
+
+    def _charge(self, windows: tuple[Window, ...], now_s: float) -> None:
+        budget, rows = self.budget, sum([len(window.tokens) for window in windows])
+        far = [window for window in windows if window.start > NEAR_SLOTS]
+        weighed_rows = rows + sum([len(w.tokens) * (row_weight(w.start, budget.far_share) - 1) for w in far])
+        budget.last_row_weight = weighed_rows / rows
+        budget.on_step(weighed_rows, now_s)
 
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
@@ -230,15 +231,19 @@ class Scheduler:
         self._forest.begin_step(roots, now_s)
         return self.policy.plan(self._forest, conditions)
 
-    def _cut_window(self, sequence: Sequence, committed: int, drafting: DraftPlan, now_s: float) -> Window:
-        sequence.last_serial = self.budget.serial + 1
-        speculating = sequence.number in self._forest
-        return sequence.cut_window(
-            committed,
-            drafting.drafts.get(sequence.number, Drafts()),
-            speculating and drafting.wants_feedback,
-            now_s,
-        )
+    def _cut_windows(
+        self, rows: dict[int, int], drafting: DraftPlan, now_s: float
+    ) -> tuple[tuple[Window, ...], tuple[bool, ...]]:
+        """A window for each sequence with committed `rows` or drafts, and whether the drafter notes it."""
+        drafts, _, noting, wants_feedback = drafting
+        windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
+        for number in {**rows, **drafts}:
+            sequence, speculating = self._sequences[number], number in drafts or number in self._forest
+            committed, own = rows.get(number, 0), drafts.get(number, no_drafts)
+            windows.append(sequence.cut_window(committed, own, speculating and wants_feedback, now_s))
+            noted.append(speculating and noting)
+            sequence.last_serial = serial
+        return tuple(windows), tuple(noted)
 
     def update(self, plan: StepPlan, candidates: Candidates | None) -> None:
         """Record a plan that has been run. The drafter's `candidates` compete for the next step."""
@@ -276,7 +281,8 @@ class Scheduler:
             commits[sequence.gateway].append(commit)
             self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
-            self._grow(sequence)
+            if self.kv.is_short(sequence):
+                self._grow(sequence)
         return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
 
     def _new_tokens(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:

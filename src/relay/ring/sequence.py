@@ -84,7 +84,7 @@ class Sequence:
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of committed rows that are in place. Tenants share none."""
         in_place = self._committed_slots if self._moved else len(self.text)
-        for page in range(len(self._keys), in_place // PAGE_SLOTS):
+        while (page := len(self._keys)) < in_place // PAGE_SLOTS:
             before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
             self._keys.append(_key(b"page", before + tokens.tobytes()))
@@ -115,28 +115,31 @@ class Sequence:
 
     def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:
         """Make the next window: `committed` of the waiting rows, and then the `drafts`."""
-        assert 0 <= committed <= self.unsent, (committed, self.unsent)
-        start, keys, count = self.slots, self.keys(), len(drafts.tokens)
+        first_slot, position, tokens, offsets = drafts
+        start, count = self.slots, len(tokens)
+        keys_from, keys = self._keys_sent, self.keys()
+        is_chain = sum(offsets) == count  # Every offset is 1.
         if committed:
+            assert 0 < committed <= self.unsent, (committed, self.unsent)
             self._committed_slots, self._has_root = len(self.text), committed == self.unsent
-        assert not count or (self._has_root and drafts.start == start + committed), (drafts, start, committed)
-        is_branching = sum(drafts.parent_offsets) > count  # In a chain, every offset is 1.
+            position, tokens = start, (*self.text[start : start + committed], *tokens)
+        assert not count or (self._has_root and first_slot == start + committed), (drafts, start, committed)
         window = Window(
             self.number,
             self.epoch,
             start,
-            tokens=(*self.text[start : start + committed], *drafts.tokens),
-            committed_slots=self._committed_slots,
-            parent_offsets=(*[1] * committed, *drafts.parent_offsets) if is_branching else None,
+            tuple(tokens),
+            self._committed_slots,
+            parent_offsets=None if is_chain else (*[1] * committed, *offsets),
             rollback=self._rollback,
             header=self._header() if self._header_due else None,
-            keys_from=self._keys_sent if self._keys_sent < len(keys) else 0,
-            keys=tuple(keys[self._keys_sent :]),
+            keys_from=keys_from if keys_from < len(keys) else 0,
+            keys=tuple(keys[keys_from:]),
             wants_feedback=wants_feedback,
         )
         self._tally.windows += count > 0
         self._tally.drafts += count
-        self._trace_event("sent", start if committed else drafts.position, committed + count, now_s)
+        self._trace_event("sent", position, committed + count, now_s)
         self.slots += committed + count
         self._rollback, self._header_due, self._keys_sent = None, False, len(keys)
         return window

@@ -58,6 +58,7 @@ class StageRunner:
         self._busy_until_s: float | None = None
         self._began_s: float | None = None  # Of a step whose follow-up is still due.
         self._free_s = -math.inf
+        self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
         self._may_step = False
         self._mirror: Mirror | None = None
         self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
@@ -131,7 +132,7 @@ class StageRunner:
     def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         """`source` numbers the connection. Raises ProtocolError."""
         self._follow_up()
-        self._may_step = True
+        self._may_step, self._ready_s = True, max(self._ready_s, now_s)
         match message:
             case Batch() | Verdicts() if self._stage:
                 return self._stage.receive(message, now_s)
@@ -181,7 +182,7 @@ class StageRunner:
         if not self._stage:
             return []
         if self._busy_until_s is not None and now_s >= self._busy_until_s:
-            self._busy_until_s, self._may_step = None, True
+            self._busy_until_s, self._may_step, self._ready_s = None, True, now_s
             return self._stage.finish(now_s)
         if self.is_mid_step:
             self._began_s = None
@@ -191,18 +192,23 @@ class StageRunner:
             return []
         self._may_step = True
         if now_s >= self._stage.wake_s:
+            self._ready_s = now_s
             return self._stage.tick(now_s)
-        self._begin_step(self._stage, now_s)
+        self._begin_step(self._stage, max(self._free_s, self._ready_s, now_s - self._floor.layer.step_s))
         return []
 
-    def _begin_step(self, stage: Stage, now_s: float) -> None:
+    def _begin_step(self, stage: Stage, began_s: float) -> None:
+        """A floor counts from when the stage was free and its inputs had come, not from when we woke.
+
+        So reading messages overlaps a modelled step, as a host's work overlaps its accelerator's.
+        """
         assert self.loaded
-        if (step := stage.step(now_s)) is None:
+        if (step := stage.step(began_s)) is None:
             self._may_step = False
             return
         least = self._floor.least_times(step, self.loaded)
-        self._busy_until_s = now_s + least.layers_s
-        self._free_s, self._began_s = self._busy_until_s + least.drafter_s, now_s
+        self._busy_until_s = began_s + least.layers_s
+        self._free_s, self._began_s = self._busy_until_s + least.drafter_s, began_s
 
     @property
     def is_mid_step(self) -> bool:

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 import relay
-from relay.backend import probe
+from relay.backend import prefault, probe
 from relay.backend.cores import cores
 from relay.backend.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
@@ -34,6 +34,7 @@ def warm() -> None:
         _compile_side_by_side()
     for part in PARTS:
         part()
+    prefault.touch(np.zeros(1, np.int64))
 
 
 def _compile_side_by_side() -> None:

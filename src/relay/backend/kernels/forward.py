@@ -8,19 +8,24 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relay.backend.formats import PANEL
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.attention import Attention, attend
 from relay.backend.kernels.experts import blend, route
-from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import to_bfloat16
 from relay.backend.kernels.products import Matrices, multiply, plain_routes
 from relay.backend.kernels.rowwise import gate, norm, rotate_heads, row_threads
 from relay.backend.kernels.simd import LANES, load, store
 from relay.backend.kernels.slots import Slots, link_rows, locate, position_of, write_head, write_output
-from relay.backend.kernels.thread_pool import for_each
+from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 
 # A layer's matrices, in order. Those that multiply the same input are neighbours.
 QUERY, KEY, VALUE, ATTENTION_OUT, GATE, UP, DOWN, ROUTER = range(8)
+# Every thread can keep a layer of this size in its cache. Threads then share out the rows, and meet once
+# a layer, where sharing out each matrix has them meet ten times (journal/real-time.md).
+CACHED_LAYER_BYTES = 2**20
+SLICES_A_THREAD = 3
 
 
 class Weights(NamedTuple):
@@ -86,42 +91,105 @@ def _store_keys(row: int, weights: Weights, layer: int, cache: Slots, rows: Rows
 
 
 @kernel
+def _begin_layer(
+    weights: Weights, layer: int, cache: Slots, rows: Rows, x: Floats, qkv: Floats, threads: int
+) -> None:
+    """As far as writing the rows' keys and values, which other rows' attention must wait for."""
+    count, normed = len(x), np.empty_like(x)
+    _norm(row_threads(x, threads), count, (x, weights.attention_gains[layer], weights.epsilon, normed))
+    multiply(weights.matrices[layer, QUERY:ATTENTION_OUT], normed, plain_routes(count), qkv, threads)
+    _store_keys(row_threads(qkv, threads), count, (weights, layer, cache, rows, qkv))
+
+
+@kernel
+def _finish_layer(
+    weights: Weights, layer: int, cache: Slots, rows: Rows, x: Floats, qkv: Floats, threads: int
+) -> None:
+    count, shape, epsilon, matrices = len(x), weights.attention, weights.epsilon, weights.matrices[layer]
+    window = weights.window if weights.windowed[layer] else shape.window
+    mixed = np.empty((count, shape.heads * shape.head_width), np.float32)
+    normed, change, few = np.empty_like(x), np.empty_like(x), row_threads(x, threads)
+    attend(Attention(*shape[:-2], window, layer * shape.key_heads), cache, rows, qkv, mixed, threads)
+    multiply(matrices[ATTENTION_OUT:GATE], mixed, plain_routes(count), change, threads)
+    _add(few, count, (x, change, weights.post_attention_gains[layer], epsilon, False))
+    _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
+    _mlp(weights, matrices, normed, change, threads)
+    # A range may end after any layer, so every layer rounds its output as the wire would.
+    _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
+
+
+@kernel
+def _mlp(weights: Weights, matrices: Matrices, x: Floats, out: Floats, threads: int) -> None:
+    routed, width = len(x) * max(1, weights.experts_used), matrices[GATE]["outputs"]
+    gate_up, gated = np.empty((routed, 2 * width), np.float32), np.empty((routed, width), np.float32)
+    plain = plain_routes(len(x))
+    if weights.experts_used:
+        scores = np.empty((len(x), matrices[ROUTER]["outputs"]), np.float32)
+        from_experts = np.empty((routed, x.shape[1]), np.float32)
+        multiply(matrices[ROUTER:], x, plain, scores, threads)
+        choices, into, within = route(scores, weights.experts_used, weights.normalised_experts, threads)
+        multiply(matrices[GATE:DOWN], x, into, gate_up, threads)
+        _gate(row_threads(gate_up, threads), routed, (gate_up, weights.use_gelu, gated))
+        multiply(matrices[DOWN:ROUTER], gated, within, from_experts, threads)
+        blend(choices, from_experts, out, threads)
+    else:
+        multiply(matrices[GATE:DOWN], x, plain, gate_up, threads)
+        _gate(row_threads(gate_up, threads), routed, (gate_up, weights.use_gelu, gated))
+        multiply(matrices[DOWN:ROUTER], gated, plain, out, threads)
+
+
+@together
+def _advance_slices(
+    weights: Weights,
+    layer: int,
+    cache: Slots,
+    rows: Rows,
+    x: Floats,
+    qkv: Floats,
+    slice_rows: int,
+    threads: int,
+    tickets: Tickets,
+) -> None:
+    """Finish the layer before this one, and begin this one. Each slice of the rows may use `threads`."""
+    start = take_tickets(tickets, slice_rows)
+    while start < len(x):
+        own = slice(start, start + slice_rows)
+        some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
+        if layer > 0:
+            _finish_layer(weights, layer - 1, cache, some, x[own], qkv[own], threads)
+        if layer < len(weights.matrices):
+            _begin_layer(weights, layer, cache, some, x[own], qkv[own], threads)
+        else:
+            for row in range(start, start + len(some.slots)):
+                page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+                write_output(cache, page, offset, x[row])
+        start = take_tickets(tickets, slice_rows)
+
+
+@inner
+def _slice_rows(weights: Weights, count: int, threads: int) -> int:
+    """How many rows one thread takes through a layer alone. All of them, if threads share each matrix."""
+    matrices, layer_bytes = weights.matrices[0], 0
+    for index in range(ROUTER):
+        layer_bytes += matrices[index]["panel_bytes"] * matrices[index]["outputs"] // PANEL
+    tile_rows = matrices[GATE]["tile_rows"]
+    if (
+        threads == 1
+        or weights.experts_used
+        or layer_bytes > CACHED_LAYER_BYTES
+        or count < threads * tile_rows
+    ):
+        return count
+    return int(-(-count // (SLICES_A_THREAD * threads * tile_rows)) * tile_rows)
+
+
+@kernel
 def forward(weights: Weights, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
     """Turn the rows' inputs `x` into their outputs."""
-    (count, width), shape, epsilon, first = x.shape, weights.attention, weights.epsilon, weights.matrices[0]
-    routed, mlp_width = count * max(1, weights.experts_used), first[GATE]["outputs"]
-    normed, change = np.empty((count, width), np.float32), np.empty((count, width), np.float32)
-    qkv = np.empty((count, (shape.heads + 2 * shape.key_heads) * shape.head_width), np.float32)
-    mixed = np.empty((count, shape.heads * shape.head_width), np.float32)
-    scores = np.empty((count, first[ROUTER]["outputs"]), np.float32)
-    gate_up, gated = np.empty((routed, 2 * mlp_width), np.float32), np.empty((routed, mlp_width), np.float32)
-    from_experts = np.empty((count * weights.experts_used, width), np.float32)
-    plain, few = plain_routes(count), row_threads(x, threads)
+    shape, slice_rows = weights.attention, _slice_rows(weights, len(x), threads)
+    across, within = (threads, 1) if slice_rows < len(x) else (1, threads)
+    qkv = np.empty((len(x), (shape.heads + 2 * shape.key_heads) * shape.head_width), np.float32)
     link_rows(cache, rows, len(weights.rotary))
-    for layer in range(len(weights.matrices)):
-        matrices = weights.matrices[layer]
-        window = weights.window if weights.windowed[layer] else shape.window
-        how = Attention(*shape[:-2], window, layer * shape.key_heads)
-        _norm(few, count, (x, weights.attention_gains[layer], epsilon, normed))
-        multiply(matrices[QUERY:ATTENTION_OUT], normed, plain, qkv, threads)
-        _store_keys(row_threads(qkv, threads), count, (weights, layer, cache, rows, qkv))
-        attend(how, cache, rows, qkv, mixed, threads)
-        multiply(matrices[ATTENTION_OUT:GATE], mixed, plain, change, threads)
-        _add(few, count, (x, change, weights.post_attention_gains[layer], epsilon, False))
-        _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
-        if weights.experts_used:
-            multiply(matrices[ROUTER:], normed, plain, scores, threads)
-            choices, into, within = route(scores, weights.experts_used, weights.normalised_experts, threads)
-            multiply(matrices[GATE:DOWN], normed, into, gate_up, threads)
-            _gate(row_threads(gate_up, threads), routed, (gate_up, weights.use_gelu, gated))
-            multiply(matrices[DOWN:ROUTER], gated, within, from_experts, threads)
-            blend(choices, from_experts, change, threads)
-        else:
-            multiply(matrices[GATE:DOWN], normed, plain, gate_up, threads)
-            _gate(row_threads(gate_up, threads), count, (gate_up, weights.use_gelu, gated))
-            multiply(matrices[DOWN:ROUTER], gated, plain, change, threads)
-        # A range may end after any layer, so every layer rounds its output as the wire would.
-        _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
-    for row in range(count):
-        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-        write_output(cache, page, offset, x[row])
+    for layer in range(len(weights.matrices) + 1):
+        tickets = np.zeros(1, np.int64)
+        _advance_slices(across, (weights, layer, cache, rows, x, qkv, slice_rows, within, tickets))

@@ -17,7 +17,7 @@ from relay.testbed.cluster.options import Options
 from relay.testbed.emulator.network import Host
 from relay.testbed.profile import Profile
 
-MAX_THREADS = 6  # A step of the toy is too short for more to help.
+MAX_THREADS = 8  # A step of the toy is too short for more to help.
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,10 +84,13 @@ class Layout:
     def nodes(self) -> list[Node]:
         return [*self.gateways, *self.workers]
 
-    @property
-    def threads(self) -> int:
-        """Spares are idle, so the stages share the cores, less two for the gateway and the emulator."""
+    def threads(self, site: str) -> int:
+        """Spares are idle, so the stages share the cores, with two shares for the gateway and the emulator.
+
+        The first stage drafts too, and takes half as many again.
+        """
         share = cores() // (self.options.rings * (1 + self.options.standby) * self.stages + 2)
+        share += (share + 1) // 2 if site == self.sites[0] and share > 2 else 0
         return self.options.threads or max(1, min(MAX_THREADS, share))
 
     def url(self, gateway: Node) -> str:
@@ -111,7 +114,7 @@ class Layout:
             listen=node.host.address,
             layer_step_ms=self.profile.layer_step_ms,
             layer_row_us=self.profile.layer_row_us,
-            threads=self.threads,
+            threads=self.threads(node.site),
         )
 
     def _gateway_flags(self, node: Node) -> list[str]:
