@@ -30,9 +30,11 @@ DraftModel = Annotated[
 ]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
-TcpOnly = Annotated[bool, Option("--tcp-only", help="Send no datagrams between nodes.")]
+TcpOnly = Annotated[bool, Option("--tcp-only", help="Use no UDP between nodes.")]
 ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on each line.")]
-Threads = Annotated[int | None, Option(min=1, help="For a worker's kernels.", show_default="by the cores")]
+Threads = Annotated[
+    int | None, Option(min=1, help="Compute threads for a worker.", show_default="by the cores")
+]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -45,13 +47,14 @@ class ServingOptions:
     standby: Standby = False
     tcp_only: TcpOnly = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
-    suspect_after_s: Annotated[float, Option(min=0, help="The silence after which a stage is suspect.")] = 0.8
+    suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,
         Option(help="What clients call the model. Separate several with commas.", show_default="its file's"),
     ] = None
     chat_template: Annotated[
-        Path | None, Option(exists=True, dir_okay=False, help="A Jinja file.", show_default="the model's")
+        Path | None,
+        Option(exists=True, dir_okay=False, help="A Jinja chat template.", show_default="the model's"),
     ] = None
 
 
@@ -99,7 +102,8 @@ class NodeOptions:
         ),
     ] = 7400
     state_dir: Annotated[
-        Path | None, Option(help="For its keys, layers and logs.", show_default="under ~/.local/state/relay")
+        Path | None,
+        Option(help="The folder for its keys, layers and logs.", show_default="under ~/.local/state/relay"),
     ] = None
 
 
@@ -110,10 +114,10 @@ class ComputeOptions:
     threads: Threads = None
     memory_gb: Annotated[
         float | None,
-        Option(min=0, help="For weights and KV cache.", show_default=f"{MEMORY_SHARE:.0%} of all"),
+        Option(min=0, help="Memory for weights and KV cache.", show_default=f"{MEMORY_SHARE:.0%} of all"),
     ] = None
-    layer_step_ms: Annotated[float, Option(min=0, help="The least that a layer takes a step.")] = 0
-    layer_row_us: Annotated[float, Option(min=0, help="The least that a layer takes a row.")] = 0
+    layer_step_ms: Annotated[float, Option(min=0, help="The modelled cost of a layer, for a step.")] = 0
+    layer_row_us: Annotated[float, Option(min=0, help="The modelled cost of a layer, for a row.")] = 0
 
 
 def listed(value: str | None) -> list[str]:

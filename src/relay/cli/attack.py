@@ -12,8 +12,8 @@ COLUMNS = "attack                exact  tokens/s  gap s  first s  gateway MB  p9
 def attack(
     names: Annotated[list[str] | None, Argument(help="The attacks to run.", show_default="all")] = None,
     profile: Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")] = "harbourline",
-    seconds: Annotated[float, Option(min=1, max=600, help="Of each attack.")] = 20,
-    seed: Annotated[int, Option(help="Of the other tenant's prompts.")] = 0,
+    seconds: Annotated[float, Option(min=1, max=600, help="How long each attack lasts.")] = 20,
+    seed: Annotated[int, Option(help="The seed of the other tenant's prompts.")] = 0,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each needs eight cores.")] = 1,
 ) -> None:
     """Attack fresh local clusters, and time another tenant's streams meanwhile.

@@ -27,13 +27,13 @@ def bench(
         int | None, Option(min=1, help="Keep this many in flight, instead of sending each at its time.")
     ] = None,
     max_tokens: load_options.MaxTokens = None,
-    seed: Annotated[int, Option(help="Of a workload that is made here.")] = 0,
+    seed: Annotated[int, Option(help="The seed of a generated workload.")] = 0,
     url: load_options.Urls = None,
     api_key: load_options.ApiKey = None,
     api_keys: load_options.ApiKeys = None,
     profile: Annotated[list[str] | None, Option(help="A name or a file. May be repeated.")] = None,
     speculation: Annotated[
-        list[str] | None, Option(help="An arm to run. May be repeated.", show_default="off, adaptive")
+        list[str] | None, Option(help="A mode to compare. May be repeated.", show_default="off, adaptive")
     ] = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,

@@ -29,13 +29,13 @@ def chaos(
     max_tokens: load_options.MaxTokens = None,
     minutes: Annotated[float, Option(min=0, help="For how long to keep that many in flight.")] = 3,
     gap_s: Annotated[float, Option(min=0.1, help="The usual time between random faults.")] = 20,
-    seed: Annotated[int, Option(help="Of the faults, and of a workload that is made here.")] = 0,
+    seed: Annotated[int, Option(help="The seed of the faults, and of a generated workload.")] = 0,
     drill: Annotated[list[str] | None, Option(help=DRILL_HELP)] = None,
     url: load_options.Urls = None,
     api_key: load_options.ApiKey = None,
     api_keys: load_options.ApiKeys = None,
     check: Annotated[
-        Path | None, Option(exists=True, dir_okay=False, help="Run nothing: judge this record.")
+        Path | None, Option(exists=True, dir_okay=False, help="Run nothing: check this record.")
     ] = None,
     killed: Annotated[
         list[str] | None, Option(help="With --url or --check: a gateway's URL whose connections may break.")

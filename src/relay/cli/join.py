@@ -27,7 +27,12 @@ def join(
     ] = False,
     port: Annotated[
         int | None,
-        Option(min=1, max=65535, help="A gateway's API's.", show_default="the cluster's, or the next"),
+        Option(
+            min=1,
+            max=65535,
+            help="The API's port, with --gateway.",
+            show_default="the cluster's, or the next",
+        ),
     ] = None,
     model: Annotated[
         Path | None, Option(help="A copy of the cluster's model, to check and use in place.")
@@ -50,9 +55,9 @@ def token(
     state_dir: GatewaysFolder = None,
     gateway: Annotated[
         bool,
-        Option("--gateway", help="An operator's token, for `join --gateway`. It buys the whole cluster."),
+        Option("--gateway", help="A token for `join --gateway`. Its holder controls the whole cluster."),
     ] = False,
-    hours: Annotated[float, Option(min=0, max=1e6, help="Until it expires.")] = options.TOKEN_HOURS,
+    hours: Annotated[float, Option(min=0, max=1e6, help="Hours until it expires.")] = options.TOKEN_HOURS,
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
     """Print a token that admits any number of machines, until it expires."""

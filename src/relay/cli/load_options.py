@@ -14,7 +14,7 @@ MaxTokens = Annotated[int | None, Option(min=1, help="Ask for no more than this 
 Urls = Annotated[
     list[str] | None, Option("--url", help="Use this gateway instead of starting a cluster. May be repeated.")
 ]
-ApiKey = Annotated[str | None, Option(envvar="RELAY_API_KEY", help="For --url.")]
+ApiKey = Annotated[str | None, Option(envvar="RELAY_API_KEY", help="The API key for --url.")]
 ApiKeys = Annotated[
     Path | None, Option(help="For --url: a gateway's file of keys. Each tenant's requests carry its own.")
 ]
@@ -23,5 +23,6 @@ Reference = Annotated[
     Option(exists=True, dir_okay=False, help="From `relay reference`. What it lacks is computed and cached."),
 ]
 Out = Annotated[
-    Path | None, Option(file_okay=False, help="For results.", show_default="a new folder in results/")
+    Path | None,
+    Option(file_okay=False, help="The folder for results.", show_default="a new folder in results/"),
 ]

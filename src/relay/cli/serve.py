@@ -22,7 +22,7 @@ def serve(
         int | None, Option(min=1, help="Machines to split the model across.", show_default="1, or one a site")
     ] = None,
     sites: Annotated[str, Option(help="The ring's sites in order, separated by commas.")] = "",
-    port: Annotated[int, Option(min=1, max=65535, help="The API's.")] = 8000,
+    port: Annotated[int, Option(min=1, max=65535, help="The API's port.")] = 8000,
     rings: options.MostRings = None,
     etcd: Annotated[str, Option(help="URLs of an etcd of your own, separated by commas.")] = "",
     etcd_tls_dir: Annotated[

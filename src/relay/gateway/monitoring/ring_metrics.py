@@ -41,7 +41,7 @@ _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
         lambda ring: sum(load.fenced_windows for load in ring.loads),
     ),
     "relay:fenced_rows": (
-        "Rows that the fence saved.",
+        "Rows of stale windows, which were not run.",
         lambda ring: sum(load.fenced_rows for load in ring.loads),
     ),
     "relay:skipped_rows": (
@@ -62,12 +62,12 @@ _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
     "relay:ring_up": ("Whether batches are coming back round.", lambda ring: ring.closed),
     "relay:ring_generation": ("Rises when a ring's workers change.", lambda ring: ring.generation),
     "relay:ring_trip_seconds": ("Time once round the ring.", lambda ring: ring.trip_s),
-    "relay:price": ("The chance of surviving that a draft needs to be sent.", lambda ring: ring.price),
+    "relay:price": ("The chance of acceptance that a draft needs, to be sent.", lambda ring: ring.price),
 }
 _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:stage_busy_ratio": ("Share of its time that a stage is running.", lambda load: load.busy_share),
     "relay:stage_held_seconds": ("The latest batch's time at a stage.", lambda load: load.held_s),
-    "relay:stage_used_pages": ("Cache pages that open requests hold.", lambda load: load.used_pages),
+    "relay:stage_used_pages": ("KV cache pages that open requests hold.", lambda load: load.used_pages),
     "relay:stage_non_finite_steps": (
         "Steps that gave a NaN on this worker.",
         lambda load: load.non_finite_steps,
