@@ -5,6 +5,9 @@
 In virtual time each drill starts from the same moment of one run. On real processes they follow each other
 on one cluster, and every request must end complete and exact. `--keep` saves each drill for `plot`, and on
 real processes also the clients' records and when each drill ran.
+
+Drills of cities, of their links and `lossy-*` put the cluster on real packets, where no single node can be
+cut off or impaired. So run those two kinds apart.
 """
 
 import argparse
@@ -24,6 +27,7 @@ from experiments.twins.virtual import VirtualRig, toy_cluster
 from relay.testbed.chaos.findings import examine
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
+from relay.testbed.profile import DEFAULT_PROFILE
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.oracle import Oracle, prepared_oracle
@@ -76,7 +80,8 @@ def in_virtual_time(
 
 
 def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: argparse.Namespace) -> None:
-    options = Options(standby=ask.standby, spares=ask.spares, threads=ask.threads, state_dir=ask.state_dir)
+    chosen = {name: getattr(ask, name) for name in ("profile", "standby", "spares", "threads", "state_dir")}
+    options = Options(**chosen)
     with ExitStack() as stack:
         if any(DRILLS[name].needs_packets for name in names):
             cluster, wan = stack.enter_context(packet_cluster(options))
@@ -107,6 +112,7 @@ def main() -> None:
     parser.add_argument("--rival", action="store_true", help="send every batch to both twins instead")
     parser.add_argument("--standby", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--spares", type=int, default=1)
+    parser.add_argument("--profile", default=DEFAULT_PROFILE, help="for real processes")
     parser.add_argument("--workload", default="steady")
     parser.add_argument("--streams", type=int)
     parser.add_argument("--jobs", type=int, default=3, help="drills at once, in virtual time")

@@ -137,7 +137,8 @@ def all_drills() -> dict[str, Drill]:
         for kind, fault in _STAGE_FAULTS.items():
             play = partial(_lose_stage, fault, stage)
             drills[f"{kind}:{stage}"] = Drill(play, 1.0)
-            drills[f"lossy-{kind}:{stage}"] = Drill(partial(_with_loss, play), 1.2, needs_packets=True)
+            if kind in ("kill", "pause", "hang"):  # Only the emulator cuts one node: use `--profile lossy`.
+                drills[f"lossy-{kind}:{stage}"] = Drill(partial(_with_loss, play), 1.2, needs_packets=True)
             drills[f"no-etcd-{kind}:{stage}"] = Drill(partial(_without_etcd, play), 1.2)
         flap = partial(_flap, city, CITIES[(stage + 1) % len(CITIES)])
         drills[f"flap:{stage}"] = Drill(flap, 2.5, may_replace=False, needs_packets=True)
