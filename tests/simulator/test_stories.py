@@ -12,6 +12,7 @@ from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.testbed.simulator.network import End
 from relay.worker.dispatcher import MAX_UNSENT_MIRROR_BYTES
+from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
 
 PROMPT = range(1, 50)
 
@@ -20,30 +21,6 @@ def under_way(sim: Simulation, streams: int = 3) -> Stream:
     first, *_ = [sim.submit(PROMPT, max_tokens=120) for _ in range(streams)]
     sim.run_until(lambda: len(first.tokens) >= 20)
     return first
-
-
-def assert_exact_and_freed(sim: Simulation) -> None:
-    sim.finish()
-    assert [stream.tokens for stream in sim.streams] == [sim.unsplit(stream.job) for stream in sim.streams]
-    sim.run_until(
-        lambda: not any(w.used_pages for w in sim.workers.values() if w.process.running), limit_s=20
-    )
-
-
-def assert_unnoticed(sim: Simulation, longest_gap_s: float) -> None:
-    """No client saw an error, had to resume, or waited long."""
-    assert_exact_and_freed(sim)
-    for stream in sim.streams:
-        assert (stream.failures, stream.resumes) == ([], 0)
-        assert max(later - earlier for earlier, later in pairwise(stream.arrivals_s)) < longest_gap_s
-
-
-def isolate(sim: Simulation, name: str) -> None:
-    sim.network.cut([(name, None), (None, name)])
-
-
-def pause(sim: Simulation, name: str) -> None:
-    sim.node(name).process.pause()
 
 
 def come_back(sim: Simulation, name: str) -> None:

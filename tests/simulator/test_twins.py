@@ -11,7 +11,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
 from relay.testbed.simulator import Simulation
-from tests.simulator.test_stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
+from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
 
 TRIP_S = 0.2
 

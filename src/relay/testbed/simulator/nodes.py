@@ -95,4 +95,5 @@ class Gateway(Rings):
 
     def end_streams(self) -> None:
         """As when its time to drain runs out."""
-        self.process.loop.create_task(self.drained(0)).add_done_callback(raise_failure)
+        if self.process.alive:
+            self.process.loop.create_task(self.drained(0)).add_done_callback(raise_failure)

@@ -61,8 +61,8 @@ class Simulation:
     constraints: Callable[["Simulation"], Constraints] | None = None  # For each worker.
     poison: bool = True
     capacity_pages: int = 2048
-    stall_s: float = 60.0
-    suspect_after_s: float = 0.8
+    stall_s: float = ServingOptions.stall_s
+    suspect_after_s: float = ServingOptions.suspect_after_s
     tell: Callable[[str], object] | None = None  # It is given what the nodes log.
 
     def __post_init__(self) -> None:
