@@ -35,6 +35,9 @@ ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on e
 Threads = Annotated[
     int | None, Option(min=1, help="Compute threads for a worker.", show_default="by the cores")
 ]
+NoWorker = Annotated[
+    bool, Option("--no-worker", help="Run no stage on this gateway's machine, as suits a large cluster.")
+]
 
 
 @dataclass(frozen=True, kw_only=True)

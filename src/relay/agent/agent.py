@@ -69,7 +69,10 @@ class Agent:
         while True:
             self._model_files.changed.clear()
             replica = self._model_files.replica
-            kept = [self._worker.keep(machine.worker_command(replica), printer.on_worker_event)]
+            kept = []
+            if machine.compute:
+                command = machine.worker_command(replica, machine.compute)
+                kept.append(self._worker.keep(command, printer.on_worker_event))
             if machine.api and self._services:
                 kept.append(self._keep_gateway(self._services, machine.gateway_command(replica, machine.api)))
             async with asyncio.TaskGroup() as group:

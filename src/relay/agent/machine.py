@@ -29,7 +29,7 @@ class Machine:
     identity: Identity
     listeners: Listeners
     worker_port: int
-    compute: ComputeOptions
+    compute: ComputeOptions | None  # None if it runs no worker.
     api: Api | None  # A gateway's machine has one.
 
     @property
@@ -39,14 +39,14 @@ class Machine:
     def address(self, port: int) -> str:
         return join_address(self.listeners.advertise, port)
 
-    def worker_command(self, replica: Replica) -> list[str]:
+    def worker_command(self, replica: Replica, compute: ComputeOptions) -> list[str]:
         own = flags(
             name=self.identity.name,
             tls_dir=self.folder.worker.directory,
             listen=join_address(self.listeners.bind, self.worker_port),
             advertise=self.address(self.worker_port),
         )
-        return [*RELAY, "worker", *own, *arguments(self.compute), *self._common(replica)]
+        return [*RELAY, "worker", *own, *arguments(compute), *self._common(replica)]
 
     def gateway_command(self, replica: Replica, api: Api) -> list[str]:
         layout = replica.spec.layout

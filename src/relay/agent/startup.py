@@ -39,7 +39,7 @@ def serve(
     serving: ServingOptions,
     api: ApiOptions,
     node: NodeOptions,
-    compute: ComputeOptions,
+    compute: ComputeOptions | None,
     etcd_credentials: Credentials | None,
     terminal: Terminal,
 ) -> None:
@@ -66,7 +66,8 @@ def serve(
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
-        invite = partial(_invite, folder, layout.stages * (2 if serving.standby else 1) - 1, terminal)
+        wanted = layout.stages * (2 if serving.standby else 1) - (1 if compute else 0)
+        invite = partial(_invite, folder, wanted, terminal)
         run_agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, invite)
 
 
@@ -77,7 +78,7 @@ def join(
     port: int | None,
     api: ApiOptions,
     node: NodeOptions,
-    compute: ComputeOptions,
+    compute: ComputeOptions | None,
     terminal: Terminal,
 ) -> None:
     with ExitStack() as stack:

@@ -25,6 +25,7 @@ def join(
     gateway: Annotated[
         bool, Option("--gateway", help="Also serve the API, and keep all that the cluster needs to go on.")
     ] = False,
+    no_worker: options.NoWorker = False,
     port: Annotated[
         int | None,
         Option(
@@ -41,6 +42,8 @@ def join(
     """Add this machine to a cluster. It learns the settings from there, and fetches only its own layers."""
     if not gateway and (port or api != options.ApiOptions()):
         raise UserError("only a gateway has an API; add --gateway, or leave out the API's options")
+    if no_worker and not gateway:
+        raise UserError("with --no-worker and no --gateway, this machine would run nothing")
     with open_terminal() as terminal:
         terminal.wait("Starting")
         from relay.agent import startup
@@ -48,7 +51,9 @@ def join(
         from relay.control.joining.token import parse_token
 
         check_api(api)
-        startup.join(parse_token(token), model, gateway, port, api, node, compute, terminal)
+        startup.join(
+            parse_token(token), model, gateway, port, api, node, None if no_worker else compute, terminal
+        )
 
 
 def token(

@@ -24,6 +24,7 @@ def serve(
     sites: Annotated[str, Option(help="The ring's sites in order, separated by commas.")] = "",
     port: Annotated[int, Option(min=1, max=65535, help="The API's port.")] = 8000,
     rings: options.MostRings = None,
+    no_worker: options.NoWorker = False,
     etcd: Annotated[str, Option(help="URLs of an etcd of your own, separated by commas.")] = "",
     etcd_tls_dir: Annotated[
         Path | None, Option(help="Its client's ca.pem, node.pem and node-key.pem.")
@@ -44,4 +45,6 @@ def serve(
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
-        startup.serve(checkpoint, layout, serving, api, node, compute, credentials, terminal)
+        startup.serve(
+            checkpoint, layout, serving, api, node, None if no_worker else compute, credentials, terminal
+        )
