@@ -4,6 +4,7 @@ This shares nothing with Relay's own client, so that a misreading of the API can
 """
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -20,8 +21,13 @@ MAX_RETRY_S = 120  # Of fruitless exchanges, after which a client that resumes g
 RETRY_PAUSE_S = 0.5  # Once every gateway has been tried.
 
 
+class _Delta(Struct, frozen=True, gc=False):
+    content: str = ""
+
+
 class _Choice(Struct, gc=False):
-    text: str
+    text: str = ""
+    delta: _Delta = _Delta()  # A chat's.
     token_ids: list[int] | None = None
     finish_reason: str | None = None
 
@@ -41,25 +47,34 @@ class Client:
     on_tokens: Callable[[int, bool], None]  # How many came, and whether they are the request's first.
     resumes: bool = False
     tenant_keys: Mapping[str, str] | None = None  # Behind API keys, only its key tells a tenant from another.
+    shun_s: float = 0  # For this long it passes over a gateway that it has lost, as a load balancer would.
+    _shunned_until_s: dict[str, float] = dataclasses.field(default_factory=dict)  # By URL.
 
     async def complete(self, request: Request, urls: Sequence[str], hang_up_after: int | None) -> Record:
         """Ask the first of `urls`. A client that resumes goes round them all until the stream is whole."""
         record = Record(request, [])
         while True:
-            exchange = Exchange(urls[len(record.exchanges) % len(urls)], time.time())
+            exchange = Exchange(self._choose(urls, len(record.exchanges)), time.time())
             held = record.token_ids
             record.exchanges.append(exchange)
             exchange.end = await self._exchange(request, held, exchange, hang_up_after)
             exchange.ended_s = time.time()
+            if exchange.end in ("unreachable", "disconnected"):
+                self._shunned_until_s[exchange.url] = exchange.ended_s + self.shun_s
             if not (self.resumes and _worth_resuming(record)):
                 return record
             if len(record.exchanges) % len(urls) == 0:
                 await asyncio.sleep(RETRY_PAUSE_S)
 
+    def _choose(self, urls: Sequence[str], attempt: int) -> str:
+        usable = [url for url in urls if self._shunned_until_s.get(url, 0) <= time.time()] or urls
+        return usable[attempt % len(usable)]
+
     async def _exchange(
         self, request: Request, held: list[int], exchange: Exchange, hang_up_after: int | None
     ) -> End:
-        url, body = f"{exchange.url}/v1/completions", self._body(request, held)
+        route = "chat/completions" if request.agent else "completions"
+        url, body = f"{exchange.url}/v1/{route}", self._body(request, held)
         try:
             async with (
                 asyncio.timeout(MAX_SILENCE_S) as timer,
@@ -98,7 +113,7 @@ class Client:
                 return "error"
             for choice in event.choices:
                 finished |= choice.finish_reason is not None
-                exchange.text += choice.text
+                exchange.text += choice.text + choice.delta.content
                 if choice.token_ids:
                     self.on_tokens(len(choice.token_ids), offset + len(exchange.token_ids) == 0)
                     exchange.token_ids += choice.token_ids
@@ -117,7 +132,7 @@ class Client:
         return {
             "model": self.model,
             "user": request.tenant,
-            "prompt": request.prompt,
+            **(request.agent.conversation(request.prompt) if request.agent else {"prompt": request.prompt}),
             "max_tokens": request.max_tokens,
             "temperature": request.temperature,
             "top_p": request.top_p,

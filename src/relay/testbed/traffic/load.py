@@ -43,6 +43,8 @@ class Load:
     concurrency: int | None = None  # None sends each request at its own time, however many are in flight.
     repeat_for_s: float | None = None  # Ramp up to the concurrency, and go round the requests for this long.
     resumes: bool = False
+    quiet_s: float = MAX_QUIET_S  # After this, a client that resumes takes its gateway for lost.
+    shun_s: float = 0.0  # See `Client`.
     hang_up_share: float = 0.0
     seed: int = 0
 
@@ -175,7 +177,7 @@ async def _run_clients(share: _Share, gateways: Gateways, model: str, out: Binar
             await send(request)
 
     async with _session(gateways, load) as http:
-        client = Client(http, model, share.count, load.resumes, gateways.tenant_keys)
+        client = Client(http, model, share.count, load.resumes, gateways.tenant_keys, load.shun_s)
         if load.concurrency is None:
             await asyncio.gather(*map(send_on_time, load.requests))
         else:
@@ -189,7 +191,7 @@ def _session(gateways: Gateways, load: Load) -> aiohttp.ClientSession:
         # A kept connection may be closed just as it is reused, which would look like a fault.
         connector=aiohttp.TCPConnector(limit=0, force_close=True),
         timeout=aiohttp.ClientTimeout(
-            sock_connect=CONNECT_S, sock_read=MAX_QUIET_S if load.resumes else None
+            sock_connect=CONNECT_S, sock_read=load.quiet_s if load.resumes else None
         ),
         headers=gateways.headers,
         read_bufsize=MAX_EVENT_BYTES,

@@ -8,6 +8,7 @@ import os
 import sqlite3
 from collections.abc import Iterable, Sequence
 from contextlib import closing
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -19,6 +20,9 @@ from relay.backend.grammar import grammars_of
 from relay.backend.probe import fingerprint
 from relay.backend.reference import Task, decode_all
 from relay.errors import UserError
+from relay.gateway.api.bodies import Conversation
+from relay.gateway.api.conversation import render
+from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import open_checkpoint
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
@@ -65,6 +69,16 @@ class Oracle:
         tokens = self._answers[_key(request)][: request.max_tokens]
         return Expected(tokens, self._tokenizer.decode(tokens))
 
+    def prompt_tokens(self, request: Request) -> list[int]:
+        if request.agent is None:
+            return list(self._tokenizer.encode(request.prompt).ids)
+        chat = Conversation.model_validate(request.agent.conversation(request.prompt))
+        return render(chat, self._served).tokens
+
+    @cached_property
+    def _served(self) -> ServedModel:
+        return ServedModel(self._checkpoint)
+
     def until_its_end(self, request: Request) -> Request:
         """A request with a schema, cut to where its output is complete. Only ends follow, and for free."""
         ends, tokens = self._checkpoint.config.end_of_text, self.expected(request).token_ids
@@ -93,7 +107,7 @@ class Oracle:
             cache.execute("REPLACE INTO answers VALUES (?, ?)", (_key(request), msgspec.json.encode(tokens)))
 
     def _task(self, request: Request) -> Task:
-        return Task(self._tokenizer.encode(request.prompt).ids, request.sampling, request.max_tokens)
+        return Task(self.prompt_tokens(request), request.sampling, request.max_tokens)
 
 
 def prepared_oracle(model: Path | None, requests: Sequence[Request], reference: Path | None = None) -> Oracle:
@@ -112,7 +126,7 @@ def _key(request: Request) -> str:
         request.temperature,
         request.top_p,
         request.seed,
-        *filter(None, [request.sampling.grammar]),
+        *filter(None, [request.sampling.grammar, request.agent]),
     )
     return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()
 

@@ -39,7 +39,7 @@ class _Ask(NamedTuple):
     schema: str | None = None
 
 
-class _Source:
+class Source:
     """Seeded draws of what requests are made of."""
 
     def __init__(self, chance: random.Random) -> None:
@@ -52,6 +52,9 @@ class _Source:
 
     def zipf(self, items: Sequence[Item]) -> Item:
         return self.chance.choices(items, [1 / rank for rank in range(1, len(items) + 1)])[0]
+
+    def count(self, text: str) -> int:
+        return len(self._tokenizer.encode(text))
 
     def code(self, tokens: int) -> str:
         """About this many tokens, in whole lines from somewhere in a file, running on into others."""
@@ -82,31 +85,31 @@ def _python_files(package: str) -> list[Path]:
     return [path for path in files if path.stat().st_size >= MIN_FILE_BYTES and not path.name.startswith("_")]
 
 
-def _steady(source: _Source, count: int = REQUESTS) -> Iterator[_Ask]:
+def _steady(source: Source, count: int = REQUESTS) -> Iterator[_Ask]:
     """Fresh text, which repeats itself about as much as real code does."""
     for _ in range(count):
         yield source.ask("code", source.excerpt(), (0.9, 0.95, 1.0))
 
 
-def _fresh(source: _Source) -> Iterator[_Ask]:
+def _fresh(source: Source) -> Iterator[_Ask]:
     """For real models: new code, at a temperature that their users choose."""
     for _ in range(REQUESTS):
         yield source.ask("code", source.excerpt(), (0.8,))._replace(max_tokens=500)
 
 
-def _repetitive(source: _Source) -> Iterator[_Ask]:
+def _repetitive(source: Source) -> Iterator[_Ask]:
     """Greedy and cool, where the toy falls into loops."""
     for _ in range(REQUESTS):
         yield source.ask("cool", source.excerpt(), (0.0, 0.0, 0.2, 0.5))
 
 
-def _storm(source: _Source) -> Iterator[_Ask]:
+def _storm(source: Source) -> Iterator[_Ask]:
     """Tables of digits: an n-gram match always exists, and is soon wrong."""
     for _ in range(REQUESTS):
         yield source.ask("table", source.table(), (1.0, 1.1))
 
 
-def _starve(source: _Source) -> Iterator[_Ask]:
+def _starve(source: Source) -> Iterator[_Ask]:
     """Easy requests among hot ones whose prompts only look predictable."""
     for _ in range(REQUESTS):
         if source.chance.random() < 0.5:
@@ -115,7 +118,7 @@ def _starve(source: _Source) -> Iterator[_Ask]:
             yield source.ask("hot", source.code(100) * 4, (1.5, 1.625, 1.75, 1.875, 2.0))
 
 
-def _burst(source: _Source) -> Iterator[_Ask]:
+def _burst(source: Source) -> Iterator[_Ask]:
     """Three bursts of short requests, landing on live streams."""
     yield from _steady(source, REQUESTS // 2)
     for wave in range(3):
@@ -124,14 +127,14 @@ def _burst(source: _Source) -> Iterator[_Ask]:
             yield _Ask("short", at, source.code(100), 0.9, source.chance.randint(32, 64))
 
 
-def _long(source: _Source, count: int = 20) -> Iterator[_Ask]:
+def _long(source: Source, count: int = 20) -> Iterator[_Ask]:
     """A long prompt every second, landing on live streams."""
     yield from _steady(source, REQUESTS - count)
     for second in range(count):
         yield _Ask("long", ARRIVALS_S + second, source.code(LONG_PROMPT_TOKENS), 0.9, 200)
 
 
-def _schemas(source: _Source) -> Iterator[_Ask]:
+def _schemas(source: Source) -> Iterator[_Ask]:
     """Structured output: each request has a schema of its own, which its prompt shows."""
     for _ in range(SCHEMAS):
         schema = json.dumps(draw_schema(source.chance.getrandbits(31)))
@@ -139,7 +142,7 @@ def _schemas(source: _Source) -> Iterator[_Ask]:
         yield source.ask("schema", prompt, (0.7, 1.0))._replace(max_tokens=300, schema=schema)
 
 
-WORKLOADS: dict[str, Callable[[_Source], Iterator[_Ask]]] = {
+WORKLOADS: dict[str, Callable[[Source], Iterator[_Ask]]] = {
     "steady": _steady,
     "fresh": _fresh,
     "repetitive": _repetitive,
@@ -162,7 +165,7 @@ def _under_a_schema(request: Request) -> Request:
 def make_workload(name: str, seed: int) -> list[Request]:
     if name == "tenth-schemas":
         return [_under_a_schema(r) if n % 10 == 0 else r for n, r in enumerate(make_workload("steady", seed))]
-    source = _Source(random.Random(f"{name}-{seed}"))
+    source = Source(random.Random(f"{name}-{seed}"))
     return [
         Request(
             id=f"{name}-{index:04}-{ask.kind}",

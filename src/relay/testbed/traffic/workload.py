@@ -18,6 +18,17 @@ from relay.errors import UserError
 _Line = TypeVar("_Line")
 
 
+class Agent(Struct, frozen=True):
+    """What a coding agent sends before each of its user's messages."""
+
+    system: str
+    tools: str  # JSON, as OpenAI's chat API takes them.
+
+    def conversation(self, message: str) -> dict[str, object]:
+        messages = [{"role": "system", "content": self.system}, {"role": "user", "content": message}]
+        return {"messages": messages, "tools": json.loads(self.tools)}
+
+
 class Request(Struct, frozen=True, omit_defaults=True):
     id: str  # workload-number-class
     at: float  # Seconds from the start of the run.
@@ -28,6 +39,7 @@ class Request(Struct, frozen=True, omit_defaults=True):
     top_p: float
     seed: int
     schema: str | None = None  # JSON. The output must follow it.
+    agent: Agent | None = None  # With one, the request is a chat and `prompt` is the user's message.
 
     @property
     def sampling(self) -> Sampling:
