@@ -3,6 +3,7 @@
 import asyncio
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, closing, suppress
 
 import uvloop
@@ -18,6 +19,7 @@ from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 
 DRAIN_LIMIT_S = 600.0
+MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
 
 def run_agent(
@@ -51,6 +53,7 @@ class Agent:
 
     async def run(self, on_listening: Callable[[], None]) -> None:
         loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         loop.add_signal_handler(signal.SIGINT, self._stop.set)
         loop.add_signal_handler(
             signal.SIGTERM, lambda: (self._stop if self._drain.is_set() else self._drain).set()

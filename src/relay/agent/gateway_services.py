@@ -57,11 +57,13 @@ class GatewayServices:
     def replica(self) -> Replica:
         return self._model_files.replica
 
-    def news(self) -> News:
+    def news(self, machine: str) -> News:
         roster = self.gossiper.roster
         stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
         stamp, address = max([(self.replica.spec.stamp, roster.gateways[self._name].address), *stamps])
-        return News(roster.addresses, roster.removed_nodes, stamp, address, self._readiness.problem)
+        return News(
+            roster.addresses_for(machine), roster.removed_nodes, stamp, address, self._readiness.problem
+        )
 
     def on_refusal(self, caller: str, reason: str) -> None:
         if (caller, reason) != self._last_refusal:  # Or any stranger could fill the log.
@@ -120,8 +122,10 @@ class GatewayServices:
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
         _, port = split_address(roster.gateways[self._name].address)
+        others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
+        addresses = [self._machine.listeners.from_here(port), *others]
         for credentials in self._machine.nodes_credentials:
-            note_gateways(credentials, [self._machine.listeners.from_here(port), *self.gossiper.others])
+            note_gateways(credentials, addresses)
         for name in sorted(roster.machines.keys() - before.machines.keys()):
             self._terminal.say(f"{name} has joined")
         for name in sorted(roster.removed - before.removed):

@@ -1,6 +1,7 @@
 """A gateway's copy of the roster, and what it hears from the other gateways as they exchange theirs."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -41,6 +42,7 @@ class Gossiper:
         self._model_files = model_files
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
+        self._spreading, self._spread_s = asyncio.Lock(), -math.inf  # When the last whole round began.
 
     @property
     def gossip(self) -> Gossip:
@@ -70,7 +72,12 @@ class Gossiper:
 
     async def spread(self) -> None:
         """Tell those that are answering now, rather than at their next turn."""
-        await asyncio.gather(*map(self._exchange, self.answering))
+        asked_s = time.monotonic()
+        async with self._spreading:  # When many machines join at once, they share the next round.
+            if self._spread_s < asked_s:
+                began_s = time.monotonic()
+                await asyncio.gather(*map(self._exchange, self.answering))
+                self._spread_s = began_s
 
     async def catch_up(self) -> bool:
         """Whether we now know of every removal and revocation that was confirmed, which took a majority.

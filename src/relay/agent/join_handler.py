@@ -10,9 +10,9 @@ from datetime import timedelta
 from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
-from relay.agent.state_folder import StateFolder, site_of
+from relay.agent.state_folder import StateFolder
 from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Roster, site_of
 from relay.control.joining.token import parse_token
 from relay.errors import UserError
 from relay.transport import certificates, tcp
@@ -72,7 +72,7 @@ class JoinHandler:
         if name in roster.removed:
             raise UserError(removal_notice(name))
         certificate = self._authority.sign(key, name, "worker", certificate_life())
-        response = JoinResponse(name, certificate, self._authority.pem, roster.addresses)
+        response = JoinResponse(name, certificate, self._authority.pem, roster.addresses_for(name))
         return self._with_secrets(response) if join_request.gateway and join_request.token else response
 
     def _check_token(self, text: str, *, gateway: bool) -> None:

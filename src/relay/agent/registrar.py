@@ -45,7 +45,7 @@ class Host(Protocol):
 
     @property
     def replica(self) -> Replica: ...
-    def news(self) -> News: ...
+    def news(self, machine: str) -> News: ...
     def on_refusal(self, caller: str, reason: str) -> None: ...
 
 
@@ -111,8 +111,7 @@ class Registrar:
             raise
 
     async def _news(self, request: web.Request) -> web.Response:
-        self._caller(request)
-        return _json(self._host.news())
+        return _json(self._host.news(self._caller(request).name))
 
     async def _spec(self, request: web.Request) -> web.Response:
         self._caller(request)

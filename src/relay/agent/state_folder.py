@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Roster, site_of
 from relay.disk import FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
@@ -22,10 +22,6 @@ class Identity(Struct, frozen=True):
     @property
     def site(self) -> str:
         return site_of(self.name)
-
-
-def site_of(name: str) -> str:
-    return name.rpartition("-")[0]
 
 
 class StateFolder:

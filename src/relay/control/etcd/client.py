@@ -1,9 +1,9 @@
 """Calls to etcd as a whole.
 
-There is no failing over. Every call goes to every endpoint and the first answer wins, and every endpoint
-is watched at once, so one that is dead, paused or leaderless costs no time at all. Relay calls etcd
-seldom enough to afford that. The price is that a write may arrive several times, or late: each must
-be conditional.
+Every call goes to three endpoints and the first answer wins, and all three are watched at once, so one that
+is dead, paused or leaderless costs no time at all. Relay calls etcd seldom enough to afford that. The price
+is that a write may arrive several times, or late: each must be conditional. If there are more endpoints,
+one that keeps failing makes way for the next.
 """
 
 import asyncio
@@ -31,6 +31,7 @@ from relay.transport.backoff import Backoff
 # each of these waits. Nothing else is repeated: that takes new connections, and would swamp a slow etcd.
 URGENT_WAITS_S = (0.2, 0.2, 0.2, 0.2, 0.4, 0.4, 0.4, 1.0)
 RETRY_S = 0.2
+ENDPOINTS_AT_ONCE = 3
 MAX_REWATCH_S = 1.0
 
 Urls = Sequence[str] | Callable[[], Sequence[str]]  # A function, if members come and go.
@@ -49,12 +50,13 @@ class Etcd:
     def _endpoints(self) -> list[Endpoint]:
         urls = self.urls()
         self._known |= {url: self._connect(url) for url in urls if url not in self._known}
-        return [self._known[url] for url in urls]
+        endpoints = (self._known[url] for url in urls)
+        return sorted(endpoints, key=lambda endpoint: endpoint.given_up_s)[:ENDPOINTS_AT_ONCE]
 
     @property
     def is_there(self) -> bool:
         """Whether any endpoint has ever responded, which tells a slow etcd from a wrong address."""
-        return any(endpoint.is_there for endpoint in self._endpoints)
+        return any(endpoint.is_there for endpoint in self._known.values())
 
     async def read(self, prefix: bytes) -> Snapshot:
         return snapshot_of(await self._ask("kv/range", under(prefix), Range))

@@ -1,7 +1,9 @@
 """The connections to one member of etcd: warm ones for calls, and one for each watch."""
 
 import asyncio
+import math
 import ssl
+import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
@@ -21,6 +23,7 @@ class Endpoint:
 
     def __init__(self, url: str, ssl_context: ssl.SSLContext, proxy: str | None) -> None:
         self.is_there = False  # It has answered, or has taken a connection and then been too slow.
+        self.given_up_s = self._answered_s = -math.inf
         self._url = url if "://" in url else f"https://{url}"
         self._ssl_context = ssl_context
         self._proxy = proxy and f"http://{proxy}"
@@ -55,12 +58,21 @@ class Endpoint:
             await client.aclose()
             client = self._client()
             self._end_watches()
+            self._note(has_answered=False)
             raise EtcdError(f"{self._url}: {str(error) or type(error).__name__}") from None
         finally:
             self._idle.append(client)
             if len(self._idle) > WARM_CONNECTIONS:
                 await self._idle.pop().aclose()
+        self._note(has_answered=response.is_success)
         return parse(response.text, reply)
+
+    def _note(self, *, has_answered: bool) -> None:
+        """During an election every member refuses for a moment, which is no reason to leave this one."""
+        if has_answered:
+            self._answered_s = time.monotonic()
+        elif time.monotonic() - self._answered_s >= CALL_TIMEOUT_S:
+            self.given_up_s = time.monotonic()
 
     def _end_watches(self) -> None:
         """A dead watch looks like an idle one, so watches are restarted when a call fails."""

@@ -5,6 +5,8 @@ It is a CRDT: merging never loses a removal or a revocation, in whatever order c
 cannot let a machine back in, and one surviving gateway is enough.
 """
 
+import hashlib
+from collections import Counter
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -51,9 +53,16 @@ class Roster(Struct, frozen=True):
         holders = {gateway.address: name for name, gateway in oldest_first}
         return {name: self.gateways[name] for name in sorted(holders.values()) if name not in self.removed}
 
-    @property
-    def addresses(self) -> list[str]:
-        return [gateway.address for gateway in self.current_gateways.values()]
+    def addresses_for(self, machine: str) -> list[str]:
+        """The gateways in the order that it should use them: its own site's first, and then a site at a time.
+
+        So the first few are never lost together. Each machine has its own order, which spreads the load.
+        """
+        gateways, taken, turns = self.current_gateways, Counter[str](), {}
+        for name in sorted(gateways, key=lambda name: (name != machine, _draw(machine, name))):
+            turns[name] = taken[site_of(name)], site_of(name) != site_of(machine)
+            taken[site_of(name)] += 1
+        return [gateways[name].address for name in sorted(turns, key=turns.__getitem__)]
 
     @property
     def removed_nodes(self) -> list[str]:
@@ -64,6 +73,14 @@ class Roster(Struct, frozen=True):
 def machine_of(node: str) -> str:
     """A machine's worker bears its name, and its gateway, if it has one, that name with a suffix."""
     return node.removesuffix(GATEWAY_SUFFIX)
+
+
+def site_of(name: str) -> str:
+    return name.rpartition("-")[0]
+
+
+def _draw(machine: str, gateway: str) -> bytes:
+    return hashlib.blake2b(f"{machine} {gateway}".encode(), digest_size=8).digest()
 
 
 def next_stamp(last: int, now_s: float) -> int:

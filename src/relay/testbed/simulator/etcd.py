@@ -138,7 +138,7 @@ class Endpoint:
     """Stands in for `relay.control.etcd.Endpoint`: one node's connections to etcd."""
 
     def __init__(self, etcd: Etcd, process: Process) -> None:
-        self.is_there = False
+        self.is_there, self.given_up_s = False, 0.0
         self._etcd, self._process, self._clock = etcd, process, process.clock
         self._delay_s = etcd.network.delay_s(process.site, etcd.process.site)
         self._failed = asyncio.Event()
