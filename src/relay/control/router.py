@@ -2,11 +2,11 @@
 
 Load comes first, so no tenant or prompt, however popular, can put more than `OVERLOAD` times the mean
 on one ring. A prefix that this gateway has not placed goes by rendezvous hashing, on which all
-gateways agree without talking.
+gateways agree without talking. One that is popular enough to crowd a ring is worth caching on all of them.
 """
 
 from array import array
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Sequence
 from hashlib import blake2b
 from typing import NamedTuple
@@ -15,10 +15,14 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import Job, RingStatus
 
 OVERLOAD = 1.1
+SEQUENCE_PAGES = 2048 // PAGE_SLOTS  # This much context costs a ring about as much as one more sequence.
 SLACK_SEQUENCES = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
 SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
 PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
 MAX_REMEMBERED_PREFIXES = 100_000
+RECENT_REQUESTS = 512
+# A prefix is popular if more of those than this ended their match at it, and than this share of one ring's.
+POPULAR_REQUESTS, POPULAR_SHARE = 2, 0.2
 
 
 class Candidate(NamedTuple):
@@ -27,8 +31,8 @@ class Candidate(NamedTuple):
     round_trip_s: float  # To its first stage.
 
     @property
-    def load(self) -> int:
-        return self.status.sequences + self.unreported
+    def load(self) -> float:
+        return self.status.sequences + self.unreported + self.status.reserved_pages / SEQUENCE_PAGES
 
     def wait_s(self, rows: int) -> float:
         """Until it has run the prompts that it has reported, and `rows` more."""
@@ -43,6 +47,7 @@ class Candidate(NamedTuple):
 class Router:
     def __init__(self) -> None:
         self._homes: OrderedDict[bytes, int] = OrderedDict()  # Where each prefix last went, oldest first.
+        self._matches: deque[bytes | None] = deque(maxlen=RECENT_REQUESTS)  # Each one's longest known prefix.
 
     def choose(self, job: Job, rings: Sequence[Candidate]) -> int:
         """One of `rings`, which are all usable."""
@@ -50,12 +55,20 @@ class Router:
             return rings[0].status.ring
         allowed = _lightly_loaded(job, rings)
         prefixes = _prefixes(job)
-        homes = (self._homes.get(prefix) for prefix in reversed(prefixes))
-        ring = next((home for home in homes if home in allowed), None)
-        if ring is None:
+        known = [prefix for prefix in reversed(prefixes) if prefix in self._homes]
+        self._matches.append(known[0] if known else None)
+        if known and self._is_popular(known[0], len(rings)):
+            ring = min(allowed, key=allowed.__getitem__)
+        elif homes := [self._homes[prefix] for prefix in known if self._homes[prefix] in allowed]:
+            ring = homes[0]
+        else:
             ring = max(allowed, key=lambda ring: blake2b(prefixes[0] + ring.to_bytes(4)).digest())
         self._remember(prefixes[1:], ring)
         return ring
+
+    def _is_popular(self, prefix: bytes, rings: int) -> bool:
+        """A conversation never is: each of its turns matches further than the last."""
+        return self._matches.count(prefix) > max(POPULAR_REQUESTS, POPULAR_SHARE * RECENT_REQUESTS / rings)
 
     def _remember(self, prefixes: Sequence[bytes], ring: int) -> None:
         for prefix in prefixes:
@@ -70,12 +83,13 @@ def _start_s(job: Job, ring: Candidate) -> float:
     return ring.wait_s((ring.unreported + 1) * len(job.prompt))
 
 
-def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> set[int]:
+def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> dict[int, float]:
+    """The loads of the rings that may take it."""
     rings = [ring for ring in rings if ring.has_room(job)] or rings
     bound = OVERLOAD * sum(ring.load for ring in rings) / len(rings) + SLACK_SEQUENCES
     rings = [ring for ring in rings if ring.load < bound]
     soonest_s = min(_start_s(job, ring) for ring in rings)
-    return {ring.status.ring for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
+    return {ring.status.ring: ring.load for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
 
 
 def _prefixes(job: Job) -> list[bytes]:
