@@ -3,12 +3,14 @@
 Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from relay.control import wire
+from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Peer, Plan, View
 from relay.control.plan_checks import flaw
 from relay.control.router import Router
@@ -22,6 +24,9 @@ from relay.gateway.ring_health import RingHealth
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, Queued, RingStatus
 
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
+# Streams that must be recomputed are given to no ring that has this much to do first. After a lost city the
+# rings come back one by one, and the first would otherwise be given every stream.
+MAX_BACKLOG_S = 1.5
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 
@@ -34,7 +39,8 @@ class Dispatcher:
         self._rings = self.health.rings
         self._stall_s = stall_s
         self._versions: dict[int, int] = {}
-        self._router = Router()
+        self._router, self._gateways = Router(), 1
+        self._backlogged_until_s = -math.inf  # Every ring was, when we last looked.
         # By tenant. While a recovering stream waits for room, its tenant's new requests may not take it.
         self._crowded_until_s: dict[str, float] = {}
 
@@ -63,6 +69,7 @@ class Dispatcher:
     def on_view(self, view: View, now_s: float) -> list[Effect]:
         """Update the links from `health.links` before performing the effects."""
         self.health.watch(view, now_s)
+        self._gateways = max(sum(member.role == "gateway" for member in view.members.values()), 1)
         effects = [effect for plan in view.plans.values() for effect in self._learn(plan, now_s)]
         return effects + self._place_waiting(now_s)
 
@@ -76,6 +83,9 @@ class Dispatcher:
             return []
         effects = self.placements.withdraw_from(before) if before else []
         self.health.begin_generation(plan, now_s)
+        if before and not (plan.stages and self._rings[plan.ring].holds_pages):
+            for record in self.placements.waiting:
+                record.ring = before.plan.twin if record.ring == plan.ring else record.ring
         return effects
 
     def on_link_lost(self, worker: Peer) -> list[Effect]:
@@ -189,6 +199,9 @@ class Dispatcher:
         return [effect for record in due for effect in self._place(record, now_s)]
 
     def _place(self, record: Record, now_s: float) -> list[Effect]:
+        may_wait = self._may_wait_for_a_turn(record, now_s)
+        if may_wait and now_s < self._backlogged_until_s:
+            return []
         usable = [
             ring
             for number, ring in self._rings.items()
@@ -198,7 +211,22 @@ class Dispatcher:
             return self._refuse_or_wait(record, now_s)
         least = min(ring.drawbacks(now_s) for ring in usable)
         ring = self._choose(record, [ring for ring in usable if ring.drawbacks(now_s) == least])
+        if may_wait and ring.candidate(self._gateways).wait_s(0) > MAX_BACKLOG_S:
+            self._backlogged_until_s = now_s + BEAT_S
+            return []
         return self.placements.place(record, ring, "recover" if record.admitted else "start", now_s)
+
+    def _may_wait_for_a_turn(self, record: Record, now_s: float) -> bool:
+        """A stream that has lost its pages may, for a while, if there are rings enough to choose from."""
+        if not record.admitted or len(self._rings) <= 2 or now_s - record.advanced_s > self._stall_s / 2:
+            return False
+        return not any(ring.can_resume for ring in self._holders(record))
+
+    def _holders(self, record: Record) -> list[RingHealth]:
+        """The rings that have its pages."""
+        last = None if record.ring is None else self._rings.get(record.ring)
+        rings = (last, self.health.twin_of(last)) if last else ()
+        return [ring for ring in rings if ring and ring.holds_pages]
 
     def _refuse_or_wait(self, record: Record, now_s: float) -> list[Effect]:
         """No ring will take it now. A mended ring closes within a trip or two, which is worth a wait."""
@@ -215,13 +243,13 @@ class Dispatcher:
             return usable[0]
         if not record.admitted:
             return self._rings[self._router.choose(record.job, [ring.candidate() for ring in usable])]
-        for ring in usable:
-            if ring.holds_pages and record.ring in (ring.plan.ring, ring.plan.twin):
+        for ring in self._holders(record):
+            if ring in usable:
                 return ring
 
         # It must be prefilled again wherever it goes, so it goes where that will be done soonest.
         def delay(ring: RingHealth) -> tuple[bool, float]:
-            candidate = ring.candidate()
+            candidate = ring.candidate(self._gateways)
             return not candidate.has_room(record.job), candidate.wait_s(0)
 
         return min(usable, key=delay)

@@ -38,7 +38,7 @@ class Record:
     admitted: bool = False  # Once it has been, it may stall but is never refused.
     cached_tokens: int = 0  # As it was first admitted.
     failure: Reason | None = None
-    ring: int | None = None  # Where it is, or last was.
+    ring: int | None = None  # Where it is, or where its pages may still be.
     placements: list[Placement] = field(default_factory=list)  # The older first.
     advanced_s: float = 0  # When it last gained a token, or stopped waiting to be placed.
     full_rings: set[int] = field(default_factory=set)  # That have turned it away since it was last admitted.

@@ -171,11 +171,11 @@ class RingHealth:
         del self.placements[ticket]
         self._unanswered.pop(ticket, None)
 
-    def candidate(self) -> Candidate:
-        """For the router: the first stage's last word, with what we have sent it since."""
+    def candidate(self, gateways: int = 1) -> Candidate:
+        """The first stage's last word, with what we have sent it since, as may each of so many gateways."""
         plan, sent = self.plan, [*self._unanswered.values(), *self._unreported]
         status = self.status if self.status and self.status.loads else _idle_status(plan)
-        waiting_rows = status.waiting_rows + sum(sent)
+        waiting_rows = status.waiting_rows + gateways * sum(sent)
         return Candidate(replace(status, waiting_rows=waiting_rows), len(sent), status.trip_s)
 
 
