@@ -58,7 +58,8 @@ class Links:
         *,
         datagrams: bool = True,
     ) -> None:
-        self._host, self._me, self._datagrams = host, me, datagrams
+        self.datagrams = datagrams  # For the links that it dials from now on.
+        self._host, self._me = host, me
         self._on_message, self._on_lost = on_message, on_lost
         self._dialers: dict[Peer, Redialer] = {}
         self._open: dict[Peer, _Open] = {}
@@ -92,7 +93,7 @@ class Links:
         for peer, link in self._open.items():
             if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
                 link.connection.abort()
-            else:
+            elif self._me.role == "worker":  # A gateway's pings stand for its beats.
                 link.connection.send(BEAT, Priority.URGENT)
 
     def _dial(self, peer: Peer) -> Redialer:
@@ -101,7 +102,7 @@ class Links:
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
-            datagrams=self._datagrams,
+            datagrams=self.datagrams,
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:

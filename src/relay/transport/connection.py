@@ -80,19 +80,24 @@ class Connection(asyncio.Protocol):
 
     def send(self, frame: bytes, priority: Priority = Priority.NORMAL) -> None:
         """Never blocks: a peer that has stopped reading loses its connection instead."""
+        self.send_together([frame], priority)
+
+    def send_together(self, frames: list[bytes], priority: Priority = Priority.NORMAL) -> None:
+        """Small frames then share a packet."""
         if not self.is_open:
             return
-        if self.unsent_bytes + len(frame) > MAX_UNSENT_BYTES:
+        size_bytes = sum(map(len, frames))
+        if self.unsent_bytes + size_bytes > MAX_UNSENT_BYTES:
             _log.warning("link dropped: the peer is not reading", unsent_bytes=self.unsent_bytes)
             self.abort()
             return
-        self.sent_bytes += len(frame)
+        self.sent_bytes += size_bytes
         if self._shell:
-            check_size(len(frame))
-            self._shell.send(frame, priority)
+            check_size(max(map(len, frames)))
+            self._shell.send(frames, priority)
         else:
             # One write, or the length would travel in a TLS record and a packet of its own.
-            self._transport.write(header(frame) + frame)
+            self._transport.write(b"".join(part for frame in frames for part in (header(frame), frame)))
 
     def close(self) -> None:
         """Deliver no more frames, and give those already sent a moment to leave."""

@@ -67,8 +67,9 @@ class LinkShell:
             self._port.links[self._id] = self
         self._set_timer()
 
-    def send(self, frame: bytes, priority: Priority) -> None:
-        self.link.send(frame, priority)
+    def send(self, frames: list[bytes], priority: Priority) -> None:
+        for frame in frames:
+            self.link.send(frame, priority)
         self._flush()
 
     def set_stream_full(self, is_full: bool) -> None:

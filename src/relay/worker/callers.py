@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from relay.control import wire
 from relay.control.fingerprint import differences
@@ -13,6 +13,10 @@ from relay.control.plan import Member
 from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 
+# A packet for each gateway at each step would cost a first stage more than its rows do. So with more
+# gateways than this, whatever can wait leaves with the next beat.
+FEW_GATEWAYS = 8
+
 
 @dataclass(slots=True)
 class Caller:
@@ -20,6 +24,13 @@ class Caller:
     connection: Connection
     hello: wire.Hello
     timer: HeartbeatTimer
+    held: list[bytes] = field(default_factory=list)  # Frames that will leave with the next.
+
+    def send(self, frame: bytes, *, hold: bool = False) -> None:
+        self.held.append(frame)
+        if not hold:
+            frames, self.held = self.held, []
+            self.connection.send_together(frames)
 
 
 class Callers:
@@ -35,6 +46,7 @@ class Callers:
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
+        self._has_many_gateways = False
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
@@ -70,24 +82,26 @@ class Callers:
             del self._by_number[caller.number]
             self._on_lost(caller.number)
 
-    def send(self, number: int, message: wire.Message) -> None:
+    def send(self, number: int, message: wire.Message, *, can_wait: bool = False) -> None:
         if caller := self._by_number.get(number):
-            caller.connection.send(wire.encode(message))
+            caller.send(wire.encode(message), hold=can_wait and self._has_many_gateways)
 
     def tell_gateways(self, message: wire.Message) -> None:
         frame = wire.encode(message)
         for caller in self._by_number.values():
             if caller.hello.role == "gateway":
-                caller.connection.send(frame)
+                caller.send(frame, hold=self._has_many_gateways)
 
     def reject(self, number: int, reason: str) -> None:
         if caller := self._by_number.get(number):
             caller.connection.refuse(ProtocolError(reason))
 
     def beat(self, now_s: float) -> None:
+        gateways = sum(caller.hello.role == "gateway" for caller in self._by_number.values())
+        self._has_many_gateways = gateways > FEW_GATEWAYS
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
             if is_dead(caller.connection, silent_s) or caller.hello.peer.name in self._host.removed():
                 caller.connection.abort()
             else:
-                caller.connection.send(BEAT)
+                caller.send(BEAT)

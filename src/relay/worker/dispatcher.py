@@ -16,7 +16,7 @@ from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Reply, ToTwin
-from relay.ring.messages import Batch, Cancel, Cost, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Commits, Cost, Pages, ProtocolError, Submit, Verdicts
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.engine import Engine
@@ -133,9 +133,14 @@ class Dispatcher:
                     self._shell.links.send(self._assignments.twin, pages)
                     self._pace_mirror()
                 case Reply(gateway, reply):
-                    self._shell.callers.send(gateway, reply)
+                    self._shell.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
                     self._shell.callers.tell_gateways(status)
+
+    def _can_wait(self, reply: wire.Message) -> bool:
+        """Not a first token; nor any of a ring with a twin, on which a late stream would be hedged."""
+        is_later_tokens = isinstance(reply, Commits) and all(commit.offset for commit in reply.commits)
+        return is_later_tokens and not self._assignments.twin
 
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
         """The last load is this stage's own. It knows nothing of packets or twins, so we fill those in."""

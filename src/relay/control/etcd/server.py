@@ -43,7 +43,7 @@ def member_command(
         "heartbeat_interval": HEARTBEAT_MS,
         "election_timeout": ELECTION_MS,
         "auto_compaction_retention": "5m",
-        "log_level": "warn",
+        "log_level": "error",  # It warns of every call that comes with a certificate.
         **tls,
         **{f"peer_{flag}": value for flag, value in tls.items()},
         **more,

@@ -76,6 +76,10 @@ class End:
         for stray, detour_s in strays:
             self.other._expect_late(stray, arrival_s, detour_s)
 
+    def send_together(self, frames: list[bytes]) -> None:
+        for frame in frames:
+            self.send(frame)
+
     def close(self) -> None:
         if self.is_open:
             self.abandon()
