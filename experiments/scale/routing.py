@@ -61,8 +61,8 @@ def replay(rings: int, gateways: int, new_router: Callable[[], Router] = Router)
         caches[ring][job.tenant, kind] = taken[ring]
     most_streams, most_agents, most_pages = map(fmean, zip(*peaks, strict=True))
     return (
-        f"{rings} rings: the fullest has {most_streams:.0f} streams, {most_agents:.0f} agents, {most_pages:.0f} "
-        f"pages; cached are {fmean(hits['agent']):.0%} of agents' prefixes, {fmean(hits['shared']):.0%} of others"
+        f"{rings} rings, most: {most_streams:.0f} streams, {most_agents:.0f} agents, {most_pages:.0f} pages;"
+        f" prefixes cached: {fmean(hits['agent']):.0%} of agents', {fmean(hits['shared']):.0%} of others"
     )
 
 

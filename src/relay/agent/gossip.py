@@ -35,6 +35,7 @@ class Gossiper:
     ) -> None:
         self.name = name
         self.roster = folder.roster
+        self._digest = self.roster.digest()
         self.has_quorum = False
         # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
         self._is_caught_up = name not in self.roster.gateways
@@ -44,9 +45,11 @@ class Gossiper:
         self._heard: dict[str, Heard] = {}  # By address.
         self._spreading, self._spread_s = asyncio.Lock(), -math.inf  # When the last whole round began.
 
-    @property
-    def gossip(self) -> Gossip:
-        return Gossip(self.roster, self.has_quorum, self._model_files.replica.spec.stamp, self._is_caught_up)
+    def gossip_for(self, theirs: Gossip | None) -> Gossip:
+        """What to tell a gateway that last said this. A large roster is too long to repeat twice a second."""
+        roster = Roster() if theirs and theirs.roster_digest == self._digest else self.roster
+        spec_stamp = self._model_files.replica.spec.stamp
+        return Gossip(roster, self.has_quorum, spec_stamp, self._is_caught_up, self._digest)
 
     @property
     def others(self) -> list[str]:
@@ -67,7 +70,7 @@ class Gossiper:
             if merged.api_keys != before.api_keys and not keys_are_on_disk:
                 write_whole(self._folder.api_keys, merged.api_keys.text.encode())
             self._folder.save_roster(merged)
-            self.roster = merged
+            self.roster, self._digest = merged, merged.digest()
             self._on_change(before, merged)
 
     async def spread(self) -> None:
@@ -108,7 +111,8 @@ class Gossiper:
 
     async def _exchange(self, address: str) -> None:
         with suppress(NoAnswerError):
-            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, self.gossip)
+            ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
+            theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
             self.merge(theirs.roster)
             self._heard[address] = Heard(theirs, time.monotonic())
             self.has_compared.set()

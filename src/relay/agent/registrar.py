@@ -140,8 +140,9 @@ class Registrar:
 
     async def _gossip(self, request: web.Request) -> web.Response:
         self._caller(request, gateway=True)
-        self._gossiper.merge(msgspec.json.decode(await request.read(), type=Gossip).roster)
-        return _json(self._gossiper.gossip)
+        theirs = msgspec.json.decode(await request.read(), type=Gossip)
+        self._gossiper.merge(theirs.roster)
+        return _json(self._gossiper.gossip_for(theirs))
 
     async def _readmit(self, request: web.Request) -> web.Response:
         self._caller(request, gateway=True)

@@ -1,6 +1,7 @@
 """Calls to gateways' registrars. They block, so an event loop makes them from a thread."""
 
 import ssl
+import time
 from collections.abc import Iterable
 from typing import TypeVar
 
@@ -28,7 +29,7 @@ class Registrars:
 
     def __init__(self, context: ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
         self._http = httpx.Client(verify=context, timeout=timeout_s, trust_env=False)
-        self._favourite = ""  # It last answered, so it is asked first.
+        self._failed_s: dict[str, float] = {}  # When each last did. The latest to fail is asked last.
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
         content = self.send(address, path, None if request is None else msgspec.json.encode(request))
@@ -41,13 +42,12 @@ class Registrars:
         self, addresses: Iterable[str], path: str, reply: type[Reply], request: object = None
     ) -> Reply:
         failures = []
-        for address in sorted(addresses, key=lambda each: each != self._favourite):
+        for address in sorted(addresses, key=lambda each: self._failed_s.get(each, 0)):
             try:
-                answer, self._favourite = self.ask(address, path, reply, request), address
+                return self.ask(address, path, reply, request)
             except NoAnswerError as error:
+                self._failed_s[address] = time.time()
                 failures.append(str(error))
-            else:
-                return answer
         raise NoAnswerError("; ".join(failures))
 
     def send(

@@ -73,10 +73,11 @@ class News(Struct, frozen=True):
 class Gossip(Struct, frozen=True):
     """What gateways tell each other."""
 
-    roster: Roster
+    roster: Roster  # An empty one, if the other is known to have the same.
     has_quorum: bool = False  # The sender's member of etcd can commit.
     spec_stamp: int = 0
     is_caught_up: bool = False  # It has heard from every other gateway since it started.
+    roster_digest: bytes = b""  # Of the sender's whole roster.
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Mapping
 from typing import TypeVar
 
+import msgspec
 from msgspec import Struct
 
 GATEWAY_SUFFIX = "-gateway"
@@ -45,6 +46,9 @@ class Roster(Struct, frozen=True):
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
             api_keys=max(self.api_keys, other.api_keys),
         )
+
+    def digest(self) -> bytes:
+        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()
 
     @property
     def current_gateways(self) -> dict[str, Gateway]:
