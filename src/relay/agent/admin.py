@@ -61,7 +61,7 @@ def _record(folder: StateFolder, change: Roster) -> None:
         return None
 
     with (
-        closing(Registrars(folder.gateway.registrar_context())) as registrars,
+        closing(Registrars(folder.gateway)) as registrars,
         ThreadPoolExecutor() as threads,
     ):
         failures = [failure for failure in threads.map(tell, addresses) if failure]

@@ -46,7 +46,7 @@ class GatewayServices:
     ) -> None:
         self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name
-        self._registrars = Registrars(self._folder.gateway.registrar_context(), gossip.TIMEOUT_S)
+        self._registrars = Registrars(self._folder.gateway, gossip.TIMEOUT_S)
         self.gossiper = Gossiper(self._folder, self._name, self._registrars, model_files, self._on_roster)
         self._last_refusal = "", ""
         self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT)

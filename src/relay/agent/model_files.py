@@ -60,7 +60,7 @@ async def copy_files(
         if own_copy
         else "Fetching the model" + ("" if replica.is_whole else "'s tokenizer")
     )
-    with closing(Registrars(folder.worker.registrar_context())) as registrars:
+    with closing(Registrars(folder.worker)) as registrars:
         fetcher = Fetcher(replica, registrars, folder.worker.gateways)
         try:
             await asyncio.to_thread(fetcher.lay_out, partial(terminal.wait, what))

@@ -35,7 +35,7 @@ class NewsPoller:
             terminal,
         )
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
-        self._registrars = Registrars(self._credentials.registrar_context(), TIMEOUT_S)
+        self._registrars = Registrars(self._credentials, TIMEOUT_S)
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""

@@ -165,7 +165,7 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
             if not identity.is_gateway:
                 with suppress(NoAnswerError):  # Unless it has expired, the last certificate will do.
                     enrolment.renew(folder.worker)
-            with closing(Registrars(folder.worker.registrar_context(), polling.TIMEOUT_S)) as registrars:
+            with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:
             if identity.is_gateway and folder.replica.exists():

@@ -9,6 +9,7 @@ import httpx
 import msgspec
 
 from relay.errors import UserError
+from relay.transport.tls import Credentials
 
 TIMEOUT_S = 5.0
 REFUSED = 403
@@ -27,8 +28,10 @@ class RefusedError(UserError):
 class Registrars:
     """Every call raises NoAnswerError or RefusedError."""
 
-    def __init__(self, context: ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
-        self._http = httpx.Client(verify=context, timeout=timeout_s, trust_env=False)
+    def __init__(self, identity: Credentials | ssl.SSLContext, timeout_s: float = TIMEOUT_S) -> None:
+        """A bare context is for a machine that has no certificate to show."""
+        self._identity, self._timeout_s = identity, timeout_s
+        self._clients: dict[bytes, httpx.Client] = {}  # By the certificate that each shows.
         self._failed_s: dict[str, float] = {}  # When each last did. The latest to fail is asked last.
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
@@ -55,7 +58,9 @@ class Registrars:
     ) -> bytes:
         try:
             method = "GET" if body is None else "POST"
-            response = self._http.request(method, f"https://{address}/{path}", content=body, headers=headers)
+            response = self._client().request(
+                method, f"https://{address}/{path}", content=body, headers=headers
+            )
         except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
             raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
         if response.status_code == REFUSED:
@@ -65,4 +70,16 @@ class Registrars:
         return response.content
 
     def close(self) -> None:
-        self._http.close()
+        for client in list(self._clients.values()):
+            client.close()
+
+    def _client(self) -> httpx.Client:
+        """A new one for each certificate: OpenSSL crashes if a context changes under another thread."""
+        identity = self._identity
+        certificate = identity.certificate.read_bytes() if isinstance(identity, Credentials) else b""
+        if certificate not in self._clients:
+            if isinstance(identity, Credentials):
+                identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
+            client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False)
+            self._clients.setdefault(certificate, client)
+        return self._clients[certificate]

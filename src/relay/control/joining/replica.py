@@ -141,7 +141,7 @@ def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoi
     replica = Replica.load(path)
     checkpoint = open_checkpoint(replica.path(replica.spec.model), replica.spec.digests)
     if credentials and not replica.is_whole:
-        fetcher = Fetcher(replica, Registrars(credentials.registrar_context()), credentials.gateways)
+        fetcher = Fetcher(replica, Registrars(credentials), credentials.gateways)
         checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())
     return checkpoint
 
