@@ -148,7 +148,8 @@ class EtcdMember:
 
     async def _tend_members(self) -> None:
         while True:
-            await asyncio.sleep(TICK_S)
+            # Each look costs the leader a message to every member, so many members look less often.
+            await asyncio.sleep(TICK_S * max(1, len(self._gossiper.others) / 3))
             self._gossiper.has_quorum = await self._connection.has_quorum()
             if self._gossiper.has_quorum:
                 with suppress(EtcdError):
