@@ -1,6 +1,7 @@
 """What an operator does from a gateway's machine: make tokens, revoke them, and remove machines."""
 
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -14,8 +15,10 @@ from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
 
 
-def new_token(folder: StateFolder, hours: float = TOKEN_HOURS, *, gateway: bool = False) -> Token:
-    """It names this machine first, which is likelier than the rest to be up."""
+def new_token(
+    folder: StateFolder, hours: float = TOKEN_HOURS, *, gateway: bool = False, via: Sequence[str] = ()
+) -> Token:
+    """It names this machine first, which is likelier than the rest to be up, and `via` last."""
     gateways = folder.roster.current_gateways
     addresses = [
         gateways[name].address for name in sorted(gateways, key=lambda name: name != _own_name(folder))
@@ -24,7 +27,7 @@ def new_token(folder: StateFolder, hours: float = TOKEN_HOURS, *, gateway: bool 
         Authority.at(folder.registrar_authority).pem,
         Authority.at(folder.node_authority).secret,
     )
-    return make_token(addresses, authority, secret, time.time() + 3600 * hours, gateway=gateway)
+    return make_token([*addresses, *via], authority, secret, time.time() + 3600 * hours, gateway=gateway)
 
 
 def revoke(folder: StateFolder, token: Token) -> None:

@@ -63,6 +63,12 @@ def token(
         Option("--gateway", help="A token for `join --gateway`. Its holder controls the whole cluster."),
     ] = False,
     hours: Annotated[float, Option(min=0, max=1e6, help="Hours until it expires.")] = options.TOKEN_HOURS,
+    via: Annotated[
+        list[str] | None,
+        Option(
+            help="HOST:PORT of a later gateway's registrar, or a name that leads to any. May be repeated."
+        ),
+    ] = None,
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
     """Print a token that admits any number of machines, until it expires."""
@@ -75,7 +81,7 @@ def token(
         admin.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
-        typer.echo(admin.new_token(folder, hours, gateway=gateway))
+        typer.echo(admin.new_token(folder, hours, gateway=gateway, via=via or ()))
 
 
 def remove(
