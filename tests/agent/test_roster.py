@@ -31,3 +31,12 @@ def test_a_gateway_that_lost_its_disk_gives_way_to_the_new_one_at_its_address() 
     old, new = Gateway(1, "host:7401", "https://host:7402"), Gateway(2, "host:7401", "https://host:7402")
 
     assert Roster(gateways={"z-old": old, "a-new": new}).current_gateways == {"a-new": new}
+
+
+def test_a_machine_asks_its_own_site_first_and_never_two_gateways_of_one_site_among_three() -> None:
+    names = [f"{site}-{number}" for site in "abcd" for number in range(4)]
+    roster = Roster(gateways={name: Gateway(0, name, "") for name in names})
+    firsts = [roster.addresses_for(f"b-worker{number}")[:3] for number in range(100)]
+
+    assert all(len({name[0] for name in each}) == 3 and each[0][0] == "b" for each in firsts)
+    assert {name for each in firsts for name in each} == set(names)

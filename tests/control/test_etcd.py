@@ -232,3 +232,14 @@ async def test_a_commit_from_a_stale_view_changes_nothing(etcd, credentials):
         await commit(membership, elected, [second])
 
         assert keys.view_of(await membership.etcd.read(keys.PLANS)).plans == {0: first}
+
+
+async def test_of_many_endpoints_three_are_asked_and_dead_ones_make_way(etcd, credentials):
+    with closing(Ports()) as ports:
+        dead = [f"https://127.0.0.1:{ports.reserve()}" for _ in range(3)]
+        node = Node([*dead, *etcd.endpoints], credentials, Member(Peer("a1", 0, "a", "x:1"), "worker", 0, ""))
+        assert await node.membership.members() == {}
+
+        await node.membership.join()
+        assert set(await node.membership.members()) == {"a1"}
+        await node.membership.leave()

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from msgspec.structs import replace
+
 from relay.backend.interface import Sampling
 from relay.control.router import Candidate, Router
 from relay.ring.messages import Cost, Job, Load, RingStatus
@@ -44,3 +46,21 @@ def test_a_ring_that_holds_the_prefix_is_passed_over_when_full_or_queueing():
     home = Router().choose(job("a"), [ring(0), ring(1)])
     for busy in (ring(home, reserved_pages=990), ring(home, waiting_rows=100_000)):
         assert Router().choose(job("a"), [busy, ring(1 - home)]) == 1 - home
+
+
+def test_a_popular_prefix_is_spread_over_every_ring_but_a_conversation_stays():
+    router, loads, turns = Router(), Counter(), set()
+    for request in range(200):
+        rings = [ring(number, 300 + loads[number]) for number in range(20)]
+        loads[router.choose(job("agent"), rings)] += 1
+        if request % 10 == 0:
+            turns.add(router.choose(job("chat", 600 + 30 * request), [ring(number) for number in range(20)]))
+    assert max(loads.values()) <= 11
+    assert len(turns) == 1
+
+
+def test_long_contexts_count_towards_a_rings_load():
+    home = Router().choose(job("a"), [ring(0), ring(1)])
+    full, empty = (RingStatus(n, 1, True, 100, capacity_pages=75_000) for n in (home, 1 - home))
+    rings = [Candidate(replace(full, reserved_pages=40_000), 0, 0), Candidate(empty, 0, 0)]
+    assert Router().choose(job("a"), rings) == 1 - home

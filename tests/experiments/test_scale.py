@@ -1,0 +1,34 @@
+"""The run across many machines, in small: a gateway with no worker, the mixed load, and its judge."""
+
+from contextlib import closing
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from experiments.scale.mix import KINDS, Mix
+from experiments.scale.outcomes import judge
+from relay.control.joining.token import parse_token
+from relay.testbed.cluster.machines import Machines
+from relay.testbed.traffic.gateways import Gateways
+from relay.testbed.traffic.load import Load, start_traffic
+
+
+def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_path: Path) -> None:
+    mix = Mix(client=0, seed=0)
+    requests = {each.kind: replace(each, max_tokens=40, at=0) for each in map(mix.request, range(40))}
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--no-worker", "--rings=1")
+        # As if the gateway that made the token had gone, and the worker came by the address that it adds.
+        first.token()
+        token = parse_token(first.token(f"--via={first.folder.roster.gateways[first.name].address}"))
+        worker = machines.join("worker", str(replace(token, addresses=("127.0.0.1:1", token.addresses[1]))))
+        machines.wait_until(first.is_serving)
+        assert set(first.nodes()) == {f"{first.name}-gateway", worker.name}
+        with start_traffic(Gateways.at([first.url], None), Load(list(requests.values()))) as traffic:
+            records = traffic.records()
+
+    outcomes = {outcome.kind: outcome for outcome in judge(records, lost_urls=())}
+    assert outcomes.keys() == KINDS.keys() and 5900 < outcomes["agent"].prompt_tokens < 6100
+    assert all(not each.breaches and sum(each.tokens_each_second) == 40 for each in outcomes.values())
+    records[0].exchanges[0].token_ids[7] ^= 1
+    assert "wrong_token" in next(judge(records[:1], lost_urls=())).breaches[0]

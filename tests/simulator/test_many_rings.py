@@ -1,0 +1,36 @@
+"""What only a cluster of many rings, or of many gateways, can get wrong."""
+
+from msgspec.structs import replace
+
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.profile import load_profile
+from relay.testbed.simulator import Simulation
+
+
+def test_the_first_rings_back_after_a_lost_city_are_not_given_every_stream():
+    slow_rows = replace(load_profile("harbourline"), layer_row_us=1500)
+    sim = Simulation(rings=8, profile=slow_rows, speculation=SpeculationConfig("off"))
+    streams = [sim.submit([1 + number % 60, 1 + number // 60] * 200, max_tokens=40) for number in range(80)]
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    lost_s = sim.clock.now_s
+    for name, worker in sim.workers.items():
+        if worker.process.site == "perth":
+            sim.crash(name, power_loss=True)
+    sim.finish()
+
+    stalled = [stream for stream in streams if stream.arrivals_s[-1] > lost_s + 1]
+    back_s = max(next(at_s for at_s in stream.arrivals_s if at_s > lost_s + 1) for stream in stalled) - lost_s
+    recompute_s = len(stalled) * 420 * 1500e-6 / 6
+    assert back_s < 5 + 1.3 * recompute_s, (len(stalled), back_s)
+    assert all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
+
+
+def test_tokens_that_wait_for_the_beat_are_exact_through_a_lost_stage():
+    sim = Simulation(gateway_count=9)
+    streams = [sim.submit([1 + number] * 20, max_tokens=40) for number in range(9)]
+    sim.run_until(lambda: all(len(stream.tokens) >= 10 for stream in streams))
+
+    sim.crash(sim.stage(0))
+    sim.finish()
+
+    assert all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
