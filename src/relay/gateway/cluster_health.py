@@ -8,11 +8,16 @@ from relay.gateway.limping import Timings
 from relay.gateway.reachability import Reachability
 from relay.gateway.ring_health import RingHealth
 
+# Every gateway has a link to every worker, which carries little. An idle datagram link costs each end far
+# more than TCP does, whose acks are the kernel's work, so a larger cluster uses TCP for these links.
+MAX_DATAGRAM_MEMBERS = 24
+
 
 class ClusterHealth:
     def __init__(self, suspect_after_s: float) -> None:
         self.rings: dict[int, RingHealth] = {}
         self.reachability = Reachability(unheard_after_s=suspect_after_s / 2)
+        self.gateways, self.uses_datagrams = 1, True
         self._suspect_after_s = suspect_after_s
         self._by_first_stage: dict[Peer, RingHealth] = {}
         self._ticked_s = self._awake_s = 0.0
@@ -39,6 +44,8 @@ class ClusterHealth:
         return None if ring.plan.twin is None else self.rings.get(ring.plan.twin)
 
     def watch(self, view: View, now_s: float) -> None:
+        self.gateways = max(sum(member.role == "gateway" for member in view.members.values()), 1)
+        self.uses_datagrams = len(view.members) <= MAX_DATAGRAM_MEMBERS
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
         workers = [member.peer for member in view.members.values() if member.role == "worker"]
         self.reachability.watch([*workers, *(spec.worker for plan in plans for spec in plan.stages)], now_s)
@@ -87,7 +94,8 @@ class ClusterHealth:
                 ring.answered_s = min(ring.answered_s + asleep_s, now_s)
 
     def _judge_limping(self, elapsed_s: float, now_s: float) -> None:
-        lateness_s, timings = self.reachability.lateness_s(), dict[RingHealth, Timings]()
+        lateness_s = self.reachability.lateness_s(over_tcp=not self.uses_datagrams)
+        timings: dict[RingHealth, Timings] = {}
         for ring in self.rings.values():
             timings[ring] = ring.limping.timings(
                 [lateness_s.get(spec.worker, 0) for spec in ring.plan.stages]

@@ -39,7 +39,7 @@ class Dispatcher:
         self._rings = self.health.rings
         self._stall_s = stall_s
         self._versions: dict[int, int] = {}
-        self._router, self._gateways = Router(), 1
+        self._router = Router()
         self._backlogged_until_s = -math.inf  # Every ring was, when we last looked.
         # By tenant. While a recovering stream waits for room, its tenant's new requests may not take it.
         self._crowded_until_s: dict[str, float] = {}
@@ -69,7 +69,6 @@ class Dispatcher:
     def on_view(self, view: View, now_s: float) -> list[Effect]:
         """Update the links from `health.links` before performing the effects."""
         self.health.watch(view, now_s)
-        self._gateways = max(sum(member.role == "gateway" for member in view.members.values()), 1)
         effects = [effect for plan in view.plans.values() for effect in self._learn(plan, now_s)]
         return effects + self._place_waiting(now_s)
 
@@ -211,7 +210,7 @@ class Dispatcher:
             return self._refuse_or_wait(record, now_s)
         least = min(ring.drawbacks(now_s) for ring in usable)
         ring = self._choose(record, [ring for ring in usable if ring.drawbacks(now_s) == least])
-        if may_wait and ring.candidate(self._gateways).wait_s(0) > MAX_BACKLOG_S:
+        if may_wait and ring.recovery_wait_s(self.health.gateways) > MAX_BACKLOG_S:
             self._backlogged_until_s = now_s + BEAT_S
             return []
         return self.placements.place(record, ring, "recover" if record.admitted else "start", now_s)
@@ -249,7 +248,6 @@ class Dispatcher:
 
         # It must be prefilled again wherever it goes, so it goes where that will be done soonest.
         def delay(ring: RingHealth) -> tuple[bool, float]:
-            candidate = ring.candidate(self._gateways)
-            return not candidate.has_room(record.job), candidate.wait_s(0)
+            return not ring.candidate().has_room(record.job), ring.recovery_wait_s(self.health.gateways)
 
         return min(usable, key=delay)

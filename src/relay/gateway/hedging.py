@@ -46,7 +46,8 @@ def moves(health: ClusterHealth, now_s: float) -> Iterator[tuple[Record, RingHea
 
 
 def _wanted_moves(health: ClusterHealth, ring: RingHealth, now_s: float) -> tuple[RingHealth | None, int]:
-    if ring.limping.loses_streams:
+    # With no twin each move is a whole prefill, which is too dear for what may be a false alarm.
+    if ring.limping.loses_streams and (health.twin_of(ring) or ring.limping.culprit is not None):
         return _refuge(health, ring, now_s), LIMPING_MOVES
     target = _refuge(health, ring, now_s) if ring.plan.draining else health.twin_of(ring)
     if not (target and target.is_sound(now_s) and target.is_warm and target.waiting_s < MAX_WAITING_S):

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from statistics import median_low
 
 from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
 from relay.control.plan import Peer
@@ -38,16 +39,19 @@ class Reachability:
     def timer(self, worker: Peer) -> HeartbeatTimer:
         return self._contacts[worker].timer
 
-    def lateness_s(self) -> dict[Peer, float]:
+    def lateness_s(self, *, over_tcp: bool) -> dict[Peer, float]:
         """How much longer each worker's echoes take than those of the quickest in its city.
 
         If it is alone there, it is held to the quickest that the city has ever given. Its second slowest
         echo counts: one that is late may have met an outage, but a worker that keeps pausing has several.
+        Over TCP every lost packet makes one late, so there it takes most of them.
         """
         by_site: dict[str, dict[Peer, float]] = defaultdict(dict)
         for peer, contact in self._contacts.items():
             if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S:
-                by_site[peer.site][peer] = sorted(contact.echoes_s)[-2]
+                by_site[peer.site][peer] = (
+                    median_low(contact.echoes_s) if over_tcp else sorted(contact.echoes_s)[-2]
+                )
         lateness_s: dict[Peer, float] = {}
         for site, echoes_s in by_site.items():
             usual_s = min(echoes_s.values()) if len(echoes_s) > 1 else self._least_s[site]

@@ -48,6 +48,9 @@ class RingHealth:
         self._down = HeartbeatTimer(now_s, FORMING_S)
         self._unanswered: dict[int, int] = {}  # Rows, by ticket.
         self._unreported: list[int] = []  # Rows of each request admitted since the last status.
+        self._recalled: dict[
+            int, int
+        ] = {}  # Rows of recovering streams found in its prefix cache, by ticket.
 
     @property
     def route(self) -> list[str]:
@@ -166,16 +169,29 @@ class RingHealth:
         rows = self._unanswered.pop(admission.ticket, 0)
         if admission.outcome == "admitted":
             self._unreported.append(rows)
+            if admission.cached_tokens and self.placements[admission.ticket].purpose == "recover":
+                self._recalled[admission.ticket] = admission.cached_tokens
 
     def on_end(self, ticket: int) -> None:
         del self.placements[ticket]
         self._unanswered.pop(ticket, None)
+        self._recalled.pop(ticket, None)
 
-    def candidate(self, gateways: int = 1) -> Candidate:
-        """The first stage's last word, with what we have sent it since, as may each of so many gateways."""
+    def recovery_wait_s(self, gateways: int) -> float:
+        """Until it would begin on one more lost stream, if each gateway has sent it as much as we have.
+
+        A new generation's first stage may recall rows that a later stage lacks. It learns that only when
+        they have been round the ring, so until a token comes they count as waiting.
+        """
+        sent = sum(self._unanswered.values()) + sum(self._unreported)
+        recalled = sum(rows for t, rows in self._recalled.items() if not self.placements[t].has_answered)
+        return self.candidate().wait_s((gateways - 1) * sent + gateways * recalled)
+
+    def candidate(self) -> Candidate:
+        """For the router: the first stage's last word, with what we have sent it since."""
         plan, sent = self.plan, [*self._unanswered.values(), *self._unreported]
         status = self.status if self.status and self.status.loads else _idle_status(plan)
-        waiting_rows = status.waiting_rows + gateways * sum(sent)
+        waiting_rows = status.waiting_rows + sum(sent)
         return Candidate(replace(status, waiting_rows=waiting_rows), len(sent), status.trip_s)
 
 

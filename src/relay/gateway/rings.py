@@ -32,10 +32,6 @@ from relay.model.drafter import fitted_layers
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, LinkReport, RingStatus
 
-# Every gateway has a link to every worker, which carries little. An idle datagram link costs each end far
-# more than TCP does, whose acks are the kernel's work, so a larger cluster uses TCP for these links.
-MAX_DATAGRAM_MEMBERS = 24
-
 log = structlog.get_logger()
 
 
@@ -216,7 +212,7 @@ class Rings:
 
     def _on_view(self, view: View) -> None:
         effects = self._dispatcher.on_view(view, self._host.now_s())
-        self._links.datagrams = len(view.members) <= MAX_DATAGRAM_MEMBERS
+        self._links.datagrams = self._dispatcher.health.uses_datagrams
         self._links.keep(self._dispatcher.health.links)
         self._perform(effects)
 
