@@ -28,8 +28,8 @@ RATIOS = ("median", "middle", "slowest", "total", "easy", "hot")
 
 def shipped_shares() -> Shares:
     checkpoint = open_checkpoint()
-    note, draft = read_drafter(checkpoint).label.shape.shares(checkpoint.config)
-    return Shares(draft, note)
+    note, draft, pattern = read_drafter(checkpoint).shares(checkpoint.config)
+    return Shares(draft + pattern, note)  # A little too much, as a pattern costs nothing by the row.
 
 
 def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:

@@ -5,15 +5,17 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import load_file
 from typer.testing import CliRunner
 
 from relay.backend.layers import LayerRange
 from relay.cli import app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import WEIGHT_LIMIT, read_drafter
+from relay.model.drafter import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
+from relay.speculation.distill.pruning import Pruner
 from relay.speculation.distill.recipe import choose_shape
 from relay.speculation.distilled import DistilledDrafter
 from relay.testbed.random_model import write_random_checkpoint
@@ -49,6 +51,17 @@ def test_the_gradient_is_that_of_the_loss() -> None:
     # The cross-entropy's part is about as small as that error, so it is looked for by itself.
     part = CROSS_ENTROPY * (q.detach() - p)
     assert abs(((gradient - logits.grad) * part).sum() / part.square().sum()) < 0.5
+
+
+def test_pruning_keeps_as_many_weights_as_asked_and_those_that_matter() -> None:
+    weights, prunable = torch.ones(100), torch.arange(100) < 90
+    pruner, steps = Pruner(prunable, kept=30), 200
+    for step in range(steps):
+        pruner.before_step(torch.where(torch.arange(100) % 3 == 0, 1.0, 0.01), step / steps)
+        pruner.after_step(weights, step / steps)
+
+    assert (pruner.finish(weights) != 0).tolist() == [at % 3 == 0 or at >= 90 for at in range(100)]
+    assert Pruner(prunable, kept=30).finish(torch.ones(100)).count_nonzero() == 40, "even with no step at all"
 
 
 def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:
@@ -99,6 +112,9 @@ def test_distill_leaves_a_trained_drafter_where_a_worker_finds_it(tmp_path: Path
     checkpoint = open_checkpoint(folder)
     file = read_drafter(checkpoint)
     assert file.label.shape.first_layers == 7
-    assert sum(tensor.size for tensor in file.tensors.values()) <= WEIGHT_LIMIT * checkpoint.config.weights
+    stored_weights = (
+        sum(x.nbytes for x in load_file(default_path(checkpoint)).values() if x.itemsize <= 2) / 2
+    )
+    assert stored_weights <= WEIGHT_LIMIT * checkpoint.config.weights
     assert file.tensors["block0.down"].any(), "it starts at zero"
     DistilledDrafter(file, LayerRange(checkpoint, range(7), 64, for_drafter=True))

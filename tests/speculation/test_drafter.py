@@ -9,9 +9,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from safetensors.numpy import load_file
 
 from relay.backend.feedback import decode_feedback, encode_feedback
 from relay.backend.interface import Draw, Ints, Rows, Sampling
+from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.backend.tensors import output_matrix
@@ -75,11 +77,10 @@ class Bench:
             rows, self.tokens[positions], self.states[positions], hints, self.draws(positions)
         )
 
-    def expect(self, positions: Ints) -> tuple[np.ndarray, np.ndarray]:
-        hints = Hints(*(part[positions] for part in self.hints))
-        return self.drafter.network.expect(
-            self.rows(positions), self.tokens[positions], self.states[positions], hints
-        )
+    def expect(self, positions: Ints) -> tuple[np.ndarray]:
+        hints, draws = tuple(part[positions] for part in self.hints), self.draws(positions)
+        asked = self.rows(positions), self.tokens[positions], self.states[positions]
+        return (self.drafter.network.draft(*asked, hints, draws).expected,)
 
     def in_runs(self, run: int, ask: Callable[[Ints], tuple]) -> list[np.ndarray]:
         """Ask about each of the last `ROWS` rows, with the feedback catching up before each run."""
@@ -244,14 +245,39 @@ def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, leas
 
 
 def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_runs(bench: Bench) -> None:
-    held = sum(tensor.size for tensor in SHIPPED.tensors.values())
-    tables = [tensor for name, tensor in SHIPPED.tensors.items() if name.startswith("table.")]
-    not_looked_up = sum(table.size - table.shape[1] for table in tables)
+    stored = load_file(default_path(TOY))
+    patterns = sum(x.nbytes for name, x in stored.items() if name.endswith(".pattern")) / 2
+    held = sum(x.size for x in stored.values() if x.dtype == np.float16)
+    not_looked_up = sum(x.size - x.shape[1] for name, x in stored.items() if name.startswith("table."))
     charged = (bench.drafter.note_share + bench.drafter.draft_share) * TOY.config.layer_weights
 
     assert WEIGHT_LIMIT == 0.15
-    assert held + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
+    assert held + patterns + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
     assert held - not_looked_up <= round(charged) <= held - not_looked_up + 2 * TOY.config.width
+    assert bench.drafter.pattern_share * TOY.config.layer_weights == pytest.approx(patterns)
+
+
+def test_a_row_gets_the_same_drafts_in_any_batch_and_on_any_thread(bench: Bench) -> None:
+    alone = np.concatenate([bench.draft(bench.all[at : at + 1]).chances for at in range(200, 270)])
+    before = threads()
+    set_threads(3)
+    try:
+        assert np.array_equal(bench.draft(bench.all[200:270]).chances, alone)
+    finally:
+        set_threads(before)
+
+
+def test_drafts_heed_a_bias_and_a_grammar(bench: Bench) -> None:
+    allowed, at = np.arange(TOY.config.vocabulary) % 500 == 7, bench.all[200:240]
+    draws = bench.draws(at)
+    draws[3] = draws[3]._replace(allowed=np.packbits(allowed, bitorder="little").tobytes())
+    draws[35] = Draw(Sampling(seed=1, logit_bias=((4000, 100.0),)), 236)
+    hints = Hints(*(part[at] for part in bench.hints))
+
+    drafts = bench.drafter.draft(bench.rows(at), bench.tokens[at], bench.states[at], hints, draws).tokens
+
+    assert allowed[drafts[3, 0]] and drafts[35, 0] == 4000
+    assert np.flatnonzero(drafts[:, 0] != bench.draft(at).tokens[:, 0]).tolist() == [3, 35]
 
 
 def test_a_drafter_is_optional_but_must_fit_the_model(tmp_path: Path) -> None:
@@ -269,6 +295,7 @@ def test_a_drafter_is_optional_but_must_fit_the_model(tmp_path: Path) -> None:
         {"tokens": SHIPPED.tokens + 1},
         {"tokens": SHIPPED.tokens // 2},
         {"tensors": SHIPPED.tensors | {"note": SHIPPED.tensors["note"][:8]}},
+        {"tensors": SHIPPED.tensors | {"block0.gate": SHIPPED.tensors["block0.gate"][:1]}},
         {"tensors": SHIPPED.tensors | {"boost": SHIPPED.tensors["boost"] * np.nan}},
     ],
 )

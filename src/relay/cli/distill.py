@@ -65,7 +65,8 @@ def distill(
     _check_writable(out)
     split = _split_at(url, api_key, checkpoint) if url else _default_split(checkpoint, stages)
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
-    prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), _chat_turn(checkpoint))
+    chat = _chat_turn(checkpoint) if model else None  # The toy was never trained on conversations.
+    prompts = Prompts(read_corpus(corpus or []), checkpoint.tokenizer(), chat)
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}

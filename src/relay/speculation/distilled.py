@@ -18,13 +18,13 @@ class DistilledDrafter(Drafter):
     def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
         self.network = Network(file, layers)
         self.forget = layers.cache.forget_drafter_memory
-        self.note_share, self.draft_share = file.label.shape.shares(layers.checkpoint.config)
+        self.note_share, self.draft_share, self.pattern_share = file.shares(layers.checkpoint.config)
         self.description = file.label.describe(layers.count)
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
-        top_k, chances = self.network.draft(rows, tokens, states, hints[:2], draws)
+        top_k, chances, _ = self.network.draft(rows, tokens, states, hints[:2], draws)
         return Candidates(top_k[:, :CANDIDATES].copy(), chances[:, :CANDIDATES].copy())
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:

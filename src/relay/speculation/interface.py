@@ -45,6 +45,7 @@ class Drafter(ABC):
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0
+    pattern_share = 0.0  # What a step reads besides, however many rows it has: where pruned weights lie.
 
     @abstractmethod
     def draft(

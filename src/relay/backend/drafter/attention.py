@@ -4,13 +4,11 @@ Half of each key comes from the row's parent, so that one look can find what fol
 drafter's blocks read the same keys and values. Each query has a gate on what it finds.
 """
 
-from typing import NamedTuple
-
 import numpy as np
 
 from relay.backend.drafter.constants import ROTARY_SPEEDS
 from relay.backend.drafter.memory import HEAD_WORDS, Layout, read, write
-from relay.backend.drafter.parts import Linear, normed, project
+from relay.backend.drafter.parts import GATE, NOTE, OUT, QUERY, Bank, normed, project
 from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inner, kernel
@@ -25,16 +23,16 @@ TASK_ROWS = 4  # Neighbouring rows often read the same pages, which then stay in
 THREADED_HEADS = 16  # Counting each row's.
 
 
-class Attention(NamedTuple):
-    query: Linear
-    gate: Linear
-    out: Linear
+# [coarse or fine, step, cosine or sine, speed]. A position's rotary angles are the sum of two steps'.
+TURN_STEPS = 512
+_ANGLES = np.multiply.outer(np.outer([TURN_STEPS, 1], np.arange(TURN_STEPS)), ROTARY_SPEEDS)
+_TURNS = np.stack([np.cos(_ANGLES), np.sin(_ANGLES)], 2).astype(np.float32)
 
 
 @kernel
-def note(matrix: Linear, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, threads: int) -> None:
+def note(bank: Bank, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, threads: int) -> None:
     """For each head the matrix gives half of the row's key, half of its children's keys, and its value."""
-    notes = project(matrix, inputs, threads).reshape(len(inputs), layout.heads, 2, HEAD_WIDTH)
+    notes = project(bank, NOTE, inputs, threads).reshape(len(inputs), layout.heads, 2, HEAD_WIDTH)
     turn = np.empty((2, len(ROTARY_SPEEDS)), np.float32)
     for row in range(len(inputs)):
         sequence, slot = rows.sequences[row], rows.slots[row]
@@ -53,12 +51,15 @@ def note(matrix: Linear, layout: Layout, cache: Slots, rows: Rows, inputs: Float
 
 
 @kernel
-def add_attention(attention: Attention, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
+def add_attention(bank: Bank, block: int, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
     inputs = normed(x)
-    queries, gates = project(attention.query, inputs, threads), project(attention.gate, inputs, threads)
+    queries, gates = (
+        project(bank, block + QUERY, inputs, threads),
+        project(bank, block + GATE, inputs, threads),
+    )
     found, worthwhile = np.empty_like(queries), gates.size >= THREADED_HEADS * QUERIES_A_HEAD
     _attend_tasks(threads if worthwhile else 1, (cache, rows, queries, gates, found, np.zeros(1, np.int64)))
-    add(x, project(attention.out, found, threads))
+    add(x, project(bank, block + OUT, found, threads))
 
 
 @together
@@ -105,9 +106,10 @@ def _weigh(scores: Floats, pages: int) -> float:
 
 @inner
 def _set_turn(position: int, turn: Floats) -> None:
+    coarse, fine = _TURNS[0, position // TURN_STEPS % TURN_STEPS], _TURNS[1, position % TURN_STEPS]
     for at in range(len(ROTARY_SPEEDS)):
-        angle = np.float32(position * ROTARY_SPEEDS[at] % (2 * np.pi))
-        turn[0, at], turn[1, at] = np.cos(angle), np.sin(angle)
+        turn[0, at] = coarse[0, at] * fine[0, at] - coarse[1, at] * fine[1, at]
+        turn[1, at] = coarse[1, at] * fine[0, at] + coarse[0, at] * fine[1, at]
 
 
 @inner

@@ -1,32 +1,22 @@
 """Calibration: a small network shares a draft's chance out between the shortlist and "none of these"."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from relay.backend.drafter.constants import MARGIN, MAX_LOG_SHARPNESS, NONE, SHARPNESS, UNIT
-from relay.backend.drafter.parts import Linear, project
+from relay.backend.drafter.parts import DOUBTS, HIDDEN, ODDS, Bank, project
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inner, kernel
-from relay.model.drafter import TOP_K, Tensors
-
-
-class Calibration(NamedTuple):
-    doubts: Linear  # From the expected state, a few numbers that say how far to trust it.
-    hidden: Linear
-    odds: Linear
-
-    @staticmethod
-    def load(tensors: Tensors) -> "Calibration":
-        return Calibration(*(Linear.load(tensors, f"calibration.{name}") for name in Calibration._fields))
+from relay.model.drafter import TOP_K
 
 
 @kernel
-def choose(calibration: Calibration, expected: Floats, tokens: Ints, evidence: Floats) -> tuple[Ints, Floats]:
-    """The shortlist's tokens and their chances, best first."""
-    hidden = project(calibration.hidden, np.hstack((evidence, project(calibration.doubts, expected, 1))), 1)
-    odds = project(calibration.odds, np.maximum(hidden, np.float32(0)), 1)
-    chosen, chances = np.empty_like(tokens), np.empty(tokens.shape, np.float32)
+def choose(
+    bank: Bank, expected: Floats, tokens: Ints, evidence: Floats, chosen: Ints, chances: Floats
+) -> None:
+    """Fill `chosen` and `chances` with the top-k tokens and their chances, best first."""
+    doubts = project(bank, DOUBTS, expected, 1)  # A few numbers that say how far to trust the expected state.
+    hidden = project(bank, HIDDEN, np.hstack((evidence, doubts)), 1)
+    odds = project(bank, ODDS, np.maximum(hidden, np.float32(0)), 1)
     for row in range(len(odds)):
         _share_out(odds[row], evidence[row])
         for choice in range(TOP_K):
@@ -35,7 +25,6 @@ def choose(calibration: Calibration, expected: Floats, tokens: Ints, evidence: F
                 best = place if odds[row, place] > odds[row, best] else best
             chosen[row, choice], chances[row, choice] = tokens[row, best], odds[row, best]
             odds[row, best] = -np.inf
-    return chosen, chances
 
 
 @inner

@@ -14,7 +14,7 @@ import numpy as np
 
 from relay.backend.drafter.constants import GATE, MAX_LOG_SHARPNESS, NOTHING, RECENCY, SHARPEN
 from relay.backend.drafter.memory import Layout, read, write
-from relay.backend.drafter.parts import Linear, project
+from relay.backend.drafter.parts import KNOBS, Bank, project
 from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inner, kernel
@@ -40,16 +40,17 @@ THREADED_NUMBERS = 2048  # Of features.
 
 class Correction(NamedTuple):
     layout: Layout
-    knobs: Linear
     key_gain: Floats
     draft_gain: Floats  # From features to the final state that they stand for.
     error_gain: Floats
 
 
 @kernel
-def correct(correction: Correction, cache: Slots, rows: Rows, features: Floats, threads: int) -> None:
+def correct(
+    correction: Correction, bank: Bank, cache: Slots, rows: Rows, features: Floats, threads: int
+) -> None:
     """Correct the rows' features in place, and keep them as they were, to be judged by their feedback."""
-    knobs, tickets = project(correction.knobs, features, threads), np.zeros(1, np.int64)
+    knobs, tickets = project(bank, KNOBS, features, threads), np.zeros(1, np.int64)
     worthwhile = features.size >= THREADED_NUMBERS
     _correct_tasks(threads if worthwhile else 1, (correction, cache, rows, knobs, features, tickets))
 

@@ -3,7 +3,7 @@
 The row's state, its token and the n-gram index's *hint* go through blocks of attention and an MLP. What comes
 out are *features*, which once corrected stand in for the model's own final state, and a *boost* for the
 hinted token's logit. Most of the weights are in tables, which cost nothing to run
-(journal/cheaper-drafter.md).
+(journal/cheaper-drafter.md). It is all one kernel, so that threads wake once (journal/sparse-drafter.md).
 """
 
 from collections.abc import Sequence
@@ -11,35 +11,28 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.attention import Attention, add_attention, note
-from relay.backend.drafter.calibration import Calibration, choose
+from relay.backend.drafter import parts
+from relay.backend.drafter.attention import add_attention, note
+from relay.backend.drafter.calibration import choose
 from relay.backend.drafter.correction import Correction, correct, learn
 from relay.backend.drafter.memory import Layout, clear
-from relay.backend.drafter.parts import Linear, normed, project
-from relay.backend.drafter.readout import Readout
+from relay.backend.drafter.parts import Bank, load_bank, normed, project
+from relay.backend.drafter.readout import Columns, Questions, Readout, top_k
 from relay.backend.feedback import decode_feedback
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.rowwise import add
+from relay.backend.kernels.simd import LANES
 from relay.backend.kernels.slots import Slots
-from relay.backend.kernels.thread_pool import threads
+from relay.backend.kernels.thread_pool import Tickets, take_tickets, threads, together
 from relay.backend.layers import LayerRange, kernel_rows
-from relay.model.drafter import MATCH_STARTS, DrafterFile, Tensors
+from relay.model.drafter import MATCH_STARTS, TOP_K, DrafterFile
 
 _MATCH_CLASSES = np.searchsorted(MATCH_STARTS, np.arange(MATCH_STARTS[-1] + 1), "right").astype(np.int32)
 
-
-class _Block(NamedTuple):
-    attention: Attention
-    up: Linear
-    down: Linear
-
-    @staticmethod
-    def load(tensors: Tensors, number: int) -> "_Block":
-        query, gate, out, up, down = (
-            Linear.load(tensors, f"block{number}.{name}") for name in ("query", "gate", "out", "up", "down")
-        )
-        return _Block(Attention(query, gate, out), up, down)
+# Rows go through the whole pass a few at a time. A pruned drafter is so small that each thread takes rows of
+# its own, which then stay in its core's cache. A dense one's threads share each product instead.
+FEWEST_PRUNED_ROWS, MOST_PRUNED_ROWS, DENSE_ROWS = LANES // 2, LANES, 96
 
 
 class _Vectors(NamedTuple):
@@ -62,21 +55,46 @@ class _Tables(NamedTuple):
     boost: Floats
 
 
+class _Weights(NamedTuple):
+    vectors: _Vectors
+    tables: _Tables
+    bank: Bank
+    correction: Correction
+
+
+class _Pass(NamedTuple):
+    """Each field has an entry for each row. The pass fills the last three."""
+
+    rows: Rows
+    inputs: Floats
+    ranks: Ints  # Of its token.
+    matches: Ints  # The class of its hint's match.
+    questions: Questions
+    expected: Floats  # The normed final state that it should reach.
+    tokens: Ints
+    chances: Floats
+
+
+class Drafts(NamedTuple):
+    tokens: Ints  # Best first.
+    chances: Floats
+    expected: Floats
+
+
 class Network:
     def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
         tensors, self._layers, self._layout = file.tensors, layers, Layout.of(layers.checkpoint.config)
         self._vectors = _Vectors(*(tensors[name] for name in _Vectors._fields))
-        self._tables = _Tables(*(tensors[f"table.{name}"] for name in _Tables._fields))
-        self._note, self._widen = Linear.load(tensors, "note"), Linear.load(tensors, "widen")
-        self._blocks = [_Block.load(tensors, number) for number in range(len(file.label.shape.mlps))]
+        tables = _Tables(*(tensors[f"table.{name}"] for name in _Tables._fields))
         gains = (tensors[f"correction.{name}_gain"] for name in ("key", "draft", "error"))
-        self._correction = Correction(self._layout, Linear.load(tensors, "correction.knobs"), *gains)
+        bank, self._dense = load_bank(file)
+        self._weights = _Weights(self._vectors, tables, bank, Correction(self._layout, *gains))
         self._readout = Readout(layers.checkpoint, file.tokens, layers.output_rows)
-        self._calibration = Calibration.load(tensors)
+        self._pruned = file.label.shape.kept is not None
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
-        inputs = self._inputs(tokens, states)
-        note(self._note, self._layout, self._layers.cache.slots, kernel_rows(rows), inputs, threads())
+        cache, inputs = self._layers.cache.slots, self._inputs(tokens, states)
+        note(self._weights.bank, self._layout, cache, kernel_rows(rows), inputs, threads())
 
     def skip(self, rows: Rows) -> None:
         clear(self._layers.cache.slots, kernel_rows(rows))
@@ -90,23 +108,17 @@ class Network:
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: tuple[Ints, Ints], draws: Sequence[Draw]
-    ) -> tuple[Ints, Floats]:
-        """For each row, the tokens of its shortlist and their chances, best first."""
-        expected, boosts = self.expect(rows, tokens, states, hints)
-        top_k, evidence = self._readout.top_k(expected, hints[0] * (hints[1] > 0), boosts, draws)
-        return choose(self._calibration, expected, top_k, evidence)
-
-    def expect(
-        self, rows: Rows, tokens: Ints, states: Floats, hints: tuple[Ints, Ints]
-    ) -> tuple[Floats, Floats]:
-        """The normed final state that each row should reach, and its hint's boost: zero if it has none."""
-        cache, rows, vectors = self._layers.cache.slots, kernel_rows(rows), self._vectors
-        matches, x = _MATCH_CLASSES.take(hints[1], mode="clip"), self._inputs(tokens, states)
-        hinted_rows = self._readout.rows(hints[0] * (matches > 0))
-        _blend(vectors, self._tables, self._widen, self._readout.ranks[tokens], matches, hinted_rows, x)
-        for block in self._blocks:
-            _add_block(block, cache, rows, x, threads())
-        return _finish(vectors, self._tables, self._correction, cache, rows, matches, x, threads())
+    ) -> Drafts:
+        readout, matches, listed = (
+            self._readout,
+            _MATCH_CLASSES.take(hints[1], mode="clip"),
+            (len(tokens), TOP_K),
+        )
+        inputs, questions = self._inputs(tokens, states), readout.questions(hints[0] * (matches > 0), draws)
+        outputs = np.empty_like(inputs), np.empty(listed, np.int32), np.empty(listed, np.float32)
+        work = _Pass(kernel_rows(rows), inputs, readout.columns.ranks[tokens], matches, questions, *outputs)
+        _draft(self._weights, readout.columns, self._layers.cache.slots, work, self._pruned, threads())
+        return Drafts(work.tokens, work.chances, work.expected)
 
     def _inputs(self, tokens: Ints, states: Floats) -> Floats:
         assert states.shape == (len(tokens), self._layers.width), states.shape
@@ -123,48 +135,76 @@ def _inputs(vectors: _Vectors, states: Floats, token_rows: Floats) -> Floats:
 
 
 @kernel
-def _blend(
-    vectors: _Vectors,
-    tables: _Tables,
-    widen: Linear,
-    ranks: Ints,
-    matches: Ints,
-    hinted_rows: Floats,
-    x: Floats,
+def _draft(
+    weights: _Weights, columns: Columns, cache: Slots, work: _Pass, pruned: bool, threads: int
 ) -> None:
-    codes = project(widen, tables.code[np.minimum(ranks, len(tables.code) - 1)], 1)
-    hints, width = normed(hinted_rows), x.shape[1]
-    for row in range(len(x)):
-        wide, match = tables.wide[min(ranks[row], len(tables.wide) - 1)], tables.match[matches[row]]
-        for at in range(width):
-            x[row, at] *= vectors.state_gain[at] + wide[width + at]
-            x[row, at] += codes[row, at] + wide[at] + match[at] + hints[row, at] * match[width + at]
+    count, task_rows, side_by_side = len(work.inputs), DENSE_ROWS, 1
+    if pruned and count:
+        rounds = -(-count // (threads * MOST_PRUNED_ROWS))
+        task_rows = max(-(-count // (threads * rounds)), FEWEST_PRUNED_ROWS)
+        side_by_side = min(threads, -(-count // task_rows))
+    within = 1 if pruned else threads
+    _draft_tasks(side_by_side, (weights, columns, cache, work, task_rows, within, np.zeros(1, np.int64)))
+
+
+@together
+def _draft_tasks(
+    weights: _Weights,
+    columns: Columns,
+    cache: Slots,
+    work: _Pass,
+    task_rows: int,
+    threads: int,
+    tickets: Tickets,
+) -> None:
+    bank, vectors, first = weights.bank, weights.vectors, take_tickets(tickets, task_rows)
+    while first < len(work.inputs):
+        some = slice(first, first + task_rows)
+        rows = Rows(work.rows.sequences[some], work.rows.slots[some], work.rows.parent_offsets[some])
+        x, matches = work.inputs[some], work.matches[some]
+        _blend(weights, work.ranks[some], matches, work.questions.hinted_rows[some], x)
+        if bank.firsts[parts.STEM_UP] < bank.firsts[parts.STEM_DOWN]:
+            _add_mlp(bank, parts.STEM_UP, x, threads)
+        for block in range(parts.BLOCKS, len(bank.dense), parts.BLOCK_MATRICES):
+            add_attention(bank, block, cache, rows, x, threads)
+            _add_mlp(bank, block + parts.UP, x, threads)
+        features, expected = normed(x), work.expected[some]
+        boosts = _boosts(weights, matches, features)
+        correct(weights.correction, bank, cache, rows, features, threads)
+        for row in range(len(x)):
+            for at in range(x.shape[1]):
+                expected[row, at] = features[row, at] * vectors.output_gain[at] / vectors.final_scale[at]
+        listed, evidence = top_k(columns, work.questions, first, expected, boosts, threads)
+        choose(bank, expected, listed, evidence, work.tokens[some], work.chances[some])
+        first = take_tickets(tickets, task_rows)
 
 
 @kernel
-def _add_block(block: _Block, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
-    add_attention(block.attention, cache, rows, x, threads)
-    hidden = project(block.up, normed(x), threads)
+def _blend(weights: _Weights, ranks: Ints, matches: Ints, hinted_rows: Floats, x: Floats) -> None:
+    tables, hints, width = weights.tables, normed(hinted_rows), x.shape[1]
+    codes = project(weights.bank, parts.WIDEN, tables.code[np.minimum(ranks, len(tables.code) - 1)], 1)
+    for row in range(len(x)):
+        wide, match = min(ranks[row], len(tables.wide) - 1), matches[row]
+        for at in range(width):
+            x[row, at] *= weights.vectors.state_gain[at] + tables.wide[wide, width + at]
+            x[row, at] += codes[row, at] + tables.wide[wide, at] + tables.match[match, at]
+            x[row, at] += hints[row, at] * tables.match[match, width + at]
+
+
+@kernel
+def _add_mlp(bank: Bank, up: int, x: Floats, threads: int) -> None:
+    hidden = project(bank, up, normed(x), threads)
     for row in range(len(hidden)):
         for at in range(hidden.shape[1]):
             hidden[row, at] *= max(hidden[row, at], np.float32(0))
-    add(x, project(block.down, hidden, threads))
+    add(x, project(bank, up + 1, hidden, threads))
 
 
 @kernel
-def _finish(
-    vectors: _Vectors,
-    tables: _Tables,
-    correction: Correction,
-    cache: Slots,
-    rows: Rows,
-    matches: Ints,
-    x: Floats,
-    threads: int,
-) -> tuple[Floats, Floats]:
-    features, boosts = normed(x), np.zeros(len(x), np.float32)
+def _boosts(weights: _Weights, matches: Ints, features: Floats) -> Floats:
+    """Of each row's hint: zero if it has none."""
+    boosts = np.zeros(len(features), np.float32)
     for row, match in enumerate(matches):
         if match > 0:
-            boosts[row] = tables.boost[match, 0] + (features[row] * vectors.boost).sum()
-    correct(correction, cache, rows, features, threads)
-    return features * (vectors.output_gain / vectors.final_scale), boosts
+            boosts[row] = weights.tables.boost[match, 0] + (features[row] * weights.vectors.boost).sum()
+    return boosts

@@ -6,6 +6,7 @@ from which calibration tells how likely each is to be the model's.
 """
 
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,7 +20,7 @@ from relay.backend.drafter.constants import (
     UNIT,
     YOUTH,
 )
-from relay.backend.formats import BLOCK, to_q8_0
+from relay.backend.drafter.parts import pack_dense
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.kernels.gumbel import (
     GREEDY_BELOW,
@@ -31,6 +32,8 @@ from relay.backend.kernels.gumbel import (
 )
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import ONE_BITS, exp, largest
+from relay.backend.kernels.products import Matrices, multiply_plain
+from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.simd import (
     LANES,
     fma,
@@ -47,8 +50,7 @@ from relay.backend.kernels.simd import (
     to_bits,
     to_float,
 )
-from relay.backend.kernels.thread_pool import Tickets, take_ticket, threads, together
-from relay.backend.matrix import Matrix
+from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.backend.sampler import padded, settings, unpack_mask
 from relay.backend.tensors import output_gains
 from relay.model.checkpoint import Checkpoint
@@ -59,82 +61,116 @@ REACH = 20.0  # Logits further apart than this are all alike: hopeless.
 OUTSIDE_SLOPE = 2.0  # The drafter's cut-off is not quite the model's, so tokens just outside it stay in play.
 BISECTIONS = 9
 YOUNG_POSITIONS = 256  # With less context than this, the drafter is wrong more often than it thinks.
-BATCH_LOGITS = 2**20
+# Sixteen tokens are passed over if all are this far below the likeliest, in units of the temperature.
+HOPELESS = 11.0
+
+
+class Columns(NamedTuple):
+    """They are the tokens' ranks, and then a spare one for a hinted token that has no rank."""
+
+    matrix: Matrices
+    gains: Floats  # Of the model's last norm.
+    tokens: Ints  # Of each column.
+    ranks: Ints  # Of each token.
+    spare: int
+
+
+class Questions(NamedTuple):
+    """All but the last have an entry for each row."""
+
+    hints: Ints
+    hinted_rows: Floats  # Of the output matrix.
+    settings: Settings
+    adjusted: Ints  # Which of the `adjustments` is its own. Past the last if it needs none.
+    adjustments: Floats  # To add to the logits, for a bias or a grammar.
 
 
 class Readout:
-    """Its columns are the tokens' ranks, and then a spare one for a hinted token that has no rank."""
-
     def __init__(self, checkpoint: Checkpoint, tokens: Ints, output_rows: Callable[[Ints], Floats]) -> None:
-        self.ranks = np.full(checkpoint.config.vocabulary, len(tokens), np.int32)
-        self.ranks[tokens] = np.arange(len(tokens))
-        self._gains, self._spare = output_gains(checkpoint), len(tokens)
-        self._tokens = np.pad(tokens, (0, padded(len(tokens) + 1) - len(tokens)))
-        self._output_rows, self._rows = output_rows, (rows := output_rows(self._tokens))
-        kind, stored = ("F32", rows.view(np.uint8)) if rows.shape[1] % BLOCK else ("Q8_0", to_q8_0(rows))
-        self._matrix = Matrix.pack(kind, stored)
+        ranks, spare = np.full(checkpoint.config.vocabulary, len(tokens), np.int32), len(tokens)
+        ranks[tokens] = np.arange(spare)
+        tokens, gains = (
+            np.pad(tokens, (0, padded(spare + 1) - spare)),
+            np.array(output_gains(checkpoint), np.float32),
+        )
+        self._output_rows, self._rows = output_rows, output_rows(tokens)
+        self._matrix = pack_dense(self._rows, rounded=True)
+        self.columns = Columns(self._matrix.record, gains, tokens, ranks, spare)
 
     def rows(self, tokens: Ints) -> Floats:
         """Of the model's output matrix. Unpacking them is slow, so those of ranked tokens are kept."""
-        ranks = self.ranks[tokens]
+        ranks = self.columns.ranks[tokens]
         rows = self._rows.take(ranks, axis=0)
-        if (unranked := ranks == self._spare).any():
+        if (unranked := ranks == self.columns.spare).any():
             rows[unranked] = self._output_rows(tokens[unranked])
         return rows
 
-    def top_k(
-        self, expected: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw]
-    ) -> tuple[Ints, Floats]:
-        """Best first. Each row's hinted token gains its boost; where that is zero, there is none."""
-        tokens = np.empty((len(draws), TOP_K), np.int32)
-        evidence, hints = np.empty((len(draws), EVIDENCE), np.float32), np.array(hinted, np.int32)
-        expected = expected * self._gains
-        hint_logits = np.einsum("rc,rc->r", expected, self.rows(hints)) + boosts
-        hints[boosts == 0] = len(self.ranks)
-        most_rows = max(1, BATCH_LOGITS // len(self._tokens))
-        for rows in (slice(start, start + most_rows) for start in range(0, len(draws), most_rows)):
-            logits = np.empty((len(draws[rows]), len(self._tokens)), np.float32)
-            self._matrix.multiply(expected[rows], logits)
-            _place_hints(logits, self._spare, self.ranks, hints[rows], hint_logits[rows])
-            self._adjust(logits, hints[rows], draws[rows])
-            columns = self._tokens, self._spare, hints[rows]
-            _list_rows(logits, columns, settings(draws[rows]), tokens[rows], evidence[rows], threads())
-        return tokens, evidence
+    def questions(self, hints: Ints, draws: Sequence[Draw]) -> Questions:
+        rows = [row for row, draw in enumerate(draws) if draw.sampling.logit_bias or draw.allowed is not None]
+        adjusted = np.full(len(draws), len(rows), np.int32)
+        adjustments = np.zeros((len(rows), len(self.columns.tokens)), np.float32)
+        for number, row in enumerate(rows):
+            adjusted[row] = number
+            self._adjust(adjustments[number], hints[row], draws[row])
+        return Questions(np.array(hints, np.int32), self.rows(hints), settings(draws), adjusted, adjustments)
 
-    def _adjust(self, logits: Floats, hints: Ints, draws: Sequence[Draw]) -> None:
-        """Apply each draw's bias and grammar."""
-        for row, draw in enumerate(draws):
-            if draw.sampling.logit_bias:
-                tokens, biases = map(np.array, zip(*draw.sampling.logit_bias, strict=True))
-                scored = (self.ranks[tokens] < self._spare) | (tokens == hints[row])
-                logits[row, self.ranks[tokens[scored]]] += biases[scored]
-            if draw.allowed is not None:
-                allowed = unpack_mask(draw.allowed, len(self.ranks))
-                np.putmask(logits[row, : self._spare], ~allowed[self._tokens[: self._spare]], -np.inf)
-
-
-# Each column's token, the spare column, and each row's hinted token: past the vocabulary if there is none.
-_Columns = tuple[Ints, int, Ints]
+    def _adjust(self, logits: Floats, hint: int, draw: Draw) -> None:
+        _, _, tokens, ranks, spare = self.columns
+        if draw.sampling.logit_bias:
+            biased, biases = map(np.array, zip(*draw.sampling.logit_bias, strict=True))
+            scored = (ranks[biased] < spare) | (biased == hint)
+            logits[ranks[biased[scored]]] += biases[scored]
+        if draw.allowed is not None:
+            np.putmask(logits[:spare], ~unpack_mask(draw.allowed, len(ranks))[tokens[:spare]], -np.inf)
 
 
 @kernel
-def _place_hints(logits: Floats, spare: int, ranks: Ints, hints: Ints, hint_logits: Floats) -> None:
-    for row, hint in enumerate(hints):
-        logits[row, spare:] = -np.inf
-        if hint < len(ranks):
-            logits[row, ranks[hint]] = hint_logits[row]
+def top_k(
+    columns: Columns, questions: Questions, first: int, expected: Floats, boosts: Floats, threads: int
+) -> tuple[Ints, Floats]:
+    """The tokens, best first, and the evidence, for the questions from `first` on.
+
+    Each row's hinted token gains its boost; where that is zero, there is none.
+    """
+    count, gained = len(expected), expected * columns.gains
+    hints = np.full(count, len(columns.ranks), np.int32)  # Past the vocabulary where there is none.
+    logits = np.empty((count, len(columns.tokens)), np.float32)
+    multiply_plain(columns.matrix, gained, logits, threads)
+    for row in range(count):
+        logits[row, columns.spare :] = -np.inf
+        if boosts[row] != 0:
+            hints[row] = questions.hints[first + row]
+            logit = (gained[row] * questions.hinted_rows[first + row]).sum()
+            logits[row, columns.ranks[hints[row]]] = logit + boosts[row]
+        number = questions.adjusted[first + row]
+        if number < len(questions.adjustments):
+            add(logits[row : row + 1], questions.adjustments[number : number + 1])
+    best, evidence = np.empty((count, TOP_K), np.int32), np.empty((count, EVIDENCE), np.float32)
+    threads = threads if count > 1 and logits.size >= THREADED_LOGITS else 1
+    _list_tasks(
+        threads, (logits, columns, hints, questions.settings[first:], best, evidence, np.zeros(1, np.int64))
+    )
+    return best, evidence
 
 
 @inner
-def _normalise(logits: Floats) -> tuple[float, float]:
-    """Make the logits finite, the largest zero. Returns their softmax's log-normaliser and entropy."""
+def _drop_hopeless(logits: Floats, tokens: Ints, temperature: float, kept_tokens: Ints) -> int:
+    """Move the vectors that matter to the front, finite, the largest at zero. Returns their length."""
+    top = min(max(largest(logits, 0, len(logits)), -LOGIT_LIMIT), LOGIT_LIMIT)
+    floor, length = -HOPELESS * max(temperature, 1.0), 0
     for at in range(0, len(logits), LANES):
-        store(logits, at, minimum(maximum(load(logits, at, LANES), -LOGIT_LIMIT), LOGIT_LIMIT))
-    top = largest(logits, 0, len(logits))
+        logit = minimum(maximum(load(logits, at, LANES), -LOGIT_LIMIT), LOGIT_LIMIT) - top
+        store(logits, length, logit)
+        store(kept_tokens, length, load(tokens, at, LANES))
+        length += LANES * ((max_lanes(logit) > floor) | (at == 0))  # A branch could not be predicted.
+    return length
+
+
+@inner
+def _log_total_and_entropy(logits: Floats) -> tuple[float, float]:
     mass = moment = splat(0.0, LANES)
     for at in range(0, len(logits), LANES):
-        logit = load(logits, at, LANES) - top
-        store(logits, at, logit)
+        logit = load(logits, at, LANES)
         weight = exp(logit)
         mass, moment = mass + weight, moment + weight * logit
     log_total = np.log(sum_lanes(mass))
@@ -216,7 +252,7 @@ def _insert(column: int, score: float, best: Ints, scores: Floats) -> None:
 def _list_row(
     logits: Floats, tokens: Ints, hint: int, setting: np.void, scratch: Floats, best: Ints, evidence: Floats
 ) -> None:
-    log_total, entropy = _normalise(logits)
+    log_total, entropy = _log_total_and_entropy(logits)
     floor = _cut_off(logits, scratch, setting) if setting["temperature"] >= GREEDY_BELOW else -REACH
     scores = scratch[:TOP_K]
     _keep_best(logits, tokens, setting, floor, best, scores)
@@ -232,19 +268,20 @@ def _list_row(
 
 @together
 def _list_tasks(
-    logits: Floats, columns: _Columns, how: Settings, best: Ints, evidence: Floats, tickets: Tickets
+    logits: Floats,
+    columns: Columns,
+    hints: Ints,
+    how: Settings,
+    best: Ints,
+    evidence: Floats,
+    tickets: Tickets,
 ) -> None:
-    tokens, (_, spare, hints) = columns[0].copy(), columns
+    tokens, kept = columns.tokens.copy(), np.empty_like(columns.tokens)
     scratch, row = np.empty(logits.shape[1], np.float32), take_ticket(tickets)
     while row < len(logits):
-        tokens[spare] = hints[row] if logits[row, spare] > -np.inf else 0
-        _list_row(logits[row], tokens, hints[row], how[row], scratch, best[row], evidence[row])
+        tokens[columns.spare] = hints[row] if logits[row, columns.spare] > -np.inf else 0
+        length = _drop_hopeless(logits[row], tokens, how[row]["temperature"], kept)
+        _list_row(
+            logits[row, :length], kept, hints[row], how[row], scratch[:length], best[row], evidence[row]
+        )
         row = take_ticket(tickets)
-
-
-@kernel
-def _list_rows(
-    logits: Floats, columns: _Columns, how: Settings, best: Ints, evidence: Floats, threads: int
-) -> None:
-    worthwhile = len(logits) > 1 and logits.size >= THREADED_LOGITS
-    _list_tasks(threads if worthwhile else 1, (logits, columns, how, best, evidence, np.zeros(1, np.int64)))

@@ -12,8 +12,9 @@ from torch import Tensor
 from torch.nn import functional
 
 from relay.backend.drafter.constants import NONE
-from relay.backend.drafter.readout import Readout
+from relay.backend.drafter.readout import Readout, top_k
 from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.kernels.thread_pool import threads
 from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table
 from relay.model.checkpoint import Checkpoint
@@ -47,7 +48,8 @@ class Examiner:
     def top_k(self, lesson: Lesson, draws: Sequence[Draw]) -> tuple[Floats, Ints, Floats]:
         """For each row: the state that the drafter expects, its shortlist, and the evidence."""
         expected, boosts = (part.numpy() for part in self._network(lesson))
-        return expected, *self._readout.top_k(expected, lesson.hinted.numpy(), boosts, draws)
+        questions = self._readout.questions(lesson.hinted.numpy(), draws)
+        return expected, *top_k(self._readout.columns, questions, 0, expected, boosts, threads())
 
     def examine(self, sample: Sample, rng: np.random.Generator) -> Trials:
         """Under fresh noise, and only on text that the model wrote, as nothing is drafted in a prompt."""

@@ -4,6 +4,8 @@ There, feedback is a trip behind the drafts. Under load the drafter is not asked
 times does not even note them.
 """
 
+from collections.abc import Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,7 @@ KNOWN_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.8, 0.8, 0.5, 0.1)
 CONTEXT_STEP = 64  # PyTorch compiles a product for each new length, which would take half of the time.
 EARLIER_SHARE = 0.2  # Of lessons, that end before their sample does, and so reach into its prompt.
 SKIPPED_SHARE = 0.04  # Of lessons, with a stretch of rows that were not noted.
+LOOP_SHARE, LOOPS_STUDIED = 0.7, 0.25  # A lesson is a loop if this share of it is long matches.
 
 
 class Lesson(NamedTuple):
@@ -70,3 +73,11 @@ def random_lesson(sample: Sample, rng: np.random.Generator, earlier_share: float
     if rng.random() < SKIPPED_SHARE:
         lesson.noted[: rng.integers(len(lesson.noted) - ROWS + 1)] = False
     return lesson
+
+
+def draw_lesson(samples: Sequence[Path], rng: np.random.Generator) -> Lesson:
+    """Most loops are passed over: they teach little, and the n-gram index already drafts them."""
+    while True:
+        lesson = random_lesson(Sample.load(samples[int(rng.integers(len(samples)))]), rng)
+        if (lesson.match == len(MATCH_STARTS)).float().mean() < LOOP_SHARE or rng.random() < LOOPS_STUDIED:
+            return lesson

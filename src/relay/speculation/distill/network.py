@@ -71,10 +71,11 @@ class Network:
         inputs = inputs + normed(self._matrix[lesson.tokens].float()) * w["token_gain"]
         keys, values = self._note(inputs, lesson.noted)
         x = self._blend(lesson, inputs[-ROWS:])
+        if self._shape.stem:
+            x = x + self._mlp("stem", normed(x))
         for block in (f"block{number}" for number in range(len(self._shape.mlps))):
             x = x + self._attend(block, normed(x), keys, values)
-            hidden = functional.linear(normed(x), w[f"{block}.up"], w[f"{block}.up_bias"]).relu()
-            x = x + functional.linear(hidden * hidden, w[f"{block}.down"])
+            x = x + self._mlp(block, normed(x))
         features = normed(x)
         boosts = ((features * w["boost"]).sum(1) + w["table.boost"][lesson.match, 0]) * (lesson.match > 0)
         features = features + self._correction(lesson, features)
@@ -87,6 +88,10 @@ class Network:
         match, hint_gain = functional.embedding(lesson.match, w["table.match"]).chunk(2, 1)
         hint = normed(self._matrix[lesson.hinted].float()) * hint_gain
         return inputs * (w["state_gain"] + gate) + row + match + hint + functional.linear(code, w["widen"])
+
+    def _mlp(self, name: str, x: Tensor) -> Tensor:
+        hidden = functional.linear(x, self.weights[f"{name}.up"], self.weights[f"{name}.up_bias"]).relu()
+        return functional.linear(hidden * hidden, self.weights[f"{name}.down"])
 
     def _note(self, inputs: Tensor, noted: Tensor) -> tuple[Tensor, Tensor]:
         """Keys and values, as `[head, row, column]`."""

@@ -26,10 +26,11 @@ from relay.speculation.distill.training import Course, train
 
 COLLECTING_SHARE, EXAMINING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
 CALIBRATING_S = 10.0
-ROWS_A_WEIGHT = 32  # More samples than this would not repay their time.
+ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
 READOUT_TOKENS = 16_384
+KEPT_SQUARES = 5.0  # A pruned drafter keeps as many weights as this many square matrices. It starts with 15.
 MAX_COPIES, BATCH_SLOTS = (
     16,
     2**16,
@@ -51,14 +52,15 @@ class Job:
 
 
 def choose_shape(config: Config, first_layers: int) -> Shape:
-    """Two blocks if the limit allows. If not, one, and whatever weights are left go to a table."""
+    """Two dense blocks if the limit allows. If not, three pruned ones, and a table of the weights left."""
     if config.context < 2 * ROWS:
         raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
     readout, limit = min(config.vocabulary, READOUT_TOKENS), WEIGHT_LIMIT * config.weights
     roomy = Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
     if roomy.weights(config) <= limit:
         return roomy
-    tight = Shape(first_layers, (config.width,), readout, min(readout, 4096), 24, wide_tokens=1)
+    width, kept = config.width, int(KEPT_SQUARES * config.width**2)
+    tight = Shape(first_layers, (width,) * 3, readout, min(readout, 4096), 32, 1, stem=width, kept=kept)
     if (spare := limit - tight.weights(config)) < 0:
         raise UserError(f"this model is too small for a drafter within {WEIGHT_LIMIT:.0%} of its weights")
     return replace(tight, wide_tokens=min(1 + int(spare / (2 * config.width)), readout))

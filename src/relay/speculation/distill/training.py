@@ -17,16 +17,17 @@ from torch.multiprocessing.spawn import start_processes
 from relay.backend.interface import Ints
 from relay.model.config import Config
 from relay.model.drafter import Shape
-from relay.speculation.distill.lessons import random_lesson
+from relay.speculation.distill.lessons import draw_lesson
 from relay.speculation.distill.loss import Loss
 from relay.speculation.distill.network import Network, Weights
 from relay.speculation.distill.orphans import end_with_parent
-from relay.speculation.distill.samples import Sample
+from relay.speculation.distill.pruning import Pruner
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128
-WEIGHT_DECAY = 0.02
-WARM_UP_STEPS, DECAY_SHARE, LAST_RATE_SHARE = 50, 0.9, 0.005
+# Muon's momentum and weight decay, and the share of the time over which the rates fall.
+DENSE_SCHEDULE, PRUNED_SCHEDULE = (0.95, 0.02, 0.9), (0.87, 0.035, 0.5)
+WARM_UP_STEPS, LAST_RATE_SHARE = 50, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
 # The states' scales are measured, not learned. Calibration is fitted afterwards.
 FROZEN = ("input_scale", "final_scale", "calibration.")
@@ -56,6 +57,11 @@ class Course(NamedTuple):
         parts = torch.split(vector, [int(np.prod(shape)) for shape in shapes.values()])
         return {name: part.view(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
 
+    def prunable(self) -> Tensor:
+        """For each weight in that vector, whether it is."""
+        shapes = self.shape.tensors(self.config).items()
+        return torch.cat([torch.full(size, self.shape.is_pruned(name)).flatten() for name, size in shapes])
+
 
 class _Shared(NamedTuple):
     """PyTorch moves a tensor to shared memory when it is sent to another process."""
@@ -81,7 +87,8 @@ def train(
     workers = max(cores - threads + 1, 1)
     team = start_processes(_work, (course, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
     gradient, end_s, started_s = torch.zeros_like(vector), time.monotonic() + seconds, None
-    optimizer = _Optimizer(_trainable(course.views(vector), course.views(gradient)), course.config.width)
+    optimizer = _Optimizer(_trainable(course.views(vector), course.views(gradient)), course)
+    pruner = Pruner(course.prunable(), course.shape.kept or 0)
     try:
         while started_s is None or time.monotonic() < end_s:
             for _ in range(max(4, workers)):
@@ -89,14 +96,17 @@ def train(
                     team.join(0)  # Raises whatever a worker died of.
             started_s = started_s or time.monotonic()
             _take_gradient(shared, gradient)
-            optimizer.step((time.monotonic() - started_s) / max(end_s - started_s, PATIENCE_S))
-            shared.weights.copy_(vector)
+            done = (time.monotonic() - started_s) / max(end_s - started_s, PATIENCE_S)
+            pruner.before_step(gradient, done)
+            optimizer.step(done)
+            pruner.after_step(vector, done)
+            torch.mul(vector, pruner.shown, out=shared.weights)
             report(float(shared.agreement))
     finally:
         for process in team.processes:
             process.kill()
             process.join()
-    return course.views(vector)
+    return course.views(pruner.finish(vector))
 
 
 def _take_gradient(shared: _Shared, gradient: Tensor) -> None:
@@ -134,10 +144,8 @@ def _work(seed: int, course: Course, shared: _Shared) -> None:
     while True:
         vector.data.copy_(shared.weights)
         gradient.zero_()
-        chosen = rng.integers(len(course.samples), size=1 + len(vector) // WEIGHTS_A_LESSON)
-        agreements = [
-            loss.backward(network, random_lesson(Sample.load(course.samples[at]), rng)) for at in chosen
-        ]
+        count = 1 + len(vector) // WEIGHTS_A_LESSON
+        agreements = [loss.backward(network, draw_lesson(course.samples, rng)) for _ in range(count)]
         with shared.lock:
             shared.gradient.add_(gradient)
             shared.agreement.lerp_(torch.tensor(agreements).mean(), BLEND if shared.agreement else 1.0)
@@ -147,7 +155,8 @@ def _work(seed: int, course: Course, shared: _Shared) -> None:
 class _Optimizer:
     """Muon for the matrices and Adam for the rest, warmed up by the step and cooled by the clock."""
 
-    def __init__(self, weights: Weights, width: int) -> None:
+    def __init__(self, weights: Weights, course: Course) -> None:
+        momentum, decay, self._cooling = PRUNED_SCHEDULE if course.shape.kept else DENSE_SCHEDULE
         matrices, vectors, tables = groups = list[Tensor](), list[Tensor](), list[Tensor]()
         for name, tensor in weights.items():
             if name in ("table.code", "table.wide"):
@@ -157,14 +166,17 @@ class _Optimizer:
             else:
                 vectors.append(tensor)
         self._optimizers: list[torch.optim.Optimizer] = [
-            torch.optim.Muon(matrices, weight_decay=WEIGHT_DECAY, adjust_lr_fn="match_rms_adamw"),
+            torch.optim.Muon(matrices, weight_decay=decay, momentum=momentum, adjust_lr_fn="match_rms_adamw"),
             torch.optim.Adam([{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True),
         ]
-        self._rates, self._steps = (MATRIX_RATE * (RATE_WIDTH / width) ** 0.5, VECTOR_RATE, TABLE_RATE), 0
+        self._rates, self._steps = (
+            (MATRIX_RATE * (RATE_WIDTH / course.config.width) ** 0.5, VECTOR_RATE, TABLE_RATE),
+            0,
+        )
 
     def step(self, done: float) -> None:
         self._steps += 1
-        share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / DECAY_SHARE)
+        share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / self._cooling)
         groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
         for group, rate in zip(groups, self._rates, strict=True):
             group["lr"] = rate * share
