@@ -25,6 +25,7 @@ from relay.speculation.distill.split import SplitModel
 from relay.speculation.distill.training import Course, train
 
 COLLECTING_SHARE, EXAMINING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
+PRUNED_COLLECTING_SHARE = 0.17  # A pruned drafter gains more from a longer training than from more samples.
 CALIBRATING_S = 10.0
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
@@ -37,6 +38,7 @@ MAX_COPIES, BATCH_SLOTS = (
 )  # Of the split model, side by side; and the most that one's KV cache holds.
 PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.
 MEMORY_SHARE = 0.6
+TINY_MODEL_BYTES = 2**25  # Its rows take longer to pass between stages than to run, so two stages are enough.
 
 Report = Callable[[str], None]  # Hears, from time to time, what is going on.
 
@@ -69,6 +71,8 @@ def choose_shape(config: Config, first_layers: int) -> Shape:
 def local_teachers(checkpoint: Checkpoint, split: Sequence[range], cores: int) -> list[Teacher]:
     """Copies of the split model. Several with few threads each are quicker than one with many."""
     config, memory_bytes = checkpoint.config, MEMORY_SHARE * psutil.virtual_memory().available
+    if model_bytes(checkpoint) < TINY_MODEL_BYTES:
+        split = [split[0], range(split[0].stop, config.layers)]
     each_slot_bytes = sum(slot_bytes(config, len(layers)) for layers in split)
     fixed_bytes = model_bytes(checkpoint) + len(split) * PROCESS_BYTES
     copies = int(
@@ -84,7 +88,8 @@ def local_teachers(checkpoint: Checkpoint, split: Sequence[range], cores: int) -
 def distill(job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report) -> DrafterFile:
     config = job.checkpoint.config
     wanted = ROWS_A_WEIGHT * job.shape.weights(config) // ROWS
-    collection = Collection(prompts, config.context, job.folder, wanted, COLLECTING_SHARE * job.seconds)
+    share = PRUNED_COLLECTING_SHARE if job.shape.kept else COLLECTING_SHARE
+    collection = Collection(prompts, config.context, job.folder, wanted, share * job.seconds)
     collection.run(teachers, lambda: report(f"sampling the model: {collection.tokens:,} tokens"))
     return fit(job, lambda news: report(f"{news}, from {collection.tokens:,} tokens"))
 

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from relay.backend.interface import Draw, Floats, Ints, Rows, Sampling
+from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.distill.orphans import end_with_parent
@@ -26,24 +26,28 @@ class Stage:
     def __init__(self, model: Path, layers: range, capacity_slots: int) -> None:
         self._layers = LayerRange(open_checkpoint(model), layers, capacity_slots)
         self._sequences = self._lengths = np.zeros(0, np.int32)
+        self._samplings: Sequence[Sampling] = ()
 
-    def begin(self, limits: Sequence[int]) -> None:
+    def begin(self, limits: Sequence[int], samplings: Sequence[Sampling] = ()) -> None:
         for sequence in self._sequences.tolist():
             self._layers.close(sequence)
         self._sequences = np.array([self._layers.open(limit, [])[0] for limit in limits], np.int32)
-        self._lengths = np.zeros_like(self._sequences)
+        self._lengths, self._samplings = np.zeros_like(self._sequences), samplings
 
-    def extend(self, texts: Ints, inputs: Any) -> Floats:
-        """Add a row to each of `texts`, or several to one. The first stage's inputs are tokens."""
+    def extend(self, texts: Ints, inputs: Any) -> Any:
+        """Add a row to each of `texts`, or several to one.
+
+        Stages pass states on, but the first takes tokens, and the last gives each text's next token.
+        """
         slots = self._lengths[texts] + (np.arange(len(inputs), dtype=np.int32) if len(texts) == 1 else 0)
         self._lengths[texts] += len(inputs) // len(texts)
         rows = Rows(np.broadcast_to(self._sequences[texts], slots.shape), slots, np.ones_like(slots))
-        return self._layers.run(
-            rows, self._layers.embed(inputs) if self._layers.layers.start == 0 else inputs
-        )
-
-    def sample(self, states: Floats, draws: Sequence[Draw]) -> list[int]:
-        return self._layers.sample(states, draws)[0]
+        layers = self._layers
+        states = layers.run(rows, layers.embed(inputs) if layers.layers.start == 0 else inputs)
+        if layers.layers.stop < layers.checkpoint.config.layers:
+            return states
+        draws = [Draw(self._samplings[text], int(self._lengths[text])) for text in texts]
+        return layers.sample(states[-len(texts) :], draws)[0]
 
     def states(self) -> list[States]:
         texts = zip(self._sequences.tolist(), self._lengths.tolist(), strict=True)
@@ -88,25 +92,23 @@ class SplitModel:
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         texts, everyone = [list(prompt) for prompt in prompts], np.arange(len(prompts), dtype=np.int32)
         for stage in self._stages:
-            stage.call(Stage.begin, [len(text) + ROWS for text in texts])
-        states = np.stack([self._extend(np.array([at]), text)[-1] for at, text in enumerate(texts)])
+            stage.call(Stage.begin, [len(text) + ROWS for text in texts], samplings)
+        drawn = [self._extend(np.array([at]), text)[0] for at, text in enumerate(texts)]
         for _ in range(ROWS):
-            draws = [Draw(sampling, len(text)) for sampling, text in zip(samplings, texts, strict=True)]
-            drawn = self._stages[-1].call(Stage.sample, states, draws)
-            states = self._extend(everyone, drawn)
             for text, token in zip(texts, drawn, strict=True):
                 text.append(token)
+            drawn = self._extend(everyone, drawn)
         return self._samples(texts, samplings)
 
     def close(self) -> None:
         for stage in self._stages:
             stage.close()
 
-    def _extend(self, texts: Ints, tokens: list[int]) -> Floats:
+    def _extend(self, texts: Ints, tokens: list[int]) -> list[int]:
         rows: Any = np.array(tokens, np.int32)
         for stage in self._stages:
             rows = stage.call(Stage.extend, texts, rows)
-        return np.asarray(rows)
+        return list(rows)
 
     def _samples(self, texts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         firsts, finals = (stage.call(Stage.states) for stage in (self._stages[0], self._stages[-1]))
