@@ -11,9 +11,9 @@ import numpy as np
 from relay.backend.interface import Draw, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import TOY, Checkpoint, open_checkpoint
-from relay.speculation.draft_model import DraftModel
+from relay.speculation.drafters.draft_model import DraftModel
 from relay.speculation.interface import Hints, Path
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 
 STREAMS, TOKENS = 16, 300

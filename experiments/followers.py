@@ -1,4 +1,4 @@
-"""Fits the eight weights of `relay.speculation.ngram_followers`, and says how often its drafts are right.
+"""Fits the eight weights of `prompt_lookup.followers`, and says how often its drafts are right.
 
     python -m experiments.followers [MODEL ...]
 
@@ -15,8 +15,14 @@ from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import kernel
 from relay.backend.reference import Task, decode_all
 from relay.model.checkpoint import open_checkpoint
-from relay.speculation.ngram import append, index_text, longest_match
-from relay.speculation.ngram_followers import FEATURES, FOLLOWER, MAX_FOLLOWERS, WEIGHTS, find_followers
+from relay.speculation.prompt_lookup.followers import (
+    FEATURES,
+    FOLLOWER,
+    MAX_FOLLOWERS,
+    WEIGHTS,
+    find_followers,
+)
+from relay.speculation.prompt_lookup.ngram import append, index_text, longest_match
 from relay.speculation.tree.nodes import LONG_MATCH
 from relay.testbed.traffic.synthetic import find_workload
 

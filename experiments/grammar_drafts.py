@@ -12,7 +12,7 @@ from pathlib import Path
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
-from relay.speculation.history import History
+from relay.speculation.prompt_lookup.history import History
 from relay.speculation.tree.grammar_guide import GrammarGuide
 from relay.testbed.profile import load_profile
 from relay.testbed.simulator import Simulation

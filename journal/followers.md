@@ -2,7 +2,7 @@
 
 **The problem.** A model with no trained drafter has only n-gram lookup in the request's own text. That proposed one token, the one that followed the longest earlier match, and judged its chance by the match's length alone. With only a few streams the ring has room for many drafts, and we had no more to offer it.
 
-**The choice.** Every token that has followed the last token anywhere earlier in the text, a *follower*, is now a candidate (`speculation/ngram_followers.py`). Each is described by eight features, and a softmax over the followers and "none of these" gives each its chance. The best four join [the draft tree](draft-trees.md). One feature is the token's
+**The choice.** Every token that has followed the last token anywhere earlier in the text, a *follower*, is now a candidate (`speculation/prompt_lookup/followers.py`). Each is described by eight features, and a softmax over the followers and "none of these" gives each its chance. The best four join [the draft tree](draft-trees.md). One feature is the token's
 Gumbel sampling noise at the next position, which is known in advance. The chances are still corrected by how such drafts have fared on this ring and in this request. A match of 16 tokens or more is simply followed.
 
 This is how often each rank is right, over 48 continuations of fresh code, 300 tokens each (`python -m experiments.followers MODEL`):

@@ -17,10 +17,10 @@ from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
-from relay.speculation.distill.lessons import MAX_LAG
-from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.distill.examples import MAX_LAG
+from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.speculation.interface import Hints
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 
 

@@ -19,7 +19,7 @@ from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.speculation.interface import Candidates, Hints
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from relay.worker.loading import load

@@ -17,7 +17,7 @@ from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replac
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.distill.pruning import Pruner
 from relay.speculation.distill.recipe import choose_shape
-from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.testbed.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100

@@ -14,8 +14,8 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model
 from relay.options import ServingOptions
 from relay.ring.messages import Job
-from relay.speculation.draft_model import DraftModel, HintBoost
-from relay.speculation.draft_model_cache import CATCH_UP_ROWS, PathCache
+from relay.speculation.drafters.draft_model import DraftModel, HintBoost
+from relay.speculation.drafters.draft_model_cache import CATCH_UP_ROWS, PathCache
 from relay.speculation.interface import Hints, Path
 from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation

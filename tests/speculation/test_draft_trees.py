@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from relay.backend.interface import Sampling
 from relay.speculation.interface import Candidates
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.speculation.tree.forest import Drafts, Forest, Outcome
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.selection import Rules, Terms

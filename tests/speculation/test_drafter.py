@@ -19,13 +19,13 @@ from relay.backend.reference import decode, whole_model
 from relay.backend.tensors import output_matrix
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape, default_path, read_drafter
-from relay.speculation.distill.calibration import Examiner
-from relay.speculation.distill.lessons import plain_lesson
+from relay.speculation.distill.calibration import Evaluator
+from relay.speculation.distill.examples import plain_example
 from relay.speculation.distill.network import Network, log_odds, normed
 from relay.speculation.distill.samples import ROWS, Sample, States
-from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.speculation.interface import CANDIDATES, Candidates, Hints
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.random_model import write_random_checkpoint
 
 TOY = open_checkpoint()
@@ -105,19 +105,19 @@ def encode(text: str) -> list[int]:
 def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Candidates]:
     """The states that the twin in PyTorch expects, and its choices."""
     file, model, states = bench.file, bench.layers.checkpoint, States.of(bench.states)
-    lesson = plain_lesson(Sample(bench.tokens, states, states, 1), torch.arange(ROWS) % run)._replace(
+    example = plain_example(Sample(bench.tokens, states, states, 1), torch.arange(ROWS) % run)._replace(
         first=normed(torch.tensor(bench.states)),
         final=torch.tensor(decode_feedback(encode_feedback(bench.final[-ROWS:]), model.config.width)),
     )
-    lesson.noted[skipped] = False
+    example.noted[skipped] = False
     weights = {name: torch.tensor(tensor) for name, tensor in file.tensors.items()}
     network = Network(
         model.config, file.label.shape, file.tokens, weights, torch.tensor(output_matrix(model))
     )
-    expected, tokens, evidence = Examiner(model, network, file.tokens).top_k(
-        lesson, bench.draws(bench.all[-ROWS:])
+    expected, tokens, signals = Evaluator(model, network, file.tokens).top_k(
+        example, bench.draws(bench.all[-ROWS:])
     )
-    odds = log_odds(weights, torch.tensor(expected), torch.tensor(evidence))
+    odds = log_odds(weights, torch.tensor(expected), torch.tensor(signals))
     chances, places = odds.softmax(1)[:, :-1].topk(CANDIDATES)
     return expected, Candidates(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
 
@@ -306,5 +306,5 @@ def test_a_file_that_would_lead_the_kernels_astray_is_refused(tmp_path: Path, da
 
 
 def test_serving_does_not_import_torch() -> None:
-    check = "import sys, relay.speculation.distilled; sys.exit('torch' in sys.modules)"
+    check = "import sys, relay.speculation.drafters.distilled; sys.exit('torch' in sys.modules)"
     subprocess.run([sys.executable, "-c", check], check=True, cwd=TOY.path.parents[2])

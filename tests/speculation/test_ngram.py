@@ -2,7 +2,14 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, hints_along, index_text, longest_match
+from relay.speculation.prompt_lookup.ngram import (
+    LONGEST_MATCH,
+    NgramIndex,
+    append,
+    hints_along,
+    index_text,
+    longest_match,
+)
 
 TEXTS = st.lists(st.sampled_from([1, 2, 3, 1025]), min_size=1, max_size=120)
 

@@ -9,8 +9,8 @@ from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
 from relay.ring.messages import Job
+from relay.speculation.drafters.retrieval import WINDOW, RetrievalDrafter
 from relay.speculation.interface import Candidates, Hints
-from relay.speculation.retrieval import WINDOW, RetrievalDrafter
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import Loaded, load

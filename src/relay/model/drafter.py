@@ -32,29 +32,18 @@ PRUNABLE = ("widen", "note", ".query", ".out", ".up", ".down")
 WINDOW = 256
 HEAD_WIDTH, QUERIES_A_HEAD = 64, 2
 CORRECTION_WINDOW = 512  # In slots, give or take a page.
-KNOBS = 4  # That each row sets for its residual correction.
-MATCH_STARTS = (
-    1,
-    2,
-    3,
-    4,
-    5,
-    6,
-    8,
-    12,
-    16,
-    24,
-    32,
-)  # Each begins a class of n-gram matches; class 0 is none.
+KNOBS = 4  # The numbers that steer a row's residual correction.
+# N-gram matches are classed by length. Each of these begins a class; class 0 is no match.
+MATCH_STARTS = (1, 2, 3, 4, 5, 6, 8, 12, 16, 24, 32)
 TOP_K = 6  # Tokens that calibration chooses between.
-EVIDENCE, DOUBTS, CALIBRATION_WIDTH = 4 * TOP_K + 3, 8, 48
+SIGNALS, DOUBTS, CALIBRATION_WIDTH = 4 * TOP_K + 3, 8, 48
 
 Size = Annotated[int, Meta(ge=1, lt=2**24)]
 Tensors = dict[str, NDArray[np.float32]]
 
 
 def attention_heads(config: Config) -> int:
-    """This and `correction_key_width` follow from the model, so that any drafter fits the same KV cache."""
+    """It depends only on the model, as does `correction_key_width`, so any drafter fits the same pages."""
     return min(max(config.width // (HEAD_WIDTH * QUERIES_A_HEAD), 1), 8)
 
 
@@ -100,7 +89,7 @@ class Shape(Struct, frozen=True):
             "correction.knobs": (KNOBS, width),
             "correction.knobs_bias": (KNOBS,),
             "calibration.doubts": (DOUBTS, width),
-            "calibration.hidden": (CALIBRATION_WIDTH, EVIDENCE + DOUBTS),
+            "calibration.hidden": (CALIBRATION_WIDTH, SIGNALS + DOUBTS),
             "calibration.hidden_bias": (CALIBRATION_WIDTH,),
             "calibration.odds": (TOP_K + 2, CALIBRATION_WIDTH),
             "calibration.odds_bias": (TOP_K + 2,),
@@ -134,11 +123,11 @@ class Shape(Struct, frozen=True):
 
 
 class Shares(NamedTuple):
-    """Of one layer's weights."""
+    """The drafter's costs, each as a share of one model layer's weights."""
 
-    note: float  # That noting a row runs.
-    draft: float  # That drafting after it runs, with one row of each table.
-    pattern: float  # That a step reads once, to find the weights of the pruned matrices.
+    note: float  # To note a row.
+    draft: float  # To draft after a row.
+    pattern: float  # To read the pruned matrices' patterns, once a step.
 
 
 class Label(Struct, frozen=True):

@@ -38,8 +38,8 @@ from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import StageCache, pages_for
 from relay.ring.token_budget import TokenBudget
 from relay.ring.waiting_queue import WaitingQueue
-from relay.speculation.history import History
 from relay.speculation.interface import Candidates, Path
+from relay.speculation.prompt_lookup.history import History
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest

@@ -4,8 +4,7 @@ Only the verifier can affect an answer. A bad draft token costs one row of compu
 
 - `windows` defines the messages, and `verifier` accepts or rejects drafts on the last stage.
 - `tree` holds each sequence's draft tree on the first stage, and the budget that all of them share.
-- `ngram`, `ngram_followers` and `history` are prompt lookup, which gives every row its first candidates.
-- A drafter (`interface`) replaces those on rows where it is worth running. There are three. `distilled` is
-  EAGLE-style, and is trained by `distill`, the only code that needs PyTorch. `retrieval` needs no training.
-  `draft_model` runs a small model of the same family.
+- `prompt_lookup` gives every row its first candidates.
+- One of the `drafters` replaces those, on rows where it is worth running. All implement `interface`.
+- `distill` trains a drafter. It is the only code that needs PyTorch.
 """

@@ -18,10 +18,10 @@ from relay.model.draft_model import open_draft_model
 from relay.model.drafter import DrafterFile
 from relay.options import ServingOptions
 from relay.ring.messages import Cost
-from relay.speculation.distilled import DistilledDrafter
-from relay.speculation.draft_model import DraftModel
+from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.draft_model import DraftModel
+from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter
-from relay.speculation.retrieval import RetrievalDrafter
 
 _DEFAULTS = ServingOptions()
 _TIMED_ROWS = 128

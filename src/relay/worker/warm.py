@@ -23,9 +23,9 @@ from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.processes import ProcessGroup
-from relay.speculation.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter, Hints
-from relay.speculation.retrieval import RetrievalDrafter
 from relay.speculation.tree import warm as draft_trees
 
 

@@ -1,6 +1,6 @@
 """The drafter's attention, over a sliding window of the rows that it has noted.
 
-Half of each key comes from the row's parent, so that one look can find what followed a like context. All the
+Half of each key comes from the row's parent, so that one query finds what followed a similar context. All the
 drafter's blocks read the same keys and values. Each query has a gate on what it finds.
 """
 
@@ -31,7 +31,10 @@ _TURNS = np.stack([np.cos(_ANGLES), np.sin(_ANGLES)], 2).astype(np.float32)
 
 @kernel
 def note(bank: Bank, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, threads: int) -> None:
-    """For each head the matrix gives half of the row's key, half of its children's keys, and its value."""
+    """Write these rows' keys and values.
+
+    For each head, the matrix gives half of the row's key, half of its children's keys, and its value.
+    """
     notes = project(bank, NOTE, inputs, threads).reshape(len(inputs), layout.heads, 2, HEAD_WIDTH)
     turn = np.empty((2, len(ROTARY_SPEEDS)), np.float32)
     for row in range(len(inputs)):

@@ -1,4 +1,4 @@
-"""Calibration: a small network shares a draft's chance out between the shortlist and "none of these"."""
+"""Calibration: a small network that says how likely each top-k token is, and that none of them is right."""
 
 import numpy as np
 
@@ -11,14 +11,14 @@ from relay.model.drafter import TOP_K
 
 @kernel
 def choose(
-    bank: Bank, expected: Floats, tokens: Ints, evidence: Floats, chosen: Ints, chances: Floats
+    bank: Bank, expected: Floats, tokens: Ints, signals: Floats, chosen: Ints, chances: Floats
 ) -> None:
     """Fill `chosen` and `chances` with the top-k tokens and their chances, best first."""
     doubts = project(bank, DOUBTS, expected, 1)  # A few numbers that say how far to trust the expected state.
-    hidden = project(bank, HIDDEN, np.hstack((evidence, doubts)), 1)
+    hidden = project(bank, HIDDEN, np.hstack((signals, doubts)), 1)
     odds = project(bank, ODDS, np.maximum(hidden, np.float32(0)), 1)
     for row in range(len(odds)):
-        _share_out(odds[row], evidence[row])
+        _share_out(odds[row], signals[row])
         for choice in range(TOP_K):
             best = 0
             for place in range(TOP_K):
@@ -28,11 +28,11 @@ def choose(
 
 
 @inner
-def _share_out(odds: Floats, evidence: Floats) -> None:
+def _share_out(odds: Floats, signals: Floats) -> None:
     """Turn one row of the network's outputs into a chance for each token, counting its margin too."""
     sharpness, top = UNIT * np.exp(min(odds[SHARPNESS], MAX_LOG_SHARPNESS)), odds[NONE]
     for place in range(TOP_K):
-        odds[place] += evidence[MARGIN + place] * sharpness
+        odds[place] += signals[MARGIN + place] * sharpness
         top = max(top, odds[place])
     total = 0.0
     for place in range(NONE + 1):

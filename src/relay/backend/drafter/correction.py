@@ -1,4 +1,4 @@
-"""Residual correction: a draft is corrected by the errors made in like places in the same request.
+"""Residual correction: a draft is corrected by the errors made in similar places in the same request.
 
 Each draft leaves its features, and a key folded from them, in its slot. When the row is verified, the
 feedback brings the model's true final state, and the features give way to their *error*. A later draft
@@ -49,7 +49,7 @@ class Correction(NamedTuple):
 def correct(
     correction: Correction, bank: Bank, cache: Slots, rows: Rows, features: Floats, threads: int
 ) -> None:
-    """Correct the rows' features in place, and keep them as they were, to be judged by their feedback."""
+    """Correct the rows' features in place, and keep them as they were, to be compared with their feedback."""
     knobs, tickets = project(bank, KNOBS, features, threads), np.zeros(1, np.int64)
     worthwhile = features.size >= THREADED_NUMBERS
     _correct_tasks(threads if worthwhile else 1, (correction, cache, rows, knobs, features, tickets))
@@ -122,7 +122,7 @@ def _flags_start(layout: Layout, cache: Slots, page: int) -> int:
 
 @inner
 def _first_page(layout: Layout, cache: Slots, sequence: int, slot: int) -> int:
-    """Of those worth scanning. Nothing is drafted in a prompt, so its pages are not."""
+    """The first page worth scanning. Nothing is drafted in a prompt, so its pages are passed over."""
     for index in range(max(slot - CORRECTION_WINDOW + 1, 0) // PAGE_SLOTS, slot // PAGE_SLOTS):
         flags = load(cache.drafter_keys, _flags_start(layout, cache, cache.tables[sequence, index]), LANES)
         if max_lanes(flags) > DRAFTED:
@@ -134,7 +134,7 @@ def _first_page(layout: Layout, cache: Slots, sequence: int, slot: int) -> int:
 def _weigh(
     knobs: Floats, layout: Layout, cache: Slots, pages: Ints, first_age: int, scratch: Scratch
 ) -> float:
-    """Turn likenesses into weights. Returns the share of their weighted sum of errors to take."""
+    """Turn similarities into weights. Returns the share of their weighted sum of errors to take."""
     scores, sharpness = scratch.weights[0], np.exp(min(knobs[SHARPEN], MAX_LOG_SHARPNESS))
     for index in range(len(pages)):
         at, flags = index * LANES, load(cache.drafter_keys, _flags_start(layout, cache, pages[index]), LANES)

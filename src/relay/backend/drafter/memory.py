@@ -1,4 +1,4 @@
-"""What the drafter keeps for each slot. It lies in the KV cache's pages, so it moves and is shared with them.
+"""The drafter's own KV cache. It lies in the stage's pages, so it is rolled back and shared with them.
 
 Reading it is much of a draft's time, so each float is a *word* that holds two bfloat16s: a column from the
 first half of a vector, and the same column from the second. In order, a slot has:
@@ -49,7 +49,7 @@ def clear(cache: Slots, rows: Rows) -> None:
 
 @inner
 def write(vector: Floats, words: Floats) -> None:
-    """Into the first of `words`."""
+    """Round a vector to bfloat16, and pack it into the leading `words`."""
     count = len(vector) // 2
     for at in range(count):
         upper = (np.float32(vector[at]).view(np.uint32) + ROUNDING) & UPPER_HALF

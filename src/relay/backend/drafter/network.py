@@ -17,7 +17,7 @@ from relay.backend.drafter.calibration import choose
 from relay.backend.drafter.correction import Correction, correct, learn
 from relay.backend.drafter.memory import Layout, clear
 from relay.backend.drafter.parts import Bank, load_bank, normed, project
-from relay.backend.drafter.readout import Columns, Questions, Readout, top_k
+from relay.backend.drafter.readout import Columns, Readout, ReadoutInputs, top_k
 from relay.backend.feedback import decode_feedback
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
@@ -36,7 +36,7 @@ FEWEST_PRUNED_ROWS, MOST_PRUNED_ROWS, DENSE_ROWS = LANES // 2, LANES, 96
 
 
 class _Vectors(NamedTuple):
-    """The scales lift a state's smallest columns, as it comes in and as it is expected."""
+    """The scales lift a state's smallest dimensions: of the input, and of the predicted final state."""
 
     input_scale: Floats
     token_gain: Floats
@@ -47,7 +47,7 @@ class _Vectors(NamedTuple):
 
 
 class _Tables(NamedTuple):
-    """The first two go by a token's rank, and the others by the class of its hint's match."""
+    """Lookup tables. The first two are indexed by a token's rank, and the others by its hint's class."""
 
     code: Floats
     wide: Floats  # A row to add, then a gate on the state.
@@ -69,8 +69,8 @@ class _Pass(NamedTuple):
     inputs: Floats
     ranks: Ints  # Of its token.
     matches: Ints  # The class of its hint's match.
-    questions: Questions
-    expected: Floats  # The normed final state that it should reach.
+    readout_inputs: ReadoutInputs
+    expected: Floats  # The predicted final hidden state, normed.
     tokens: Ints
     chances: Floats
 
@@ -114,9 +114,14 @@ class Network:
             _MATCH_CLASSES.take(hints[1], mode="clip"),
             (len(tokens), TOP_K),
         )
-        inputs, questions = self._inputs(tokens, states), readout.questions(hints[0] * (matches > 0), draws)
+        inputs, readout_inputs = (
+            self._inputs(tokens, states),
+            readout.readout_inputs(hints[0] * (matches > 0), draws),
+        )
         outputs = np.empty_like(inputs), np.empty(listed, np.int32), np.empty(listed, np.float32)
-        work = _Pass(kernel_rows(rows), inputs, readout.columns.ranks[tokens], matches, questions, *outputs)
+        work = _Pass(
+            kernel_rows(rows), inputs, readout.columns.ranks[tokens], matches, readout_inputs, *outputs
+        )
         _draft(self._weights, readout.columns, self._layers.cache.slots, work, self._pruned, threads())
         return Drafts(work.tokens, work.chances, work.expected)
 
@@ -162,7 +167,7 @@ def _draft_tasks(
         some = slice(first, first + task_rows)
         rows = Rows(work.rows.sequences[some], work.rows.slots[some], work.rows.parent_offsets[some])
         x, matches = work.inputs[some], work.matches[some]
-        _blend(weights, work.ranks[some], matches, work.questions.hinted_rows[some], x)
+        _blend(weights, work.ranks[some], matches, work.readout_inputs.hinted_rows[some], x)
         if bank.firsts[parts.STEM_UP] < bank.firsts[parts.STEM_DOWN]:
             _add_mlp(bank, parts.STEM_UP, x, threads)
         for block in range(parts.BLOCKS, len(bank.dense), parts.BLOCK_MATRICES):
@@ -174,8 +179,8 @@ def _draft_tasks(
         for row in range(len(x)):
             for at in range(x.shape[1]):
                 expected[row, at] = features[row, at] * vectors.output_gain[at] / vectors.final_scale[at]
-        listed, evidence = top_k(columns, work.questions, first, expected, boosts, threads)
-        choose(bank, expected, listed, evidence, work.tokens[some], work.chances[some])
+        listed, signals = top_k(columns, work.readout_inputs, first, expected, boosts, threads)
+        choose(bank, expected, listed, signals, work.tokens[some], work.chances[some])
         first = take_tickets(tickets, task_rows)
 
 
@@ -202,7 +207,7 @@ def _add_mlp(bank: Bank, up: int, x: Floats, threads: int) -> None:
 
 @kernel
 def _boosts(weights: _Weights, matches: Ints, features: Floats) -> Floats:
-    """Of each row's hint: zero if it has none."""
+    """How many logits each row's hinted token gains: zero if it has none."""
     boosts = np.zeros(len(features), np.float32)
     for row, match in enumerate(matches):
         if match > 0:

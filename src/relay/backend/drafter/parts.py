@@ -37,7 +37,7 @@ class Bank(NamedTuple):
 
 
 def load_bank(file: DrafterFile) -> tuple[Bank, list[Matrix]]:
-    """Also the dense matrices, which the caller must keep: the bank holds only their addresses."""
+    """Returns the bank and its dense matrices. Keep both: the bank holds only their addresses."""
     shape, tensors, absent = file.label.shape, file.tensors, np.zeros((0, 0), np.float32)
     blocks = [f"block{block}.{name}" for block in range(len(shape.mlps)) for name in _BLOCK_NAMES.split()]
     records, packed, biases, pruned = [], [], [], []

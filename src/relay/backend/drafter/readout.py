@@ -1,8 +1,8 @@
-"""The readout: from the state that the drafter expects to the tokens that the request's noise favours.
+"""The top-k readout: from the predicted final hidden state to the tokens that the request's noise favours.
 
 It scores only the most frequent tokens, in eight bits, and each row's hinted token. For a vocabulary of
-262,000 the model's own readout would cost more than all its layers. Beside the tokens goes the *evidence*
-from which calibration tells how likely each is to be the model's.
+262,000 the whole LM head would cost more than all the model's layers. Beside the tokens go the *signals* from
+which calibration tells how likely each is to be the model's.
 """
 
 from collections.abc import Callable, Sequence
@@ -16,9 +16,9 @@ from relay.backend.drafter.constants import (
     HINTED,
     LIKELIHOOD,
     MARGIN,
+    SHORT_CONTEXT,
     TEMPERATURE,
     UNIT,
-    YOUTH,
 )
 from relay.backend.drafter.parts import pack_dense
 from relay.backend.interface import Draw, Floats, Ints
@@ -54,19 +54,19 @@ from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.backend.sampler import padded, settings, unpack_mask
 from relay.backend.tensors import output_gains
 from relay.model.checkpoint import Checkpoint
-from relay.model.drafter import EVIDENCE, TOP_K
+from relay.model.drafter import SIGNALS, TOP_K
 
 LOGIT_LIMIT = 1e4
 REACH = 20.0  # Logits further apart than this are all alike: hopeless.
 OUTSIDE_SLOPE = 2.0  # The drafter's cut-off is not quite the model's, so tokens just outside it stay in play.
 BISECTIONS = 9
-YOUNG_POSITIONS = 256  # With less context than this, the drafter is wrong more often than it thinks.
+SHORT_POSITIONS = 256  # With less context than this, the drafter is wrong more often than it thinks.
 # Sixteen tokens are passed over if all are this far below the likeliest, in units of the temperature.
 HOPELESS = 11.0
 
 
 class Columns(NamedTuple):
-    """They are the tokens' ranks, and then a spare one for a hinted token that has no rank."""
+    """The reduced LM head. A token's column is its rank by frequency, and a spare one is for a rare hint."""
 
     matrix: Matrices
     gains: Floats  # Of the model's last norm.
@@ -75,11 +75,11 @@ class Columns(NamedTuple):
     spare: int
 
 
-class Questions(NamedTuple):
+class ReadoutInputs(NamedTuple):
     """All but the last have an entry for each row."""
 
     hints: Ints
-    hinted_rows: Floats  # Of the output matrix.
+    hinted_rows: Floats  # Of the LM head.
     settings: Settings
     adjusted: Ints  # Which of the `adjustments` is its own. Past the last if it needs none.
     adjustments: Floats  # To add to the logits, for a bias or a grammar.
@@ -98,21 +98,23 @@ class Readout:
         self.columns = Columns(self._matrix.record, gains, tokens, ranks, spare)
 
     def rows(self, tokens: Ints) -> Floats:
-        """Of the model's output matrix. Unpacking them is slow, so those of ranked tokens are kept."""
+        """These tokens' rows of the LM head. Unpacking them is slow, so those of frequent tokens are kept."""
         ranks = self.columns.ranks[tokens]
         rows = self._rows.take(ranks, axis=0)
         if (unranked := ranks == self.columns.spare).any():
             rows[unranked] = self._output_rows(tokens[unranked])
         return rows
 
-    def questions(self, hints: Ints, draws: Sequence[Draw]) -> Questions:
+    def readout_inputs(self, hints: Ints, draws: Sequence[Draw]) -> ReadoutInputs:
         rows = [row for row, draw in enumerate(draws) if draw.sampling.logit_bias or draw.allowed is not None]
         adjusted = np.full(len(draws), len(rows), np.int32)
         adjustments = np.zeros((len(rows), len(self.columns.tokens)), np.float32)
         for number, row in enumerate(rows):
             adjusted[row] = number
             self._adjust(adjustments[number], hints[row], draws[row])
-        return Questions(np.array(hints, np.int32), self.rows(hints), settings(draws), adjusted, adjustments)
+        return ReadoutInputs(
+            np.array(hints, np.int32), self.rows(hints), settings(draws), adjusted, adjustments
+        )
 
     def _adjust(self, logits: Floats, hint: int, draw: Draw) -> None:
         _, _, tokens, ranks, spare = self.columns
@@ -126,11 +128,16 @@ class Readout:
 
 @kernel
 def top_k(
-    columns: Columns, questions: Questions, first: int, expected: Floats, boosts: Floats, threads: int
+    columns: Columns,
+    readout_inputs: ReadoutInputs,
+    first: int,
+    expected: Floats,
+    boosts: Floats,
+    threads: int,
 ) -> tuple[Ints, Floats]:
-    """The tokens, best first, and the evidence, for the questions from `first` on.
+    """The top k tokens, best first, and their signals, for the rows of `readout_inputs` from `first` on.
 
-    Each row's hinted token gains its boost; where that is zero, there is none.
+    Each row's hinted token gains its boost. A boost of zero means that there is no hint.
     """
     count, gained = len(expected), expected * columns.gains
     hints = np.full(count, len(columns.ranks), np.int32)  # Past the vocabulary where there is none.
@@ -139,18 +146,19 @@ def top_k(
     for row in range(count):
         logits[row, columns.spare :] = -np.inf
         if boosts[row] != 0:
-            hints[row] = questions.hints[first + row]
-            logit = (gained[row] * questions.hinted_rows[first + row]).sum()
+            hints[row] = readout_inputs.hints[first + row]
+            logit = (gained[row] * readout_inputs.hinted_rows[first + row]).sum()
             logits[row, columns.ranks[hints[row]]] = logit + boosts[row]
-        number = questions.adjusted[first + row]
-        if number < len(questions.adjustments):
-            add(logits[row : row + 1], questions.adjustments[number : number + 1])
-    best, evidence = np.empty((count, TOP_K), np.int32), np.empty((count, EVIDENCE), np.float32)
+        number = readout_inputs.adjusted[first + row]
+        if number < len(readout_inputs.adjustments):
+            add(logits[row : row + 1], readout_inputs.adjustments[number : number + 1])
+    best, signals = np.empty((count, TOP_K), np.int32), np.empty((count, SIGNALS), np.float32)
     threads = threads if count > 1 and logits.size >= THREADED_LOGITS else 1
     _list_tasks(
-        threads, (logits, columns, hints, questions.settings[first:], best, evidence, np.zeros(1, np.int64))
+        threads,
+        (logits, columns, hints, readout_inputs.settings[first:], best, signals, np.zeros(1, np.int64)),
     )
-    return best, evidence
+    return best, signals
 
 
 @inner
@@ -221,8 +229,7 @@ def _keep_best(
 ) -> None:
     """Find the columns that score best under the noise.
 
-    The noise takes two logarithms, so it is worked out only where a cheap bound on it could reach the
-    shortlist.
+    The noise takes two logarithms, so it is computed only where a cheap bound on it could reach the top k.
     """
     key, heat = noise_key(setting["seed"], setting["position"]), min(setting["temperature"], LOGIT_LIMIT)
     best[:], scores[:] = 0, -np.inf
@@ -250,20 +257,20 @@ def _insert(column: int, score: float, best: Ints, scores: Floats) -> None:
 
 @inner
 def _list_row(
-    logits: Floats, tokens: Ints, hint: int, setting: np.void, scratch: Floats, best: Ints, evidence: Floats
+    logits: Floats, tokens: Ints, hint: int, setting: np.void, scratch: Floats, best: Ints, signals: Floats
 ) -> None:
     log_total, entropy = _log_total_and_entropy(logits)
     floor = _cut_off(logits, scratch, setting) if setting["temperature"] >= GREEDY_BELOW else -REACH
     scores = scratch[:TOP_K]
     _keep_best(logits, tokens, setting, floor, best, scores)
     for place, column in enumerate(best):
-        evidence[MARGIN + place] = max(-REACH, scores[place] - scores[0]) / UNIT
-        evidence[LIKELIHOOD + place] = max(-REACH, logits[column] - log_total) / UNIT
-        evidence[EDGE + place] = np.tanh((logits[column] - floor) / 2) - 1
-        evidence[HINTED + place] = tokens[column] == hint
+        signals[MARGIN + place] = max(-REACH, scores[place] - scores[0]) / UNIT
+        signals[LIKELIHOOD + place] = max(-REACH, logits[column] - log_total) / UNIT
+        signals[EDGE + place] = np.tanh((logits[column] - floor) / 2) - 1
+        signals[HINTED + place] = tokens[column] == hint
         best[place] = tokens[column]
-    evidence[TEMPERATURE], evidence[ENTROPY] = min(setting["temperature"], UNIT) - 1, entropy / UNIT
-    evidence[YOUTH] = YOUNG_POSITIONS / (YOUNG_POSITIONS + setting["position"])
+    signals[TEMPERATURE], signals[ENTROPY] = min(setting["temperature"], UNIT) - 1, entropy / UNIT
+    signals[SHORT_CONTEXT] = SHORT_POSITIONS / (SHORT_POSITIONS + setting["position"])
 
 
 @together
@@ -273,7 +280,7 @@ def _list_tasks(
     hints: Ints,
     how: Settings,
     best: Ints,
-    evidence: Floats,
+    signals: Floats,
     tickets: Tickets,
 ) -> None:
     tokens, kept = columns.tokens.copy(), np.empty_like(columns.tokens)
@@ -281,7 +288,5 @@ def _list_tasks(
     while row < len(logits):
         tokens[columns.spare] = hints[row] if logits[row, columns.spare] > -np.inf else 0
         length = _drop_hopeless(logits[row], tokens, how[row]["temperature"], kept)
-        _list_row(
-            logits[row, :length], kept, hints[row], how[row], scratch[:length], best[row], evidence[row]
-        )
+        _list_row(logits[row, :length], kept, hints[row], how[row], scratch[:length], best[row], signals[row])
         row = take_ticket(tickets)

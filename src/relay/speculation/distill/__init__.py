@@ -1,1 +1,6 @@
-"""Fits drafters to a frozen model, on text that the model writes itself. Only here is PyTorch imported."""
+"""`relay distill`: trains a drafter for a frozen model, on text that the model writes itself.
+
+Start at `recipe`. `collecting` has a teacher (the `split` model, or a running `cluster`) continue prompts
+from the `corpus`, which gives `samples`. `training` fits the `network` to `examples` cut from those, by the
+`loss`. `calibration` then fits its chances. Only here is PyTorch imported.
+"""

@@ -1,14 +1,14 @@
-"""What the frozen model has to say about a lesson, as gradients on the drafter.
+"""The distillation loss on one example, and its gradients.
 
-Scoring every token would take most of the time. So a lesson scores its own tokens and a draw of the others,
-each weighted by how unlikely it was to be drawn (priority sampling), which leaves the sums unbiased.
+Scoring every token would take most of the time. So an example scores its own tokens and a sample of the
+others, each weighted by how unlikely it was to be drawn (priority sampling), which leaves the sums unbiased.
 """
 
 import torch
 from torch import Tensor
 
 from relay.speculation.distill.agreement import replace_by_gradient
-from relay.speculation.distill.lessons import Lesson
+from relay.speculation.distill.examples import Example
 from relay.speculation.distill.network import Network
 from relay.speculation.distill.samples import ROWS
 
@@ -24,7 +24,7 @@ def training_dtype() -> torch.dtype:
 
 class Loss:
     def __init__(self, matrix: Tensor, gains: Tensor, frequencies: Tensor) -> None:
-        """The model's output matrix and its norm's gains. Tokens outside the readout have no frequency."""
+        """The model's LM head and its norm's gains. Tokens outside the readout have no frequency."""
         self._matrix, self._gains, self._frequencies, self._dtype = (
             matrix,
             gains,
@@ -33,21 +33,21 @@ class Loss:
         )
         self._scored = max(SCORED_TOKENS, int(SCORED_SHARE * frequencies.count_nonzero()))
 
-    def backward(self, network: Network, lesson: Lesson) -> float:
+    def backward(self, network: Network, example: Example) -> float:
         """Add to the network's gradients, and return its mean agreement with the model."""
-        sharpness = 1 / min(max(lesson.temperature, TEMPERATURES[0]), TEMPERATURES[1])
+        sharpness = 1 / min(max(example.temperature, TEMPERATURES[0]), TEMPERATURES[1])
         with torch.autocast("cpu", torch.bfloat16, enabled=self._dtype == torch.bfloat16):
-            expected, boosts = network(lesson)
+            expected, boosts = network(example)
         gains = self._gains * sharpness
         expected, boosts = (expected * gains).to(self._dtype), (boosts * sharpness).to(self._dtype)
         with torch.no_grad():
-            tokens, log_weights = self._draw_tokens(lesson)
+            tokens, log_weights = self._draw_tokens(example)
             matrix, hints = (
                 self._matrix[tokens],
-                (torch.arange(ROWS), torch.searchsorted(tokens, lesson.hinted)),
+                (torch.arange(ROWS), torch.searchsorted(tokens, example.hinted)),
             )
             matrix, log_weights = matrix.to(self._dtype), log_weights.to(self._dtype)
-            wanted = torch.addmm(log_weights, (lesson.final * gains).to(self._dtype), matrix.T)
+            wanted = torch.addmm(log_weights, (example.final * gains).to(self._dtype), matrix.T)
             logits = torch.addmm(log_weights, expected, matrix.T)
             logits[hints] += boosts
             blocks = map(_compare_block, torch.split(logits, BLOCK_ROWS), torch.split(wanted, BLOCK_ROWS))
@@ -55,10 +55,10 @@ class Loss:
         torch.autograd.backward([expected, boosts], [logits @ matrix, logits[hints]])
         return float(agreement)
 
-    def _draw_tokens(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
+    def _draw_tokens(self, example: Example) -> tuple[Tensor, Tensor]:
         """In order, with the logarithm of how many tokens each stands for."""
         frequencies = self._frequencies.clone()
-        frequencies[lesson.tokens] = frequencies[lesson.hinted] = torch.inf
+        frequencies[example.tokens] = frequencies[example.hinted] = torch.inf
         count = max(self._scored, 2 * int(frequencies.isinf().sum()) // SCORED_TOKENS * SCORED_TOKENS)
         if count >= len(frequencies):
             return torch.arange(len(frequencies)), torch.zeros(len(frequencies))

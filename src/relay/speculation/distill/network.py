@@ -1,6 +1,6 @@
-"""The drafter in PyTorch: the twin of `backend.drafter`, which takes a whole lesson at once.
+"""The drafter in PyTorch: the same network as `backend.drafter`, run over a whole example at once.
 
-Masks stand for what a ring would not yet have told each draft. This is also the kernels' test oracle.
+Masks hide what a ring would not yet have told each draft. This is also the kernels' test oracle.
 """
 
 import functools
@@ -26,7 +26,7 @@ from relay.backend.drafter.constants import (
 from relay.backend.interface import Ints
 from relay.model.config import Config
 from relay.model.drafter import HEAD_WIDTH, TOP_K, WINDOW, Shape, attention_heads, correction_key_width
-from relay.speculation.distill.lessons import Lesson
+from relay.speculation.distill.examples import Example
 from relay.speculation.distill.samples import ROWS
 
 CHUNK_ROWS = 128  # Rows attend this many at a time, which spares most of the masked scores.
@@ -58,35 +58,35 @@ def normed(x: Tensor) -> Tensor:
 
 class Network:
     def __init__(self, config: Config, shape: Shape, tokens: Ints, weights: Weights, matrix: Tensor) -> None:
-        """`tokens` are the readout's, and `matrix` is the model's output matrix."""
+        """`tokens` are the readout's, and `matrix` is the model's LM head."""
         self.weights, self._shape, self._matrix = weights, shape, matrix
         self._heads, self._key_width = attention_heads(config), correction_key_width(config)
         self._ranks = torch.full((config.vocabulary,), len(tokens))
         self._ranks[torch.tensor(tokens).long()] = torch.arange(len(tokens))
 
-    def __call__(self, lesson: Lesson) -> tuple[Tensor, Tensor]:
+    def __call__(self, example: Example) -> tuple[Tensor, Tensor]:
         """For each draft, the normed final state that it expects, and its hint's boost."""
         w = self.weights
-        inputs = lesson.first * w["input_scale"]
-        inputs = inputs + normed(self._matrix[lesson.tokens].float()) * w["token_gain"]
-        keys, values = self._note(inputs, lesson.noted)
-        x = self._blend(lesson, inputs[-ROWS:])
+        inputs = example.first * w["input_scale"]
+        inputs = inputs + normed(self._matrix[example.tokens].float()) * w["token_gain"]
+        keys, values = self._note(inputs, example.noted)
+        x = self._blend(example, inputs[-ROWS:])
         if self._shape.stem:
             x = x + self._mlp("stem", normed(x))
         for block in (f"block{number}" for number in range(len(self._shape.mlps))):
             x = x + self._attend(block, normed(x), keys, values)
             x = x + self._mlp(block, normed(x))
         features = normed(x)
-        boosts = ((features * w["boost"]).sum(1) + w["table.boost"][lesson.match, 0]) * (lesson.match > 0)
-        features = features + self._correction(lesson, features)
+        boosts = ((features * w["boost"]).sum(1) + w["table.boost"][example.match, 0]) * (example.match > 0)
+        features = features + self._correction(example, features)
         return features * (w["output_gain"] / w["final_scale"]), boosts
 
-    def _blend(self, lesson: Lesson, inputs: Tensor) -> Tensor:
-        w, shape, ranks = self.weights, self._shape, self._ranks[lesson.tokens[-ROWS:]]
+    def _blend(self, example: Example, inputs: Tensor) -> Tensor:
+        w, shape, ranks = self.weights, self._shape, self._ranks[example.tokens[-ROWS:]]
         code = functional.embedding(ranks.clamp(max=shape.coded_tokens), w["table.code"])
         row, gate = functional.embedding(ranks.clamp(max=shape.wide_tokens), w["table.wide"]).chunk(2, 1)
-        match, hint_gain = functional.embedding(lesson.match, w["table.match"]).chunk(2, 1)
-        hint = normed(self._matrix[lesson.hinted].float()) * hint_gain
+        match, hint_gain = functional.embedding(example.match, w["table.match"]).chunk(2, 1)
+        hint = normed(self._matrix[example.hinted].float()) * hint_gain
         return inputs * (w["state_gain"] + gate) + row + match + hint + functional.linear(code, w["widen"])
 
     def _mlp(self, name: str, x: Tensor) -> Tensor:
@@ -119,7 +119,7 @@ class Network:
         gated = torch.cat(found, 1).transpose(0, 1) * gates[..., None]
         return functional.linear(gated.flatten(1), w[f"{block}.out"])
 
-    def _correction(self, lesson: Lesson, features: Tensor) -> Tensor:
+    def _correction(self, example: Example, features: Tensor) -> Tensor:
         w = self.weights
         spread = functional.pad(
             features * w["correction.key_gain"], (0, -features.shape[1] % self._key_width)
@@ -127,9 +127,9 @@ class Network:
         keys = functional.normalize(spread.view(ROWS, -1, self._key_width).sum(1))
         knobs = functional.linear(features, w["correction.knobs"], w["correction.knobs_bias"])
         sharpness = knobs[:, SHARPEN, None].clamp(max=MAX_LOG_SHARPNESS).exp()
-        errors = lesson.final * w["final_scale"] - features * w["correction.draft_gain"]
+        errors = example.final * w["final_scale"] - features * w["correction.draft_gain"]
         keys, errors, (ages, log_ages) = keys.to(knobs.dtype), errors.to(knobs.dtype), _ages(knobs.dtype)
-        mask = ((ages <= lesson.lags[:, None].short()) | ~lesson.known).to(knobs.dtype) * MASKED
+        mask = ((ages <= example.lags[:, None].short()) | ~example.known).to(knobs.dtype) * MASKED
         queries, nothing, found = keys * sharpness, knobs[:, NOTHING, None] * sharpness, []
         for rows in slice(0, ROWS // 2), slice(ROWS // 2, ROWS):
             scores = torch.addmm(mask[rows, : rows.stop], queries[rows], keys[: rows.stop].T)
@@ -138,13 +138,13 @@ class Network:
         return torch.cat(found) * (2 * knobs[:, GATE, None].sigmoid()) * w["correction.error_gain"]
 
 
-def log_odds(w: Weights, states: Tensor, evidence: Tensor) -> Tensor:
-    """Calibration: for each token on the shortlist, and then for none of them."""
-    inputs = torch.cat([evidence, functional.linear(states, w["calibration.doubts"])], 1)
+def log_odds(w: Weights, states: Tensor, signals: Tensor) -> Tensor:
+    """Calibration: for each token on the top k, and then for none of them."""
+    inputs = torch.cat([signals, functional.linear(states, w["calibration.doubts"])], 1)
     hidden = functional.linear(inputs, w["calibration.hidden"], w["calibration.hidden_bias"]).relu()
     odds = functional.linear(hidden, w["calibration.odds"], w["calibration.odds_bias"])
     sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MAX_LOG_SHARPNESS).exp()
-    listed = odds[:, :TOP_K] + evidence[:, MARGIN : MARGIN + TOP_K] * sharpness
+    listed = odds[:, :TOP_K] + signals[:, MARGIN : MARGIN + TOP_K] * sharpness
     return torch.cat([listed, odds[:, NONE, None]], 1)
 
 

@@ -16,15 +16,15 @@ from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config
 from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape
-from relay.speculation.distill.calibration import Examiner, calibrate, gather_trials
+from relay.speculation.distill.calibration import Evaluator, calibrate, gather_trials
 from relay.speculation.distill.collecting import LONGEST_SAMPLE, Collection, Teacher
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.distill.network import Weights, initial_weights
 from relay.speculation.distill.samples import ROWS, Sample, studied_and_held_out
 from relay.speculation.distill.split import SplitModel
-from relay.speculation.distill.training import Course, train
+from relay.speculation.distill.training import TrainingSpec, train
 
-COLLECTING_SHARE, EXAMINING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
+COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
 PRUNED_COLLECTING_SHARE = 0.17  # A pruned drafter gains more from a longer training than from more samples.
 CALIBRATING_S = 10.0
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
@@ -97,18 +97,18 @@ def distill(job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Rep
 def fit(job: Job, report: Report) -> DrafterFile:
     """Train from random weights on the samples in the job's folder, and calibrate."""
     checkpoint, (studied, held_out) = job.checkpoint, studied_and_held_out(job.folder)
-    course = _course(checkpoint, job.shape, studied)
-    seconds = job.end_s - time.monotonic() - EXAMINING_SHARE * job.seconds - CALIBRATING_S
-    weights = train(course, _start(course), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}"))
+    spec = _course(checkpoint, job.shape, studied)
+    seconds = job.end_s - time.monotonic() - EVALUATING_SHARE * job.seconds - CALIBRATING_S
+    weights = train(spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}"))
     report("calibrating")
-    examiner = Examiner(checkpoint, course.network(weights), course.tokens)
-    trials = gather_trials(examiner, held_out, checkpoint.config.width, EXAMINING_SHARE * job.seconds)
+    evaluator = Evaluator(checkpoint, spec.network(weights), spec.tokens)
+    trials = gather_trials(evaluator, held_out, checkpoint.config.width, EVALUATING_SHARE * job.seconds)
     torch.set_num_threads(1)
     label = Label(checkpoint.digest(), job.shape, calibrate(weights, trials), job.seconds / 60)
-    return DrafterFile(label, course.tokens, {name: x.detach().numpy() for name, x in weights.items()})
+    return DrafterFile(label, spec.tokens, {name: x.detach().numpy() for name, x in weights.items()})
 
 
-def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> Course:
+def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> TrainingSpec:
     config = checkpoint.config
     # Tokenizers number tokens roughly by how common they are, which ranks those that no sample has.
     counts = np.linspace(1, 0.5, config.vocabulary)
@@ -120,12 +120,12 @@ def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> Co
     for tokens in np.array_split(np.arange(len(counts), dtype=np.int32), 64):
         matrix[tokens[0] : tokens[-1] + 1] = torch.from_numpy(table[tokens])
     gains, frequencies = torch.tensor(output_gains(checkpoint)), torch.tensor(counts).float()
-    return Course(config, shape, ranked[: shape.readout_tokens], frequencies, matrix, gains, samples)
+    return TrainingSpec(config, shape, ranked[: shape.readout_tokens], frequencies, matrix, gains, samples)
 
 
-def _start(course: Course) -> Weights:
+def _start(spec: TrainingSpec) -> Weights:
     """Random weights, and the scales that lift the states' smallest columns."""
-    weights, samples = initial_weights(course.config, course.shape), course.samples[:MEASURED_SAMPLES]
+    weights, samples = initial_weights(spec.config, spec.shape), spec.samples[:MEASURED_SAMPLES]
     loaded = [Sample.load(path) for path in samples]
     weights["input_scale"][:] = _scales([sample.first.floats() for sample in loaded])
     weights["final_scale"][:] = _scales([sample.final.floats() for sample in loaded])

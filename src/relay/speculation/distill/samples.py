@@ -9,7 +9,7 @@ from safetensors.numpy import load_file, save_file
 
 from relay.backend.interface import Floats, Ints, Sampling
 
-ROWS = 512  # A lesson drafts after this many rows, and the model writes this many tokens of a sample.
+ROWS = 512  # An example drafts after this many rows, and the model writes this many tokens of a sample.
 KEPT_ROWS = 1024  # The states of a longer sample's first rows are dropped.
 HELD_OUT_EVERY = 20
 LEVELS = 255
@@ -18,7 +18,7 @@ TEMPERATURES = ((0.74, 0.7, 1.1), (0.07, 0.0, 0.0), (0.10, 0.2, 0.7), (0.09, 1.1
 
 
 class States(NamedTuple):
-    """Normed states, in a byte for each number: the disk bounds how much a wide model's drafter can learn."""
+    """Normed hidden states, in a byte for each number, since disk space limits a wide model's training."""
 
     levels: NDArray[np.uint8]
     lowest: Floats  # Of each column, as is `step`.

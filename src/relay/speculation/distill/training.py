@@ -17,7 +17,7 @@ from torch.multiprocessing.spawn import start_processes
 from relay.backend.interface import Ints
 from relay.model.config import Config
 from relay.model.drafter import Shape
-from relay.speculation.distill.lessons import draw_lesson
+from relay.speculation.distill.examples import draw_example
 from relay.speculation.distill.loss import Loss
 from relay.speculation.distill.network import Network, Weights
 from relay.speculation.distill.orphans import end_with_parent
@@ -31,20 +31,20 @@ WARM_UP_STEPS, LAST_RATE_SHARE = 50, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
 # The states' scales are measured, not learned. Calibration is fitted afterwards.
 FROZEN = ("input_scale", "final_scale", "calibration.")
-WEIGHTS_A_LESSON = 3_000_000  # A worker takes more lessons at a time when handing in costs more.
+WEIGHTS_AN_EXAMPLE = 3_000_000  # A worker takes more examples at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 PATIENCE_S = 1.0
 BLEND = 0.005  # Of each new agreement, into the running mean.
 
 
-class Course(NamedTuple):
+class TrainingSpec(NamedTuple):
     """All that a worker needs."""
 
     config: Config
     shape: Shape
     tokens: Ints  # The readout's.
     frequencies: Tensor  # Of every token.
-    matrix: Tensor  # The model's output matrix,
+    matrix: Tensor  # The model's LM head,
     gains: Tensor  # and its norm's gains.
     samples: Sequence[Path]
 
@@ -74,7 +74,7 @@ class _Shared(NamedTuple):
 
 
 def train(
-    course: Course, start: Weights, seconds: float, cores: int, report: Callable[[float], None]
+    spec: TrainingSpec, start: Weights, seconds: float, cores: int, report: Callable[[float], None]
 ) -> Weights:
     """After each step, `report` hears the drafter's agreement with the model."""
     context = torch.multiprocessing.get_context("spawn")
@@ -85,10 +85,10 @@ def train(
     threads = max(cores // CORES_A_THREAD, 1)
     torch.set_num_threads(threads)
     workers = max(cores - threads + 1, 1)
-    team = start_processes(_work, (course, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
+    team = start_processes(_work, (spec, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
     gradient, end_s, started_s = torch.zeros_like(vector), time.monotonic() + seconds, None
-    optimizer = _Optimizer(_trainable(course.views(vector), course.views(gradient)), course)
-    pruner = Pruner(course.prunable(), course.shape.kept or 0)
+    optimizer = _Optimizer(_trainable(spec.views(vector), spec.views(gradient)), spec)
+    pruner = Pruner(spec.prunable(), spec.shape.kept or 0)
     try:
         while started_s is None or time.monotonic() < end_s:
             for _ in range(max(4, workers)):
@@ -106,7 +106,7 @@ def train(
         for process in team.processes:
             process.kill()
             process.join()
-    return course.views(pruner.finish(vector))
+    return spec.views(pruner.finish(vector))
 
 
 def _take_gradient(shared: _Shared, gradient: Tensor) -> None:
@@ -126,7 +126,7 @@ def _trainable(weights: Weights, gradients: Weights) -> Weights:
     return trainable
 
 
-def _work(seed: int, course: Course, shared: _Shared) -> None:
+def _work(seed: int, spec: TrainingSpec, shared: _Shared) -> None:
     end_with_parent()
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)  # Sharp softmaxes make many, and they are slow.
@@ -137,15 +137,15 @@ def _work(seed: int, course: Course, shared: _Shared) -> None:
         np.random.default_rng(seed),
     )
     network, loss = (
-        course.network(course.views(vector)),
-        Loss(course.matrix, course.gains, course.frequencies),
+        spec.network(spec.views(vector)),
+        Loss(spec.matrix, spec.gains, spec.frequencies),
     )
-    _trainable(network.weights, course.views(gradient))
+    _trainable(network.weights, spec.views(gradient))
     while True:
         vector.data.copy_(shared.weights)
         gradient.zero_()
-        count = 1 + len(vector) // WEIGHTS_A_LESSON
-        agreements = [loss.backward(network, draw_lesson(course.samples, rng)) for _ in range(count)]
+        count = 1 + len(vector) // WEIGHTS_AN_EXAMPLE
+        agreements = [loss.backward(network, draw_example(spec.samples, rng)) for _ in range(count)]
         with shared.lock:
             shared.gradient.add_(gradient)
             shared.agreement.lerp_(torch.tensor(agreements).mean(), BLEND if shared.agreement else 1.0)
@@ -155,8 +155,8 @@ def _work(seed: int, course: Course, shared: _Shared) -> None:
 class _Optimizer:
     """Muon for the matrices and Adam for the rest, warmed up by the step and cooled by the clock."""
 
-    def __init__(self, weights: Weights, course: Course) -> None:
-        momentum, decay, self._cooling = PRUNED_SCHEDULE if course.shape.kept else DENSE_SCHEDULE
+    def __init__(self, weights: Weights, spec: TrainingSpec) -> None:
+        momentum, decay, self._cooling = PRUNED_SCHEDULE if spec.shape.kept else DENSE_SCHEDULE
         matrices, vectors, tables = groups = list[Tensor](), list[Tensor](), list[Tensor]()
         for name, tensor in weights.items():
             if name in ("table.code", "table.wide"):
@@ -170,7 +170,7 @@ class _Optimizer:
             torch.optim.Adam([{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True),
         ]
         self._rates, self._steps = (
-            (MATRIX_RATE * (RATE_WIDTH / course.config.width) ** 0.5, VECTOR_RATE, TABLE_RATE),
+            (MATRIX_RATE * (RATE_WIDTH / spec.config.width) ** 0.5, VECTOR_RATE, TABLE_RATE),
             0,
         )
 

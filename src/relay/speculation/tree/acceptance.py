@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Sampling
 from relay.backend.kernels.jit import inline
-from relay.speculation.ngram import EVEN_MATCH
 
 _MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths, in buckets.
@@ -43,11 +42,6 @@ class MatchTable:
         return AcceptanceStats(
             self._counts[bisect_right(_TEMPERATURE_STEPS, sampling.temperature)], np.zeros(2, _COUNTS)
         )
-
-
-@inline
-def prior_of_long_match(length: int) -> float:
-    return length / (length + EVEN_MATCH)
 
 
 @inline

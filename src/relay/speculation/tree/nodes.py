@@ -22,15 +22,21 @@ from relay.backend.interface import Floats, Ints, Sampling
 from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import inline, inner
 from relay.speculation.interface import CANDIDATES
-from relay.speculation.ngram import LONGEST_MATCH, NgramIndex, append, index_text, longest_match
-from relay.speculation.ngram_followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
+from relay.speculation.prompt_lookup.followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
+from relay.speculation.prompt_lookup.ngram import (
+    LONGEST_MATCH,
+    NgramIndex,
+    append,
+    index_text,
+    longest_match,
+    prior_of_long_match,
+)
 from relay.speculation.tree.acceptance import (
     AcceptanceStats,
     chance_of_claim,
     chance_of_match,
     observe_claim,
     observe_match,
-    prior_of_long_match,
 )
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.

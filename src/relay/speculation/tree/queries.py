@@ -10,7 +10,7 @@ import numpy as np
 from relay.backend.interface import Draw, Ints
 from relay.backend.kernels.jit import kernel
 from relay.speculation.interface import Hints
-from relay.speculation.ngram import LONGEST_MATCH
+from relay.speculation.prompt_lookup.ngram import LONGEST_MATCH
 from relay.speculation.tree.nodes import Trees, can_grow, doubt, node_at
 from relay.speculation.tree.selection import Terms, gain_after
 

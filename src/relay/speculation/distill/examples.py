@@ -1,7 +1,7 @@
-"""Lessons: a stretch of a sample, as the drafter would have met it on a ring.
+"""Training examples: a stretch of a sample, as the drafter would have met it on a ring.
 
-There, feedback is a trip behind the drafts. Under load the drafter is not asked after every row, and at
-times does not even note them.
+On a ring, feedback is a trip behind the drafts. Under load the drafter is not run on every row, and at times
+does not even note them. Examples imitate all three.
 """
 
 from collections.abc import Sequence
@@ -14,18 +14,18 @@ from torch import Tensor
 
 from relay.model.drafter import MATCH_STARTS, WINDOW
 from relay.speculation.distill.samples import ROWS, Sample
-from relay.speculation.ngram import hints_along
+from relay.speculation.prompt_lookup.ngram import hints_along
 
 MAX_LAG = 32
 HIT_RATES = (0.6, 0.72, 0.72, 0.8, 0.8, 0.95)
 KNOWN_SHARES = (1.0, 1.0, 0.9, 0.9, 0.8, 0.8, 0.8, 0.5, 0.1)
 CONTEXT_STEP = 64  # PyTorch compiles a product for each new length, which would take half of the time.
-EARLIER_SHARE = 0.2  # Of lessons, that end before their sample does, and so reach into its prompt.
-SKIPPED_SHARE = 0.04  # Of lessons, with a stretch of rows that were not noted.
-LOOP_SHARE, LOOPS_STUDIED = 0.7, 0.25  # A lesson is a loop if this share of it is long matches.
+EARLIER_SHARE = 0.2  # Of examples, that end before their sample does, and so reach into its prompt.
+SKIPPED_SHARE = 0.04  # Of examples, with a stretch of rows that were not noted.
+LOOP_SHARE, LOOPS_STUDIED = 0.7, 0.25  # An example is a loop if this share of it is long matches.
 
 
-class Lesson(NamedTuple):
+class Example(NamedTuple):
     """Draft after each of the last `ROWS` rows. The first three fields have the rows before those too."""
 
     tokens: Tensor
@@ -40,12 +40,12 @@ class Lesson(NamedTuple):
     temperature: float
 
 
-def plain_lesson(sample: Sample, lags: Tensor, earlier: int = 0) -> Lesson:
+def plain_example(sample: Sample, lags: Tensor, earlier: int = 0) -> Example:
     """It ends `earlier` rows before the sample does. Nothing is missing but the latest feedback."""
     tokens = sample.tokens[: len(sample.tokens) - earlier]
     context = min(len(sample.first.levels) - earlier - ROWS, WINDOW) // CONTEXT_STEP * CONTEXT_STEP
     hinted, lengths = (part[-ROWS:] for part in hints_along(tokens))
-    return Lesson(
+    return Example(
         tokens=torch.tensor(tokens[-context - ROWS :]).long(),
         first=torch.from_numpy(sample.first.floats(slice(-earlier - ROWS - context, -earlier or None))),
         noted=torch.ones(context + ROWS, dtype=torch.bool),
@@ -66,18 +66,18 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
     return torch.from_numpy(np.minimum(rows - last_miss, MAX_LAG))
 
 
-def random_lesson(sample: Sample, rng: np.random.Generator, earlier_share: float = EARLIER_SHARE) -> Lesson:
+def random_example(sample: Sample, rng: np.random.Generator, earlier_share: float = EARLIER_SHARE) -> Example:
     earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < earlier_share else 0
-    lesson = plain_lesson(sample, random_lags(rng, rng.choice(HIT_RATES)), earlier)
-    lesson.known.copy_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
+    example = plain_example(sample, random_lags(rng, rng.choice(HIT_RATES)), earlier)
+    example.known.copy_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
     if rng.random() < SKIPPED_SHARE:
-        lesson.noted[: rng.integers(len(lesson.noted) - ROWS + 1)] = False
-    return lesson
+        example.noted[: rng.integers(len(example.noted) - ROWS + 1)] = False
+    return example
 
 
-def draw_lesson(samples: Sequence[Path], rng: np.random.Generator) -> Lesson:
+def draw_example(samples: Sequence[Path], rng: np.random.Generator) -> Example:
     """Most loops are passed over: they teach little, and the n-gram index already drafts them."""
     while True:
-        lesson = random_lesson(Sample.load(samples[int(rng.integers(len(samples)))]), rng)
-        if (lesson.match == len(MATCH_STARTS)).float().mean() < LOOP_SHARE or rng.random() < LOOPS_STUDIED:
-            return lesson
+        example = random_example(Sample.load(samples[int(rng.integers(len(samples)))]), rng)
+        if (example.match == len(MATCH_STARTS)).float().mean() < LOOP_SHARE or rng.random() < LOOPS_STUDIED:
+            return example

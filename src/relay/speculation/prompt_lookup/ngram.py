@@ -1,4 +1,4 @@
-"""Prompt lookup: an incremental n-gram index that finds what followed the same tokens earlier in a text.
+"""An incremental n-gram index that finds what followed the same tokens earlier in a text.
 
 Only committed tokens are indexed, so a reject has nothing to undo. To look up a path of the draft tree, the
 caller first writes the path's tokens into `text`, after the committed ones.
@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import Ints
-from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.jit import inline, inner, kernel
 
 LONGEST_MATCH = 32
 EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
@@ -39,6 +39,11 @@ def hints_along(tokens: Ints) -> tuple[Ints, Ints]:
     followers, lengths = np.zeros_like(tokens), np.zeros_like(tokens)
     _hints_along(index_text([], len(tokens)), tokens, followers, lengths)
     return followers, lengths
+
+
+@inline
+def prior_of_long_match(length: int) -> float:
+    return length / (length + EVEN_MATCH)
 
 
 @inner

@@ -77,7 +77,7 @@ class _Asked(NamedTuple):
 
 
 class _Ballot(NamedTuple):
-    """One thread's memory for one query."""
+    """One thread's scratch space for counting one row's votes."""
 
     distances: Floats  # By slot, from the start of the window's first page.
     voters: Ints  # The path's slots, latest first...
@@ -96,7 +96,7 @@ def _count_ones(bits: Vector) -> Vector:
 
 @inner
 def _measure(cache: Slots, words: int, sequence: int, slot: int, first_page: int, out: Floats) -> None:
-    """In how many bits each slot's sketch differs from this one's."""
+    """The Hamming distance from this slot's sketch to each other slot's."""
     keys, (own_page, own_offset) = cache.drafter_keys, locate(cache.tables, sequence, slot)
     for index in range(first_page, slot // PAGE_SLOTS + 1):
         start, total = cache.tables[sequence, index] * keys.shape[1] * LANES, splat(0.0, LANES)
@@ -122,7 +122,7 @@ def _list_voters(cache: Slots, vocabulary: int, sequence: int, slot: int, start:
 
 @inline
 def _vote(ballot: _Ballot, used: int, token: int, distance: float, age: int) -> int:
-    """Returns how many places are now in use."""
+    """Add one vote for `token`. Returns how many places of the hash table are now in use."""
     place = token % _PLACES
     while ballot.votes[place] and ballot.tokens[place] != token:
         place = (place + 1) % _PLACES
@@ -135,7 +135,7 @@ def _vote(ballot: _Ballot, used: int, token: int, distance: float, age: int) -> 
 
 @inner
 def _count_votes(ballot: _Ballot, voters: int, hint: int, matched: int) -> int:
-    """Returns how many tokens have any."""
+    """Add up the voters' and the hint's votes. Returns how many tokens have any."""
     used, whole = 0, 1.0
     for voter in range(voters):
         whole += ballot.distances[ballot.voters[voter]]
@@ -164,13 +164,13 @@ def _choose(
         odds = math.exp(score + (_MATCH * math.log1p(matched) if token == hint else 0))
         whole, ballot.votes[place] = whole + odds, 0
         _insert(token, odds, tokens, chances)
-    for rank in range(CANDIDATES):
+    for rank in range(len(tokens)):
         chances[rank] /= whole
 
 
 @inline
 def _insert(token: int, odds: float, tokens: Ints, best: Floats) -> None:
-    for rank in range(CANDIDATES):
+    for rank in range(len(tokens)):
         if odds > best[rank]:
             token, tokens[rank] = tokens[rank], token
             odds, best[rank] = best[rank], odds

@@ -1,7 +1,7 @@
-"""Drafts that need no training: the tokens that have followed a path's last token earlier in its text.
+"""Ranks the *followers* of a path: the tokens that have followed its last token earlier in the text.
 
-Each *follower* is described by a few numbers, and a softmax over them, and over "none of these", gives its
-chance. One of the numbers is its sampling noise, which is known in advance. See journal/followers.md.
+Each follower is described by a few features, and a softmax over the followers and "none of these" gives its
+chance. One feature is the follower's sampling noise, which is known in advance. See journal/followers.md.
 """
 
 import math
@@ -12,7 +12,7 @@ import numpy as np
 from relay.backend.kernels.gumbel import noise_lanes
 from relay.backend.kernels.jit import inline, inner
 from relay.backend.kernels.simd import lane
-from relay.speculation.ngram import NgramIndex, bucket_of, match_length
+from relay.speculation.prompt_lookup.ngram import NgramIndex, bucket_of, match_length
 
 MAX_FOLLOWERS = 16
 FEATURES = 8
@@ -40,9 +40,10 @@ Followers = Any  # An array of `MAX_FOLLOWERS` of `FOLLOWER`.
 def find_followers(
     index: NgramIndex, end: int, source: int, key: np.uint64, heat: float, out: Followers
 ) -> int:
-    """Those of `index.text[:end]`, whose longest match is followed by `source`. Returns how many.
+    """Fill `out` with the followers of `index.text[:end]`, and return how many there are.
 
-    `key` names the noise at the next position, and `heat` says how much it counts, from zero to one.
+    `source` is the position after the longest match. `key` names the noise at the next position, and `heat`
+    says how much that counts, from zero to one.
     """
     count = _tally(index, end, source, out, 0)
     after = index.latest[bucket_of(index.text[end - 1])]

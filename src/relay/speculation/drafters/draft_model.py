@@ -14,10 +14,10 @@ from relay.backend.footprint import work_in_layers
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint, Config
-from relay.speculation.draft_model_cache import PathCache
-from relay.speculation.draft_model_readout import DraftModelReadout
+from relay.speculation.drafters.draft_model_cache import PathCache
+from relay.speculation.drafters.draft_model_readout import DraftModelReadout
 from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints, Path
-from relay.speculation.ngram import EVEN_MATCH
+from relay.speculation.prompt_lookup.ngram import EVEN_MATCH
 
 MAX_PENDING_HINTS = 4096
 LEARNING_RATE = 0.004
@@ -50,7 +50,7 @@ class HintBoost:
             self._pending.append(_Hinted(path.text, len(path.text), [*path.drafts, token], strength, drafted))
 
     def learn(self) -> None:
-        """From the oldest hints, up to the first that a stream has yet to reach or to leave behind."""
+        """Learn from the oldest hints, up to the first whose outcome is not known yet."""
         while self._pending:
             text, start, tokens, strength, drafted = self._pending[0]
             truth = list(text[start : start + len(tokens)])
@@ -73,7 +73,7 @@ class DraftModel(Drafter):
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
-        """A row that the draft model has yet to catch up with keeps the n-gram index's hint."""
+        """Rows that the draft model has not caught up with yet keep prompt lookup's hint."""
         chosen = np.repeat(hints.tokens[:, None], CANDIDATES, axis=1)
         chances = np.zeros(chosen.shape, np.float32)
         chances[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)

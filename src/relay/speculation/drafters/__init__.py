@@ -1,0 +1,7 @@
+"""The drafters. A first stage runs one of them, which `relay.worker.loading.make_drafter` chooses.
+
+- `distilled` is EAGLE-style: a small network, trained by `relay distill`, that reads the stage's hidden
+  states.
+- `retrieval` needs no training, and is the default for a model that has no distilled drafter.
+- `draft_model` runs a small model of the same family, for `--draft-model`.
+"""
