@@ -142,3 +142,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   wrong token in one seed of 5,000.
 - [Checking real processes from outside](checking-from-outside.md). Benchmarks and fault runs judge only what a client
   sees, with the same checks.
+
+## The code
+
+- [The code in the field's words](the-fields-words.md). Private words gave way to vLLM's and EAGLE's, with no change in
+  any simulated history. A newcomer's trial then found three bugs.

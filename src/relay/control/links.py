@@ -31,7 +31,7 @@ def _priority(message: wire.Message) -> Priority:
 
 
 def is_dead(connection: Connection, silent_s: float) -> bool:
-    """Whether to give it up, so that it is dialled again."""
+    """Whether a silent connection should be dropped, so that it is dialled again."""
     return silent_s > DEAD_LINK_S and (silent_s > DEAD_DATAGRAM_LINK_S or not connection.has_used_datagrams)
 
 

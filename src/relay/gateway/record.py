@@ -24,7 +24,7 @@ class Placement:
     ring: int
     ticket: int
     purpose: Purpose
-    has_answered: bool = False  # With a token, even one that the record already had.
+    has_answered: bool = False  # It has brought a token, even if the record had that one.
 
 
 @dataclass(slots=True, eq=False)
@@ -32,16 +32,18 @@ class Record:
     job: Job
     tokens: list[int]  # Committed.
     deadline: Deadline
-    logprobs: list[Logprobs] = field(default_factory=list)  # These three, until the reader takes them.
+    # These three are kept until the reader takes them.
+    logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
     admitted: bool = False  # Once it has been, it may stall but is never refused.
-    cached_tokens: int = 0  # As it was first admitted.
+    cached_tokens: int = 0  # Prefix-cache hits, when it was first admitted.
     failure: Reason | None = None
     ring: int | None = None  # Where it is, or where its pages may still be.
     placements: list[Placement] = field(default_factory=list)  # The older first.
     advanced_s: float = 0  # When it last gained a token, or stopped waiting to be placed.
-    full_rings: set[int] = field(default_factory=set)  # That have turned it away since it was last admitted.
+    # Rings that have refused it since it was last admitted.
+    full_rings: set[int] = field(default_factory=set)
     retry_s: float = 0  # It is not placed again before this.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
@@ -50,12 +52,12 @@ class Record:
         return len(self.tokens) == self.job.max_tokens
 
     def agrees_with(self, commit: Commit) -> bool:
-        """Whether it leaves no hole, and repeats exactly those of its tokens that are not new."""
+        """Whether the commit leaves no hole, and matches the tokens that the record already has."""
         known = self.tokens[commit.offset : commit.offset + len(commit.tokens)]
         return commit.offset <= len(self.tokens) and tuple(known) == commit.tokens[: len(known)]
 
     def extend(self, commit: Commit, now_s: float) -> None:
-        """Take those of its tokens that are new. Another placement may have brought the rest."""
+        """Take the commit's new tokens. Another placement may have brought the rest."""
         assert commit.offset <= len(self.tokens), (commit.offset, len(self.tokens))
         fresh = slice(len(self.tokens) - commit.offset, self.job.max_tokens - commit.offset)
         if tokens := commit.tokens[fresh]:

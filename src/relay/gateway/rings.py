@@ -1,4 +1,4 @@
-"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around its records."""
+"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around `dispatch`."""
 
 import asyncio
 import os

@@ -1,4 +1,4 @@
-"""Where everything in a worker goes: plans to its assignments, messages to its engine, effects to its links.
+"""Routes everything in a worker: plans to its assignments, messages to its engine, effects to its links.
 
 No I/O and no clock. Sockets and the computing thread belong to its `Shell`, in `relay.worker.process`.
 """
@@ -23,10 +23,10 @@ from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Watchdog
 
-# Far below what costs a link its connection.
+# Mirroring pauses beyond this, far short of the point at which a link is dropped.
 MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
 MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
-DRY_S = 2.0  # Long enough for every gateway to have heard that the ring is draining.
+DRY_S = 2.0  # A draining ring must be empty for this long, so that every gateway has heard.
 CONFIRM_WITHIN_S = 1.0
 
 
@@ -52,7 +52,7 @@ class Dispatcher:
         self._shard: Shard | None = None
         self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
-        self._hearsay_version, self._hearsay_s = 0, 0.0  # ...and the highest from a peer, with when.
+        self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
 
     def on_view(self, view: View, now_s: float) -> None:
         plans = [plan for plan in view.plans.values() if not _flaw(plan, self._me, self._config)]
@@ -64,16 +64,16 @@ class Dispatcher:
         self._keep_links()
 
     def on_message(self, hello: wire.Hello, caller: int, message: wire.Message, now_s: float) -> None:
-        """Raises ProtocolError. What its sender has no right to send is dropped: it may once have had one."""
+        """Raises ProtocolError. A message that its sender may not send is just dropped: it may be late."""
         peer = hello.peer
         self._assignments.detector.hear_caller(peer, now_s)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
-                if self._is_entitled(hello, message):
+                if self._may_send(hello, message):
                     self._shell.engine.deliver(message, caller)
             case Plan():
-                if self._is_entitled(hello, message):
-                    self._take_hearsay(message, now_s)
+                if self._may_send(hello, message):
+                    self._take_peers_plan(message, now_s)
             case wire.Ping():
                 self._shell.callers.send(caller, message)
             case wire.Beat():
@@ -81,7 +81,7 @@ class Dispatcher:
             case _:
                 raise ProtocolError(f"a worker takes no {type(message).__name__}")
 
-    def _is_entitled(self, hello: wire.Hello, message: wire.ToStage | Plan) -> bool:
+    def _may_send(self, hello: wire.Hello, message: wire.ToStage | Plan) -> bool:
         match message:
             case Batch() | Verdicts():
                 return self._assignments.sends_windows(hello.peer)
@@ -91,19 +91,22 @@ class Dispatcher:
                 return hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring)
         return hello.role == "gateway"
 
-    def _take_hearsay(self, plan: Plan, now_s: float) -> None:
+    def _take_peers_plan(self, plan: Plan, now_s: float) -> None:
         """A peer may bring a plan sooner than etcd does."""
         if found := _flaw(plan, self._me, self._config):
             raise ProtocolError(found)
         if plan.version <= self._etcd_version + MAX_VERSION_LEAP:
-            if plan.version > self._hearsay_version:
-                self._hearsay_version, self._hearsay_s = plan.version, now_s
+            if plan.version > self._peer_version:
+                self._peer_version, self._peer_version_s = plan.version, now_s
             self._learn([plan], now_s)
 
     def unconfirmed_version(self, now_s: float) -> int:
-        """Of a plan that etcd has not borne out, or 0. Once published, true plans are numbered above it."""
-        doubtful = self._hearsay_version > self._etcd_version and now_s - self._hearsay_s > CONFIRM_WITHIN_S
-        return self._hearsay_version if doubtful else 0
+        """The version of a peer's plan that etcd has not confirmed, or 0.
+
+        The worker publishes it, so that real plans are then numbered above even a forged one.
+        """
+        doubtful = self._peer_version > self._etcd_version and now_s - self._peer_version_s > CONFIRM_WITHIN_S
+        return self._peer_version if doubtful else 0
 
     def on_callee_beat(self, peer: Peer, now_s: float) -> None:
         self._assignments.detector.hear(peer, now_s)
@@ -114,7 +117,7 @@ class Dispatcher:
         self._watchdog.check(self._shell.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
         self._shell.links.beat(now_s)
         self._shell.callers.beat(now_s)
-        self._pace_mirror()
+        self._throttle_mirror()
         return self._assignments.detector.tick(now_s)
 
     def can_leave(self, now_s: float) -> bool:
@@ -131,19 +134,19 @@ class Dispatcher:
                     self._shell.links.send(self._assignments.next_stage, self._with_our_links(message))
                 case ToTwin(pages):
                     self._shell.links.send(self._assignments.twin, pages)
-                    self._pace_mirror()
+                    self._throttle_mirror()
                 case Reply(gateway, reply):
                     self._shell.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
                     self._shell.callers.tell_gateways(status)
 
     def _can_wait(self, reply: wire.Message) -> bool:
-        """Not a first token; nor any of a ring with a twin, on which a late stream would be hedged."""
+        """Whether a reply may be batched. First tokens may not, nor any that a twin would hedge if late."""
         is_later_tokens = isinstance(reply, Commits) and all(commit.offset for commit in reply.commits)
         return is_later_tokens and not self._assignments.twin
 
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
-        """The last load is this stage's own. It knows nothing of packets or twins, so we fill those in."""
+        """Add to this stage's `Load` what the stage itself does not know: its link and its mirror."""
         link = self._shell.links.report(self._assignments.next_stage)
         ours = replace(message.loads[-1], link=link, owes_pages=self._runner.owes_pages)
         return replace(message, loads=(*message.loads[:-1], ours))
@@ -162,7 +165,7 @@ class Dispatcher:
             dict.fromkeys(assignments.peers, ours.plan) if ours else {}, warm=assignments.downstream
         )
 
-    def _pace_mirror(self) -> None:
+    def _throttle_mirror(self) -> None:
         unsent_bytes = self._shell.links.unsent_bytes(self._assignments.twin)
         self._runner.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
 
