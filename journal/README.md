@@ -140,6 +140,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 
 - [The seeded simulator](seeded-simulator.md). The production state machines run on a fake clock and network. It found a
   wrong token in one seed of 5,000.
+- [Simulating the real nodes](simulating-real-nodes.md). The real workers and gateways run on an event loop in virtual
+  time, in place of copies. Making a seed cheaper failed: it has no hot spot.
 - [Checking real processes from outside](checking-from-outside.md). Benchmarks and fault runs judge only what a client
   sees, with the same checks.
 

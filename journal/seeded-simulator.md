@@ -6,12 +6,11 @@ rollback during a failover. A real cluster meets few of them in an hour, and can
 **The choice.** Deterministic simulation, as in FoundationDB and TigerBeetle. Relay's protocol is written as state
 machines that do no I/O and take the time as an argument. `relay simulate` runs those production state machines, with
 real model layers, on a fake clock, network and etcd. One seed fixes the cluster, its requests and its faults, and takes
-about 1.5 s of one core on a busy machine. It found three bugs, one of which gave a wrong token. Real sockets and
-threads are beyond its reach, so [we also test from outside](checking-from-outside.md).
+about two seconds of one core. It found three bugs, one of which gave a wrong token. Real sockets and threads are beyond
+its reach, so [we also test from outside](checking-from-outside.md).
 
-At first the simulated workers had their own copy of the code between the sockets and a stage. That copy left out the
-check of a plan that comes from a peer, and the pacing of mirrored pages. We made both kinds of worker run the same code
-(`worker/dispatcher.py`), and the 30 seeds that we compared ran exactly as before.
+At first the simulated nodes had their own copies of the code between the sockets and a stage. Now [the real workers and
+gateways run](simulating-real-nodes.md), whole.
 
 ## A clean run meant little at first
 

@@ -22,7 +22,7 @@ class Clean(NamedTuple):
 def try_seed(seed: int) -> Clean | str:
     """What the run saw, or else why it failed."""
     _settle()
-    gc.disable()  # One collection at the end costs a hundredth of the time. As they come, they cost a tenth.
+    gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
     try:
         run = RandomRun(seed)
         return Clean(run.play(), run.sim.clock.digest)
