@@ -67,4 +67,4 @@ def replay(rings: int, gateways: int, new_router: Callable[[], Router] = Router)
 
 
 if __name__ == "__main__":
-    print(replay(rings=1, gateways=4), replay(rings=34, gateways=24), sep="\n")
+    print(replay(rings=1, gateways=4), replay(rings=34, gateways=16), sep="\n")

@@ -7,21 +7,21 @@ gateways agree without talking. One that is popular enough to crowd a ring is wo
 
 from array import array
 from collections import OrderedDict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from hashlib import blake2b
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.messages import Job, RingStatus
+from relay.speculation.row_weight import NEAR_SLOTS
 
-OVERLOAD = 1.1
-SEQUENCE_PAGES = 2048 // PAGE_SLOTS  # This much context costs a ring about as much as one more sequence.
+OVERLOAD = 1.05
 SLACK_SEQUENCES = 4  # Among nearly idle rings, a difference in load is not worth a cache miss.
 SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
 PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
 MAX_REMEMBERED_PREFIXES = 100_000
 RECENT_REQUESTS = 512
-# A prefix is popular if more of those than this ended their match at it, and than this share of one ring's.
+# A popular prefix was the longest match of more of those than this, which weigh this share of a ring's.
 POPULAR_REQUESTS, POPULAR_SHARE = 2, 0.2
 
 
@@ -32,7 +32,12 @@ class Candidate(NamedTuple):
 
     @property
     def load(self) -> float:
-        return self.status.sequences + self.unreported + self.status.reserved_pages / SEQUENCE_PAGES
+        return self.status.sequences + self.unreported + self.context_load
+
+    @property
+    def context_load(self) -> float:
+        """`NEAR_SLOTS` of context cost a ring about as much as one more sequence."""
+        return self.status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
 
     def wait_s(self, rows: int) -> float:
         """Until it has run the prompts that it has reported, and `rows` more."""
@@ -57,7 +62,7 @@ class Router:
         prefixes = _prefixes(job)
         known = [prefix for prefix in reversed(prefixes) if prefix in self._homes]
         self._matches.append(known[0] if known else None)
-        if known and self._is_popular(known[0], len(rings)):
+        if known and self._is_popular(known[0], job, len(rings)):
             ring = min(allowed, key=allowed.__getitem__)
         elif homes := [self._homes[prefix] for prefix in known if self._homes[prefix] in allowed]:
             ring = homes[0]
@@ -66,9 +71,10 @@ class Router:
         self._remember(prefixes[1:], ring)
         return ring
 
-    def _is_popular(self, prefix: bytes, rings: int) -> bool:
+    def _is_popular(self, prefix: bytes, job: Job, rings: int) -> bool:
         """A conversation never is: each of its turns matches further than the last."""
-        return self._matches.count(prefix) > max(POPULAR_REQUESTS, POPULAR_SHARE * RECENT_REQUESTS / rings)
+        count, weight = self._matches.count(prefix), 1 + len(job.prompt) / NEAR_SLOTS
+        return count > POPULAR_REQUESTS and count * weight > POPULAR_SHARE * RECENT_REQUESTS / rings
 
     def _remember(self, prefixes: Sequence[bytes], ring: int) -> None:
         for prefix in prefixes:
@@ -83,11 +89,17 @@ def _start_s(job: Job, ring: Candidate) -> float:
     return ring.wait_s((ring.unreported + 1) * len(job.prompt))
 
 
+def _near_the_mean(rings: Sequence[Candidate], load: Callable[[Candidate], float]) -> list[Candidate]:
+    bound = OVERLOAD * sum(map(load, rings)) / len(rings) + SLACK_SEQUENCES
+    return [ring for ring in rings if load(ring) < bound]
+
+
 def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> dict[int, float]:
     """The loads of the rings that may take it."""
     rings = [ring for ring in rings if ring.has_room(job)] or rings
-    bound = OVERLOAD * sum(ring.load for ring in rings) / len(rings) + SLACK_SEQUENCES
-    rings = [ring for ring in rings if ring.load < bound]
+    rings = _near_the_mean(rings, lambda ring: ring.load)
+    if len(job.prompt) > NEAR_SLOTS:  # Long contexts slow each other most, so they are spread too.
+        rings = _near_the_mean(rings, lambda ring: ring.context_load)
     soonest_s = min(_start_s(job, ring) for ring in rings)
     return {ring.status.ring: ring.load for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
 
