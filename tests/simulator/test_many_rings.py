@@ -1,5 +1,7 @@
 """What only a cluster of many rings, or of many gateways, can get wrong."""
 
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from relay.speculation.config import SpeculationConfig
@@ -34,3 +36,16 @@ def test_tokens_that_wait_for_the_beat_are_exact_through_a_lost_stage():
     sim.finish()
 
     assert all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
+
+
+def test_streams_on_other_rings_do_not_pause_for_those_of_a_lost_stage():
+    slow_rows = replace(load_profile("harbourline"), layer_row_us=1500)
+    sim = Simulation(rings=10, profile=slow_rows, speculation=SpeculationConfig("off"))
+    streams = [sim.submit([1 + number % 60, 1 + number // 60] * 50, max_tokens=50) for number in range(150)]
+    sim.run_until(lambda: all(len(stream.tokens) > 2 for stream in streams))
+    lost_s, held = sim.clock.now_s, sim.statuses[0].sequences
+    sim.crash(sim.stage(2, ring=sim.statuses[0].ring), power_loss=True)
+    sim.finish()
+
+    gaps_s = sorted(max(b - a for a, b in pairwise(each.arrivals_s) if a > lost_s - 0.5) for each in streams)
+    assert gaps_s[-held - 1] < 0.35 and gaps_s[-1] < 4

@@ -39,10 +39,13 @@ class Candidate(NamedTuple):
         """`NEAR_SLOTS` of context cost a ring about as much as one more sequence."""
         return self.status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
 
+    @property
+    def row_s(self) -> float:
+        return max((load.cost.row_s for load in self.status.loads), default=0.0)
+
     def wait_s(self, rows: int) -> float:
         """Until it has run the prompts that it has reported, and `rows` more."""
-        row_s = max((load.cost.row_s for load in self.status.loads), default=0.0)
-        return self.round_trip_s + (self.status.waiting_rows + rows) * row_s
+        return self.round_trip_s + (self.status.waiting_rows + rows) * self.row_s
 
     def has_room(self, job: Job) -> bool:
         pages = len(job.prompt) // PAGE_SLOTS + 1

@@ -3,14 +3,12 @@
 Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
 """
 
-import math
 from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from relay.control import wire
-from relay.control.heartbeat import BEAT_S
 from relay.control.plan import Peer, Plan, View
 from relay.control.plan_checks import flaw
 from relay.control.router import Router
@@ -20,13 +18,11 @@ from relay.gateway.hedging import hedges_from, moves
 from relay.gateway.interface import Reason
 from relay.gateway.placements import Effect, Placements, Send, Wake
 from relay.gateway.record import Placement, Purpose, Record
+from relay.gateway.recovery import Recovery
 from relay.gateway.ring_health import RingHealth
 from relay.ring.messages import Admission, Commits, Job, ProtocolError, Queued, RingStatus
 
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
-# Streams that must be recomputed are given to no ring that has this much to do first. After a lost city the
-# rings come back one by one, and the first would otherwise be given every stream.
-MAX_BACKLOG_S = 1.5
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 
@@ -40,7 +36,7 @@ class Dispatcher:
         self._stall_s = stall_s
         self._versions: dict[int, int] = {}
         self._router = Router()
-        self._backlogged_until_s = -math.inf  # Every ring was, when we last looked.
+        self._recovery = Recovery(self.health, self.placements, longest_wait_s=stall_s / 2)
         # By tenant. While a recovering stream waits for room, its tenant's new requests may not take it.
         self._crowded_until_s: dict[str, float] = {}
 
@@ -198,8 +194,7 @@ class Dispatcher:
         return [effect for record in due for effect in self._place(record, now_s)]
 
     def _place(self, record: Record, now_s: float) -> list[Effect]:
-        may_wait = self._may_wait_for_a_turn(record, now_s)
-        if may_wait and now_s < self._backlogged_until_s:
+        if record.admitted and self._recovery.must_wait(record, now_s):
             return []
         usable = [
             ring
@@ -209,23 +204,12 @@ class Dispatcher:
         if not usable:
             return self._refuse_or_wait(record, now_s)
         least = min(ring.drawbacks(now_s) for ring in usable)
-        ring = self._choose(record, [ring for ring in usable if ring.drawbacks(now_s) == least])
-        if may_wait and ring.recovery_wait_s(self.health.gateways) > MAX_BACKLOG_S:
-            self._backlogged_until_s = now_s + BEAT_S
-            return []
-        return self.placements.place(record, ring, "recover" if record.admitted else "start", now_s)
-
-    def _may_wait_for_a_turn(self, record: Record, now_s: float) -> bool:
-        """A stream that has lost its pages may, for a while, if there are rings enough to choose from."""
-        if not record.admitted or len(self._rings) <= 2 or now_s - record.advanced_s > self._stall_s / 2:
-            return False
-        return not any(ring.can_resume for ring in self._holders(record))
-
-    def _holders(self, record: Record) -> list[RingHealth]:
-        """The rings that have its pages."""
-        last = None if record.ring is None else self._rings.get(record.ring)
-        rings = (last, self.health.twin_of(last)) if last else ()
-        return [ring for ring in rings if ring and ring.holds_pages]
+        best = [ring for ring in usable if ring.drawbacks(now_s) == least]
+        if not record.admitted:
+            number = self._router.choose(record.job, [ring.candidate() for ring in best])
+            return self.placements.place(record, self._rings[number], "start", now_s)
+        ring = self._recovery.choose(record, best, now_s)
+        return self.placements.place(record, ring, "recover", now_s) if ring else []
 
     def _refuse_or_wait(self, record: Record, now_s: float) -> list[Effect]:
         """No ring will take it now. A mended ring closes within a trip or two, which is worth a wait."""
@@ -236,18 +220,3 @@ class Dispatcher:
             crowded = {tenant: at_s for tenant, at_s in self._crowded_until_s.items() if at_s > now_s}
             self._crowded_until_s = crowded | {record.job.tenant: now_s + 2 * RETRY_S}
         return []
-
-    def _choose(self, record: Record, usable: list[RingHealth]) -> RingHealth:
-        if len(usable) == 1:
-            return usable[0]
-        if not record.admitted:
-            return self._rings[self._router.choose(record.job, [ring.candidate() for ring in usable])]
-        for ring in self._holders(record):
-            if ring in usable:
-                return ring
-
-        # It must be prefilled again wherever it goes, so it goes where that will be done soonest.
-        def delay(ring: RingHealth) -> tuple[bool, float]:
-            return not ring.candidate().has_room(record.job), ring.recovery_wait_s(self.health.gateways)
-
-        return min(usable, key=delay)

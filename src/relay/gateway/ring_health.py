@@ -33,6 +33,7 @@ class RingHealth:
     ) -> None:
         """`timer` is the first stage's, and is kept up by the caller."""
         self.plan, self.first_stage = plan, plan.stages[0].worker
+        self.began_s = now_s
         self.status: RingStatus | None = None
         self.placements: dict[int, Placement] = {}  # By ticket.
         self.limping = Limping(plan)

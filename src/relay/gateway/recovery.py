@@ -1,0 +1,68 @@
+"""Where a stream goes when its ring is lost, and when. No I/O.
+
+It goes at once to a ring that has its pages. Otherwise it must be prefilled again, and among many rings it
+waits at the gateway until one is ready for it. After a lost city the rings come back one by one, and the
+first would else be given every stream. After a lost stage, all the others would stutter at once.
+"""
+
+import math
+from collections.abc import Sequence
+
+from relay.control.heartbeat import BEAT_S
+from relay.gateway.cluster_health import ClusterHealth
+from relay.gateway.placements import Placements
+from relay.gateway.record import Record
+from relay.gateway.ring_health import RingHealth
+
+MAX_BACKLOG_S = 1.5  # A ring with this much to do first is not ready.
+ALIKE_S = 0.1  # Rings whose waits differ by less take turns, or every gateway would choose the same one.
+# While at most this share of streams is waiting, rings that lost nothing give them this share of their time.
+SMALL_LOSS, BYSTANDERS_DUTY = 1 / 8, 1 / 4
+
+
+class Recovery:
+    def __init__(self, health: ClusterHealth, placements: Placements, longest_wait_s: float) -> None:
+        self._health, self._placements, self._longest_wait_s = health, placements, longest_wait_s
+        self._none_ready_until_s = self._bystanders_rest_until_s = -math.inf
+
+    def must_wait(self, record: Record, now_s: float) -> bool:
+        """A quick answer, from when we last looked at the rings."""
+        return now_s < self._none_ready_until_s and self._may_wait(record, now_s)
+
+    def choose(self, record: Record, usable: Sequence[RingHealth], now_s: float) -> RingHealth | None:
+        """None if it should wait."""
+        if holder := next((ring for ring in self._holders(record) if ring in usable), None):
+            return holder
+        if not self._may_wait(record, now_s):
+            return self._soonest(record, usable)
+        is_small_loss = len(self._placements.waiting) <= SMALL_LOSS * len(self._placements.records)
+        bystanders = [ring for ring in usable if is_small_loss and ring.began_s < record.advanced_s]
+        resting = bystanders if now_s < self._bystanders_rest_until_s else []
+        ring = self._soonest(record, [ring for ring in usable if ring not in resting])
+        if ring is None or ring.recovery_wait_s(self._health.gateways) > MAX_BACKLOG_S:
+            self._none_ready_until_s = now_s + BEAT_S / 4
+            return None
+        if ring in bystanders:
+            rows = len(record.job.prompt) + len(record.tokens)
+            work_s = self._health.gateways * rows * ring.candidate().row_s  # Each gateway does as we do.
+            self._bystanders_rest_until_s = now_s + work_s / (BYSTANDERS_DUTY * len(bystanders))
+        return ring
+
+    def _may_wait(self, record: Record, now_s: float) -> bool:
+        """With one ring or two, no better is worth waiting for."""
+        if len(self._health.rings) <= 2 or now_s - record.advanced_s > self._longest_wait_s:
+            return False
+        return not any(ring.can_resume for ring in self._holders(record))
+
+    def _holders(self, record: Record) -> list[RingHealth]:
+        """The rings that have its pages."""
+        last = None if record.ring is None else self._health.rings.get(record.ring)
+        rings = (last, self._health.twin_of(last)) if last else ()
+        return [ring for ring in rings if ring and ring.holds_pages]
+
+    def _soonest(self, record: Record, rings: Sequence[RingHealth]) -> RingHealth | None:
+        roomy = [ring for ring in rings if ring.candidate().has_room(record.job)] or rings
+        waits_s = {ring: ring.recovery_wait_s(self._health.gateways) for ring in roomy}
+        soon_s = min(waits_s.values(), default=0) + ALIKE_S
+        alike = [ring for ring in roomy if waits_s[ring] <= soon_s]
+        return alike[record.job.sampling.seed % len(alike)] if alike else None
