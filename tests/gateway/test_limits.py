@@ -100,3 +100,8 @@ def test_an_indented_comment_is_not_a_key(tmp_path):
         "alice",
         None,
     ]
+
+
+def test_a_gateway_that_cannot_answer_yet_refuses_connections() -> None:
+    with open_listener("127.0.0.1", 0, beyond_loopback=False) as ours, pytest.raises(ConnectionRefusedError):
+        socket.create_connection(ours.getsockname())

@@ -37,6 +37,7 @@ log = structlog.get_logger()
 
 
 def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.socket:
+    """It is bound, but refuses connections until `serve` can answer them, so clients try another gateway."""
     try:
         family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         if not (beyond_loopback or ipaddress.ip_address(address[0]).is_loopback):
@@ -44,7 +45,7 @@ def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.sock
                 f"Anyone who can reach {host} could use this gateway. "
                 "Pass --api-keys FILE, or --allow-unauthenticated."
             )
-        listener = socket.create_server(address, family=family, backlog=BACKLOG_CONNECTIONS)
+        listener = _bind(family, address)
     except OSError as error:
         reason = (error.strerror or "").partition(" (")[0]
         raise UserError(
@@ -52,6 +53,15 @@ def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.sock
         ) from None
     if hasattr(socket, "TCP_USER_TIMEOUT"):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
+    return listener
+
+
+def _bind(family: socket.AddressFamily, address: tuple[object, ...]) -> socket.socket:
+    with contextlib.ExitStack() as unless_bound:
+        listener = unless_bound.enter_context(socket.socket(family))
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(address)
+        unless_bound.pop_all()
     return listener
 
 
