@@ -24,6 +24,7 @@ from relay.model.checkpoint import TOY, open_checkpoint
 from relay.terminal import Terminal
 from relay.testbed.cluster import probes
 from relay.testbed.cluster.machines import Machine, Machines
+from relay.transport import certificates
 from relay.transport.frames import header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials, trusting
@@ -130,6 +131,16 @@ def test_a_bad_token_or_address_gets_a_clear_error_and_changes_nothing(joined: C
 def ask(credentials: Credentials, path: str, body: object) -> httpx.Response:
     url, content = f"{credentials.registrar_urls()[0]}/{path}", msgspec.json.encode(body)
     return httpx.post(url, content=content, verify=credentials.registrar_context(), trust_env=False)
+
+
+def test_a_machine_of_another_version_is_told_so_and_not_admitted(joined: Cluster) -> None:
+    folder, request = joined.first.folder, certificates.signing_request(certificates.new_key())
+    roster = folder.roster
+
+    answer = ask(folder.worker, "enrol", {"request": request, "token": joined.token})
+
+    assert answer.status_code == 403 and "differs from the cluster in its protocol" in answer.text
+    assert folder.roster == roster
 
 
 def entry(credentials: Credentials, key: bytes) -> tuple[bytes, int]:

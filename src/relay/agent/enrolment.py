@@ -12,6 +12,7 @@ from typing import TypeVar
 from relay.agent.join_handler import certificate_life, name_for
 from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
+from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
@@ -49,7 +50,7 @@ def enrol(
     key = certificates.read_key(folder.worker.key) if folder.identity else certificates.new_key()
     authority, reached = _patiently(lambda: _find_cluster(token), terminal)
     join_request = JoinRequest(
-        certificates.signing_request(key), str(token), gateway, site, own_site(), address
+        certificates.signing_request(key), str(token), gateway, site, own_site(), address, PROTOCOL_VERSION
     )
     with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
         addresses = [reached, *token.addresses]
@@ -73,7 +74,8 @@ def enrol(
 
 def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
-    join_request = JoinRequest(certificates.signing_request(certificates.read_key(credentials.key)))
+    request = certificates.signing_request(certificates.read_key(credentials.key))
+    join_request = JoinRequest(request, protocol=PROTOCOL_VERSION)
     with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
         response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.certificate, response.certificate)

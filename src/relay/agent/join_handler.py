@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
+from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import Roster, site_of
 from relay.control.joining.token import parse_token
@@ -50,6 +51,11 @@ class JoinHandler:
 
     async def admit(self, join_request: JoinRequest, sites: Sequence[str]) -> JoinResponse:
         """Raises UserError, having changed nothing, and ValueError for a malformed application."""
+        if join_request.protocol != PROTOCOL_VERSION:
+            raise UserError(
+                f"this machine differs from the cluster in its protocol ({join_request.protocol} here, "
+                f"{PROTOCOL_VERSION} there); install the same version of Relay on every machine"
+            )
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
         if not await self._gossiper.catch_up():

@@ -21,6 +21,7 @@ class JoinRequest(Struct, frozen=True):
     site: Annotated[str, Meta(pattern=SITE_PATTERN)] | None = None
     hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
     address: str = ""  # Where it is listening, to be called back.
+    protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
 
 
 class JoinResponse(Struct, frozen=True):
