@@ -33,7 +33,7 @@ def changes(url: str, until_s: float) -> Iterator[dict]:
     before = None
     while time.time() < until_s:
         if status := probes.status(url):
-            stages = [(n.ring, n.stage, n.name, n.site, n.pid) for n in status.nodes if n.ring is not None]
+            stages = [(n.ring, n.stage, n.name, n.site) for n in status.nodes if n.ring is not None]
             rings = {"generations": [ring.generation for ring in status.rings], "stages": stages}
             if before != (before := rings):
                 yield {"at_s": time.time(), **rings}
