@@ -95,10 +95,14 @@ class Ring:
         while self._events[0][0] < end_s:
             now_s, _, index, message = heapq.heappop(self._events)
             stage = self._stages[index]
-            if message is not None:
+            if isinstance(message, list):
+                self._perform(index, message, now_s)
+            elif message is not None:
                 self._perform(index, stage.receive(message, 0, now_s), now_s)
             while stage.wake_s <= now_s:
-                self._perform(index, stage.advance(now_s), now_s)
+                effects, not_before_s = stage.advance(now_s)
+                if effects:
+                    self._post(max(not_before_s, now_s), index, effects)
             if stage.wake_s not in (np.inf, self._wake_s[index]):
                 self._wake_s[index] = stage.wake_s
                 self._post(stage.wake_s, index, None)

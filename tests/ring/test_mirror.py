@@ -46,7 +46,9 @@ def mirrored(runner: StageRunner, twin: StageRunner, from_s: float, until_s: flo
     """The keys of the pages that are sent."""
     keys, now_s = [], from_s
     while (now_s := max(now_s, runner.wake_s)) < until_s:
-        for sent in (effect.message for effect in runner.advance(now_s) if isinstance(effect, ToTwin)):
+        for sent in (
+            effect.message for effect in runner.advance(now_s).effects if isinstance(effect, ToTwin)
+        ):
             keys += sent.keys
             for reply in twin.receive(sent, 0, now_s):
                 runner.receive(reply.message, 0, now_s)

@@ -46,9 +46,8 @@ class Step(NamedTuple):
 class Stage(Protocol):
     """One stage of one generation of a ring.
 
-    A step has three parts. `step` runs the layers. `finish` sends the result on, once the step's time is up.
-    `follow_up` runs the drafter, before or after `finish`. No message is delivered between `step` and
-    `follow_up`.
+    A step has three parts. `step` runs the layers. `finish` sends the result on. `follow_up` runs the
+    drafter. They are called in that order, and no message is delivered between them.
     """
 
     def receive(self, message: Batch | Verdicts, now_s: float) -> list[Effect]:
@@ -61,7 +60,7 @@ class Stage(Protocol):
         """Do the work that the last step's windows need not wait for. A second call does nothing."""
 
     def finish(self, now_s: float) -> list[Effect]:
-        """Send the last step's result on."""
+        """Send the last step's result on. It will leave at `now_s`, which a time floor may put ahead."""
 
     def tick(self, now_s: float) -> list[Effect]:
         """Do periodic work. Called at `wake_s` or soon after."""

@@ -14,6 +14,7 @@ from relay.ring.interface import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.worker.assignment import Assignment, Shard
+from relay.worker.delay_line import DelayLine
 from relay.worker.loading import Loaded, newly_distilled
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
@@ -44,6 +45,7 @@ class Engine:
 
     async def run(self) -> None:
         """Ends only by raising what the thread raised."""
+        self._delay_line = DelayLine(self._perform)
         threading.Thread(target=self._work, name="engine", daemon=True).start()
         await self._crashed
 
@@ -103,7 +105,7 @@ class Engine:
         if not self._runner.is_mid_step:
             self._read_inbox()
         self.task = Task(next(self._numbers))
-        self._emit(self._runner.advance(self._now_s()))
+        self._emit(*self._runner.advance(self._now_s()))
 
     def _read_inbox(self) -> None:
         """Handle messages until the inbox is empty and the runner has something to do."""
@@ -117,6 +119,6 @@ class Engine:
             self.task = Task(next(self._numbers))
             task()
 
-    def _emit(self, effects: list[Effect]) -> None:
+    def _emit(self, effects: list[Effect], not_before_s: float = 0) -> None:
         if effects:
-            self._loop.call_soon_threadsafe(self._perform, effects)
+            self._delay_line.put(effects, not_before_s)

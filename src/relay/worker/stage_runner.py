@@ -1,11 +1,14 @@
 """Runs whichever stage a worker is assigned, one step at a time.
 
 No I/O and no clock: the shell calls `advance` whenever it has delivered something, and at `wake_s`.
+
+A step is `step`, `finish` and `follow_up`, back to back. If a `TimeFloor` makes it last longer, its output
+waits in the shell, so that drafting and reading messages meanwhile cannot make it late.
 """
 
 import math
 from collections.abc import Callable
-from typing import NamedTuple, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from relay.backend.constraint import Constraints
 from relay.backend.nan_guard import NanGuard
@@ -38,6 +41,11 @@ class TimeFloor(Protocol):
     def least_times(self, step: Step, loaded: Loaded) -> LeastTimes: ...
 
 
+class Output(NamedTuple):
+    effects: list[Effect]
+    not_before_s: float = -math.inf
+
+
 class StageRunner:
     def __init__(
         self,
@@ -55,9 +63,8 @@ class StageRunner:
         self._cache: StageCache | None = None
         self._stage: Stage | None = None
         self._first_stage: FirstStage | None = None
-        self._busy_until_s: float | None = None
-        self._began_s: float | None = None  # Of a step whose follow-up is still due.
-        self._free_s = -math.inf
+        self._next_part: Literal["finish", "follow_up"] | None = None  # Of the step that is under way.
+        self._leaves_s = self._free_s = -math.inf  # When its output may leave, and the next step begin.
         self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
         self._may_step = False
         self._mirror: Mirror | None = None
@@ -89,7 +96,6 @@ class StageRunner:
     def change_drafter(self, loaded: Loaded) -> None:
         """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
         if self.loaded and self.loaded.layers is loaded.layers:
-            self._follow_up()
             self.loaded = loaded
             if self._first_stage:
                 self._first_stage.use_drafter(loaded.drafter)
@@ -97,9 +103,7 @@ class StageRunner:
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._stage = self._first_stage = self._mirror = self._busy_until_s = self._began_s = (
-            None
-        )
+        self._cache = self._stage = self._first_stage = self._mirror = self._next_part = None
 
     def _start_stage(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
@@ -131,7 +135,7 @@ class StageRunner:
 
     def receive(self, message: ToStage, source: GatewayId, now_s: float) -> list[Effect]:
         """`source` numbers the connection. Raises ProtocolError."""
-        self._follow_up()
+        assert not self.is_mid_step
         self._may_step, self._ready_s = True, max(self._ready_s, now_s)
         match message:
             case Batch() | Verdicts() if self._stage:
@@ -151,7 +155,6 @@ class StageRunner:
         return []
 
     def disconnect(self, source: GatewayId) -> None:
-        self._follow_up()
         if self._first_stage:
             self._first_stage.drop_gateway(source)
 
@@ -168,56 +171,51 @@ class StageRunner:
         return mirror is not None and mirror.owes_pages
 
     @property
+    def is_mid_step(self) -> bool:
+        """While this holds, the shell may call nothing but `advance`."""
+        return self._next_part is not None
+
+    @property
     def wake_s(self) -> float:
         if not self._stage:
             return math.inf
-        if self._began_s is not None:
-            return self._began_s
-        if self._busy_until_s is not None:
-            return min(self._busy_until_s, self._stage.wake_s)
+        if self.is_mid_step:
+            return -math.inf
         return min(self._free_s, self._stage.wake_s) if self._may_step else self._stage.wake_s
 
-    def advance(self, now_s: float) -> list[Effect]:
-        """Do the one thing that is most overdue, so that its effects leave before the next is begun."""
-        if not self._stage:
-            return []
-        if self._busy_until_s is not None and now_s >= self._busy_until_s:
-            self._busy_until_s, self._may_step, self._ready_s = None, True, now_s
-            return self._stage.finish(now_s)
-        if self.is_mid_step:
-            self._began_s = None
-            self._follow_up()
-            return self._mirror_pages(now_s)
-        if now_s < self.wake_s:
-            return []
+    def advance(self, now_s: float) -> Output:
+        """Do the one thing that is next, so that its effects leave before another is begun."""
+        if not self._stage or now_s < self.wake_s:
+            return Output([])
         self._may_step = True
+        if self._next_part == "finish":
+            self._next_part, self._leaves_s = "follow_up", max(self._leaves_s, now_s)
+            self._ready_s = self._leaves_s
+            return Output(self._stage.finish(self._leaves_s), self._leaves_s)
+        if self._next_part == "follow_up":
+            self._next_part = None
+            assert self.loaded
+            self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
+            return Output(self._mirror_pages(now_s), self._leaves_s)
         if now_s >= self._stage.wake_s:
-            self._ready_s = now_s
-            return self._stage.tick(now_s)
-        self._begin_step(self._stage, max(self._free_s, self._ready_s, now_s - self._floor.layer.step_s))
-        return []
+            self._ready_s = max(self._ready_s, now_s)
+            return Output(self._stage.tick(now_s))
+        self._begin_step(self._stage, now_s)
+        return Output([])
 
-    def _begin_step(self, stage: Stage, began_s: float) -> None:
+    def _begin_step(self, stage: Stage, now_s: float) -> None:
         """A floor counts from when the stage was free and its inputs had come, not from when we woke.
 
         So reading messages overlaps a modelled step, as a host's work overlaps its accelerator's.
         """
         assert self.loaded
+        began_s = max(self._free_s, self._ready_s, now_s - self._floor.layer.step_s)
         if (step := stage.step(began_s)) is None:
             self._may_step = False
             return
         least = self._floor.least_times(step, self.loaded)
-        self._busy_until_s = began_s + least.layers_s
-        self._free_s, self._began_s = self._busy_until_s + least.drafter_s, began_s
-
-    @property
-    def is_mid_step(self) -> bool:
-        """The layers have run. A shell that advances before it delivers lets the windows leave sooner."""
-        return self._began_s is not None
-
-    def _follow_up(self) -> None:
-        if self._stage and self.loaded:
-            self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
+        self._next_part, self._leaves_s = "finish", began_s + least.layers_s
+        self._free_s = self._leaves_s + least.drafter_s
 
     def _mirror_pages(self, now_s: float) -> list[Effect]:
         assert self._cache

@@ -72,7 +72,7 @@ class VirtualEngine(Engine):
         self.task = None
         self._wake_at(0 if self._waiting.tasks else self._runner.wake_s)
 
-    def _emit(self, effects: list[Effect]) -> None:
+    def _emit(self, effects: list[Effect], not_before_s: float = 0) -> None:
         if effects:
             self._order.check(effects)
-            self._perform(effects)
+            self._process.at(max(not_before_s, self._clock.now_s), partial(self._perform, effects))

@@ -1,0 +1,69 @@
+"""A modelled step overlaps the worker's own work, but its output is never early."""
+
+import asyncio
+import time
+from functools import partial
+from itertools import pairwise
+from random import Random
+
+from relay.backend.interface import Sampling
+from relay.control.plan import Peer, Plan, StageSpec
+from relay.ring.interface import Forward
+from relay.ring.messages import Cost, Job, Submit
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.modelled_cost import ModelledCost
+from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
+from relay.worker.assignment import Assignment
+from relay.worker.delay_line import DelayLine
+from relay.worker.loading import load
+from relay.worker.stage_runner import StageRunner
+
+LAYER = Cost(0.0025, 0.0002)
+
+
+def first_stage_of_two() -> StageRunner:
+    model = tiny_checkpoint()
+    runner = StageRunner(
+        partial(load, model, None), SpeculationConfig("off"), ModelledCost(LAYER), timeless_constraints(model)
+    )
+    cuts = pairwise((0, 1, model.config.layers))
+    stages = tuple(StageSpec(Peer(f"w{first}", first, "", ""), first, stop, LAYER) for first, stop in cuts)
+    assignment = Assignment(Plan(0, 1, 1, stages, 64), 0)
+    runner.prepare(assignment.shard)
+    runner.assign(assignment, 0)
+    return runner
+
+
+def test_a_worker_that_wakes_late_loses_no_time_and_gains_none() -> None:
+    runner, random, free_s, now_s, steps = first_stage_of_two(), Random(0), 0.01, 0.0, 0
+    runner.advance(now_s)
+    runner.receive(Submit(1, 1, Job("tenant", (1,) * 200, 4, Sampling(seed=1)), ()), 0, now_s := free_s)
+    while steps < 4:
+        now_s = max(now_s, runner.wake_s) + random.uniform(0, LAYER.step_s / 2)
+        effects, not_before_s = runner.advance(now_s)
+        for batch in (effect.message for effect in effects if isinstance(effect, Forward)):
+            free_s, steps = free_s + LAYER.of(len(batch.windows[0].tokens)), steps + 1
+            assert abs(not_before_s - free_s) < 1e-9
+
+
+def test_held_effects_leave_in_order_and_never_early() -> None:
+    async def run() -> None:
+        left: asyncio.Queue[tuple[list[float], float]] = asyncio.Queue()
+        line = DelayLine(lambda effects: left.put_nowait((effects, time.monotonic())))
+
+        def emit() -> list[float]:
+            random, dues_s = Random(0), [time.monotonic()]
+            for _ in range(200):
+                dues_s.append(dues_s[-1] + random.uniform(1e-5, 0.001))
+                line.put([dues_s[-1]], dues_s[-1])
+                time.sleep(random.uniform(0, 0.001))
+            return dues_s[1:]
+
+        dues_s, seen = await asyncio.to_thread(emit), []
+        while len(seen) < len(dues_s):
+            effects, left_s = await asyncio.wait_for(left.get(), 30)
+            assert all(due_s <= left_s for due_s in effects)
+            seen += effects
+        assert seen == dues_s
+
+    asyncio.run(run())
