@@ -25,6 +25,9 @@ from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.mirror import Mirror
 
+# Of a floor's fixed cost. A worker that wakes later than this is slow, and its steps must show it.
+_FORGIVEN_SHARE = 0.5
+
 
 class LeastTimes(NamedTuple):
     layers_s: float  # Until the step's windows may leave.
@@ -64,7 +67,7 @@ class StageRunner:
         self._stage: Stage | None = None
         self._first_stage: FirstStage | None = None
         self._next_part: Literal["finish", "follow_up"] | None = None  # Of the step that is under way.
-        self._leaves_s = self._free_s = -math.inf  # When its output may leave, and the next step begin.
+        self.leaves_s = self._free_s = -math.inf  # When its output may leave, and the next step begin.
         self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
         self._may_step = False
         self._mirror: Mirror | None = None
@@ -189,14 +192,14 @@ class StageRunner:
             return Output([])
         self._may_step = True
         if self._next_part == "finish":
-            self._next_part, self._leaves_s = "follow_up", max(self._leaves_s, now_s)
-            self._ready_s = self._leaves_s
-            return Output(self._stage.finish(self._leaves_s), self._leaves_s)
+            self._next_part, self.leaves_s = "follow_up", max(self.leaves_s, now_s)
+            self._ready_s = self.leaves_s
+            return Output(self._stage.finish(self.leaves_s), self.leaves_s)
         if self._next_part == "follow_up":
             self._next_part = None
             assert self.loaded
             self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
-            return Output(self._mirror_pages(now_s), self._leaves_s)
+            return Output(self._mirror_pages(now_s), self.leaves_s)
         if now_s >= self._stage.wake_s:
             self._ready_s = max(self._ready_s, now_s)
             return Output(self._stage.tick(now_s))
@@ -209,13 +212,14 @@ class StageRunner:
         So reading messages overlaps a modelled step, as a host's work overlaps its accelerator's.
         """
         assert self.loaded
-        began_s = max(self._free_s, self._ready_s, now_s - self._floor.layer.step_s)
+        forgiven_s = _FORGIVEN_SHARE * self.loaded.layers.count * self._floor.layer.step_s
+        began_s = max(self._free_s, self._ready_s, now_s - forgiven_s)
         if (step := stage.step(began_s)) is None:
             self._may_step = False
             return
         least = self._floor.least_times(step, self.loaded)
-        self._next_part, self._leaves_s = "finish", began_s + least.layers_s
-        self._free_s = self._leaves_s + least.drafter_s
+        self._next_part, self.leaves_s = "finish", began_s + least.layers_s
+        self._free_s = self.leaves_s + least.drafter_s
 
     def _mirror_pages(self, now_s: float) -> list[Effect]:
         assert self._cache

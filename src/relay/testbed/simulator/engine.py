@@ -58,6 +58,9 @@ class VirtualEngine(Engine):
 
     def _wake_at(self, when_s: float) -> None:
         when_s = max(when_s, self._clock.now_s, self._stalled_until_s)
+        if self._runner.is_mid_step and self._stalled_until_s:
+            # Arithmetic takes no virtual time. On a faulty processor it must, or no stall could fall in it.
+            when_s = max(when_s, self._runner.leaves_s)
         if when_s < self._wake_s:
             self._wake_s = when_s
             self._process.at(when_s, partial(self._wake, when_s))
