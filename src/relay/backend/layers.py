@@ -11,6 +11,7 @@ from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
+from relay.backend.memory import keep_scratch_between_steps
 from relay.backend.rotary import rotary
 from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table, embedding_scale
@@ -51,6 +52,7 @@ class LayerRange:
         self.cache = PagedCache(config, len(layers), for_drafter, capacity_slots, poison)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor = processor
+        keep_scratch_between_steps()
         # The ends of the model need these, and must not wait for the disk in their first step.
         if layers.start == 0:
             _ = self._embedding

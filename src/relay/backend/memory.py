@@ -14,6 +14,7 @@ Number = TypeVar("Number", bound=np.generic)
 HUGE_PAGE_BYTES = 2 * 2**20
 # Linux otherwise refuses an array that is larger than the machine, however little of it is used.
 _NO_RESERVE = 0x4000 if sys.platform == "linux" else 0
+_LARGEST_KEPT_BYTES = 31 * 2**20
 
 
 def reserve(shape: tuple[int, ...], number: type[Number]) -> NDArray[Number]:
@@ -30,3 +31,11 @@ def use_huge_pages(mapped: mmap.mmap) -> None:
     if len(mapped) >= 2 * HUGE_PAGE_BYTES and sys.platform == "linux":
         with suppress(OSError):
             mapped.madvise(mmap.MADV_HUGEPAGE)
+
+
+def keep_scratch_between_steps() -> None:
+    """Have the allocator keep what a step frees. Faulting it in again took a third of a small model's step.
+
+    glibc keeps up to twice the largest block that it has ever seen freed, so we free the largest that counts.
+    """
+    np.empty(_LARGEST_KEPT_BYTES, np.uint8)

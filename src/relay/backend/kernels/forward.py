@@ -90,12 +90,43 @@ def _store_keys(row: int, weights: Weights, layer: int, cache: Slots, rows: Rows
         write_head(cache, page, offset, place, own[keys : keys + width], own[values : values + width])
 
 
+class _Scratch(NamedTuple):
+    """Shared by layers: the allocator returns large arrays to the system, and each page then faults anew."""
+
+    normed: Floats
+    change: Floats
+    mixed: Floats
+    gate_up: Floats  # These three have a row for each expert that a row uses.
+    gated: Floats
+    from_experts: Floats
+
+
+@kernel
+def _new_scratch(weights: Weights, count: int, width: int) -> _Scratch:
+    routed, mlp_width = count * max(1, weights.experts_used), weights.matrices[0, GATE]["outputs"]
+    return _Scratch(
+        np.empty((count, width), np.float32),
+        np.empty((count, width), np.float32),
+        np.empty((count, weights.attention.heads * weights.attention.head_width), np.float32),
+        np.empty((routed, 2 * mlp_width), np.float32),
+        np.empty((routed, mlp_width), np.float32),
+        np.empty((count * weights.experts_used, width), np.float32),
+    )
+
+
 @kernel
 def _begin_layer(
-    weights: Weights, layer: int, cache: Slots, rows: Rows, x: Floats, qkv: Floats, threads: int
+    weights: Weights,
+    layer: int,
+    cache: Slots,
+    rows: Rows,
+    x: Floats,
+    qkv: Floats,
+    scratch: _Scratch,
+    threads: int,
 ) -> None:
     """As far as writing the rows' keys and values, which other rows' attention must wait for."""
-    count, normed = len(x), np.empty_like(x)
+    count, normed = len(x), scratch.normed
     _norm(row_threads(x, threads), count, (x, weights.attention_gains[layer], weights.epsilon, normed))
     multiply(weights.matrices[layer, QUERY:ATTENTION_OUT], normed, plain_routes(count), qkv, threads)
     _store_keys(row_threads(qkv, threads), count, (weights, layer, cache, rows, qkv))
@@ -103,29 +134,35 @@ def _begin_layer(
 
 @kernel
 def _finish_layer(
-    weights: Weights, layer: int, cache: Slots, rows: Rows, x: Floats, qkv: Floats, threads: int
+    weights: Weights,
+    layer: int,
+    cache: Slots,
+    rows: Rows,
+    x: Floats,
+    qkv: Floats,
+    scratch: _Scratch,
+    threads: int,
 ) -> None:
     count, shape, epsilon, matrices = len(x), weights.attention, weights.epsilon, weights.matrices[layer]
     window = weights.window if weights.windowed[layer] else shape.window
-    mixed = np.empty((count, shape.heads * shape.head_width), np.float32)
-    normed, change, few = np.empty_like(x), np.empty_like(x), row_threads(x, threads)
+    normed, change, mixed, few = scratch.normed, scratch.change, scratch.mixed, row_threads(x, threads)
     attend(Attention(*shape[:-2], window, layer * shape.key_heads), cache, rows, qkv, mixed, threads)
     multiply(matrices[ATTENTION_OUT:GATE], mixed, plain_routes(count), change, threads)
     _add(few, count, (x, change, weights.post_attention_gains[layer], epsilon, False))
     _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
-    _mlp(weights, matrices, normed, change, threads)
+    _mlp(weights, matrices, normed, change, scratch, threads)
     # A range may end after any layer, so every layer rounds its output as the wire would.
     _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
 
 
 @kernel
-def _mlp(weights: Weights, matrices: Matrices, x: Floats, out: Floats, threads: int) -> None:
-    routed, width = len(x) * max(1, weights.experts_used), matrices[GATE]["outputs"]
-    gate_up, gated = np.empty((routed, 2 * width), np.float32), np.empty((routed, width), np.float32)
-    plain = plain_routes(len(x))
+def _mlp(
+    weights: Weights, matrices: Matrices, x: Floats, out: Floats, scratch: _Scratch, threads: int
+) -> None:
+    gate_up, gated, from_experts = scratch.gate_up, scratch.gated, scratch.from_experts
+    routed, plain = len(gated), plain_routes(len(x))
     if weights.experts_used:
         scores = np.empty((len(x), matrices[ROUTER]["outputs"]), np.float32)
-        from_experts = np.empty((routed, x.shape[1]), np.float32)
         multiply(matrices[ROUTER:], x, plain, scores, threads)
         choices, into, within = route(scores, weights.experts_used, weights.normalised_experts, threads)
         multiply(matrices[GATE:DOWN], x, into, gate_up, threads)
@@ -138,6 +175,23 @@ def _mlp(weights: Weights, matrices: Matrices, x: Floats, out: Floats, threads: 
         multiply(matrices[DOWN:ROUTER], gated, plain, out, threads)
 
 
+@kernel
+def _advance(
+    weights: Weights, layers: range, cache: Slots, rows: Rows, x: Floats, qkv: Floats, threads: int
+) -> None:
+    """For each of `layers`, finish the layer before it, and begin it. One past the last writes the output."""
+    scratch = _new_scratch(weights, len(x), x.shape[1])
+    for layer in layers:
+        if layer > 0:
+            _finish_layer(weights, layer - 1, cache, rows, x, qkv, scratch, threads)
+        if layer < len(weights.matrices):
+            _begin_layer(weights, layer, cache, rows, x, qkv, scratch, threads)
+        else:
+            for row in range(len(x)):
+                page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+                write_output(cache, page, offset, x[row])
+
+
 @together
 def _advance_slices(
     weights: Weights,
@@ -147,22 +201,13 @@ def _advance_slices(
     x: Floats,
     qkv: Floats,
     slice_rows: int,
-    threads: int,
     tickets: Tickets,
 ) -> None:
-    """Finish the layer before this one, and begin this one. Each slice of the rows may use `threads`."""
     start = take_tickets(tickets, slice_rows)
     while start < len(x):
         own = slice(start, start + slice_rows)
         some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
-        if layer > 0:
-            _finish_layer(weights, layer - 1, cache, some, x[own], qkv[own], threads)
-        if layer < len(weights.matrices):
-            _begin_layer(weights, layer, cache, some, x[own], qkv[own], threads)
-        else:
-            for row in range(start, start + len(some.slots)):
-                page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-                write_output(cache, page, offset, x[row])
+        _advance(weights, range(layer, layer + 1), cache, some, x[own], qkv[own], 1)
         start = take_tickets(tickets, slice_rows)
 
 
@@ -187,9 +232,11 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
 def forward(weights: Weights, cache: Slots, rows: Rows, x: Floats, threads: int) -> None:
     """Turn the rows' inputs `x` into their outputs."""
     shape, slice_rows = weights.attention, _slice_rows(weights, len(x), threads)
-    across, within = (threads, 1) if slice_rows < len(x) else (1, threads)
     qkv = np.empty((len(x), (shape.heads + 2 * shape.key_heads) * shape.head_width), np.float32)
     link_rows(cache, rows, len(weights.rotary))
-    for layer in range(len(weights.matrices) + 1):
-        tickets = np.zeros(1, np.int64)
-        _advance_slices(across, (weights, layer, cache, rows, x, qkv, slice_rows, within, tickets))
+    layers = range(len(weights.matrices) + 1)
+    if slice_rows < len(x):
+        for layer in layers:
+            _advance_slices(threads, (weights, layer, cache, rows, x, qkv, slice_rows, np.zeros(1, np.int64)))
+    else:
+        _advance(weights, layers, cache, rows, x, qkv, threads)
