@@ -15,6 +15,7 @@ from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
+from relay.speculation.distill.muon import Muon
 from relay.speculation.distill.pruning import Pruner
 from relay.speculation.distill.recipe import choose_shape
 from relay.speculation.drafters.distilled import DistilledDrafter
@@ -51,6 +52,21 @@ def test_the_gradient_is_that_of_the_loss() -> None:
     # The cross-entropy's part is about as small as that error, so it is looked for by itself.
     part = CROSS_ENTROPY * (q.detach() - p)
     assert abs(((gradient - logits.grad) * part).sum() / part.square().sum()) < 0.5
+
+
+@pytest.mark.parametrize("shape", [(48, 32), (32, 48)])
+def test_our_muon_takes_the_steps_that_pytorchs_does(shape: tuple[int, int]) -> None:
+    start, *gradients = torch.randn(4, *shape, generator=torch.Generator().manual_seed(0))
+    ours, theirs = start.clone(), start.clone()
+    our_muon = Muon([ours], weight_decay=0.1, momentum=0.9)
+    their_muon = torch.optim.Muon([theirs], 0.1, 0.1, 0.9, adjust_lr_fn="match_rms_adamw")
+
+    for gradient in gradients:
+        ours.grad, theirs.grad = gradient.clone(), gradient.clone()
+        our_muon.step(0.1)
+        their_muon.step()
+
+    assert (ours - theirs).norm() < 0.05 * (theirs - start).norm()
 
 
 def test_pruning_keeps_as_many_weights_as_asked_and_those_that_matter() -> None:

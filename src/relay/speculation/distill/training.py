@@ -19,6 +19,7 @@ from relay.model.config import Config
 from relay.model.drafter import Shape
 from relay.speculation.distill.examples import draw_example
 from relay.speculation.distill.loss import Loss
+from relay.speculation.distill.muon import Muon
 from relay.speculation.distill.network import Network, Weights
 from relay.speculation.distill.orphans import end_with_parent
 from relay.speculation.distill.pruning import Pruner
@@ -165,20 +166,16 @@ class _Optimizer:
                 matrices.append(tensor)
             else:
                 vectors.append(tensor)
-        self._optimizers: list[torch.optim.Optimizer] = [
-            torch.optim.Muon(matrices, weight_decay=decay, momentum=momentum, adjust_lr_fn="match_rms_adamw"),
-            torch.optim.Adam([{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True),
-        ]
-        self._rates, self._steps = (
-            (MATRIX_RATE * (RATE_WIDTH / spec.config.width) ** 0.5, VECTOR_RATE, TABLE_RATE),
-            0,
+        self._muon, self._steps = Muon(matrices, decay, momentum), 0
+        self._adam = torch.optim.Adam(
+            [{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True
         )
+        self._matrix_rate = MATRIX_RATE * (RATE_WIDTH / spec.config.width) ** 0.5
 
     def step(self, done: float) -> None:
         self._steps += 1
         share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / self._cooling)
-        groups = [group for optimizer in self._optimizers for group in optimizer.param_groups]
-        for group, rate in zip(groups, self._rates, strict=True):
+        for group, rate in zip(self._adam.param_groups, (VECTOR_RATE, TABLE_RATE), strict=True):
             group["lr"] = rate * share
-        for optimizer in self._optimizers:
-            optimizer.step()
+        self._muon.step(self._matrix_rate * share)
+        self._adam.step()
