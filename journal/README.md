@@ -61,6 +61,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   flight.
 - [Where the last tenth could come from](step-timing.md). Five scheduling ideas gained at most 3% each. The ring is
   bound by compute and by the drafter's hit rate.
+- [Where the real milliseconds went](real-time.md). On a slower processor the first stage was bound by its own work,
+  and not by the modelled cost. Page faults, late wake-ups and idle threads were the causes.
 - [How the speed-up grew](speed-history.md). Each version's benchmarks, and the 42 cases in which speculation was never
   slower than off.
 

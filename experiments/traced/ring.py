@@ -49,7 +49,7 @@ class Outcome:
         tally = self.statuses[-1].tally
         return {
             "median": np.median(speeds),
-            "middle": np.sort(speeds)[len(speeds) // 4 : -len(speeds) // 4].mean(),  # Steadier than that.
+            "middle": np.sort(speeds)[len(speeds) // 4 : len(speeds) - len(speeds) // 4].mean(),
             "slowest": np.percentile(speeds, 1),
             "total": tally.committed / span_s,
             "first_p99_s": np.percentile([self.arrivals[n][0][0] - at for n, at in self.sent_s.items()], 99),

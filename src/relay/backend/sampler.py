@@ -103,8 +103,8 @@ def draw_tokens(
 def settings(draws: Sequence[Draw]) -> gumbel.Settings:
     """The draws, as kernels take them."""
     rows = [
-        (how.seed, position, how.temperature, how.top_p, min(how.top_k or 0, 2**31), how.min_p)
-        for how, position, *_ in draws
+        (how.seed, position, how.temperature, how.top_p, min(how.top_k, 2**31) if how.top_k else 0, how.min_p)
+        for how, position, _, _, _ in draws
     ]
     return np.array(rows, gumbel.SETTINGS)
 

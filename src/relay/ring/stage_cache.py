@@ -50,7 +50,8 @@ class StepRows:
         """Add a window's rows, or only those at `offsets`."""
         self.sequences[window.sequence] = state
         start, stop = window.start, window.start + len(window.tokens)
-        if start < (recalled := min(state.sealed_slots, window.committed_slots, stop)):
+        if start < state.sealed_slots and start < window.committed_slots:
+            recalled = min(state.sealed_slots, window.committed_slots, stop)
             self._recalls.append((len(self), state.handle, start, recalled))
         if offsets is None:
             self._slots += range(start, stop)
@@ -99,10 +100,9 @@ class StageCache:
         return self.held_pages + pages <= self.layers.capacity_pages
 
     def _reach(self, state: SequenceState, slots: int) -> bool:
-        if (more := pages_for(slots) - state.pages) > 0:
-            if not self._has_room(more):
-                return False
-            state.pages, self.held_pages = state.pages + more, self.held_pages + more
+        if not self._has_room(more := pages_for(slots) - state.pages):
+            return False
+        state.pages, self.held_pages = state.pages + more, self.held_pages + more
         return True
 
     def open(self, sequence: int, epoch: int, limit_slots: int, keys: Sequence[bytes]) -> SequenceState:
@@ -121,20 +121,15 @@ class StageCache:
         state = self.sequences.get(window.sequence)
         if state is None:
             return self._admit_first(window, gaps)
-        fit = state.fit(window)
-        if fit in (Fit.NEXT, Fit.ROLLBACK) and not self._reach(state, window.start + len(window.tokens)):
-            fit = Fit.GAP
-        match fit:
-            case Fit.STALE:
-                self._count_fenced(window)
-                return None
-            case Fit.GAP:
-                gaps.append(Gap(window.sequence, window.epoch, state.held))
-                return None
-            case Fit.ROLLBACK:
-                self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
-            case Fit.NEXT:
-                pass
+        fit, stop = state.fit(window), window.start + len(window.tokens)
+        if fit is Fit.STALE:
+            self._count_fenced(window)
+            return None
+        if fit is Fit.GAP or (stop > state.pages * PAGE_SLOTS and not self._reach(state, stop)):
+            gaps.append(Gap(window.sequence, window.epoch, state.held))
+            return None
+        if fit is Fit.ROLLBACK:
+            self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
         state.append(window)
         return state
 
@@ -157,8 +152,8 @@ class StageCache:
         ran = rows.run(self.layers, self.nan_guard, inputs)
         self._spoil(rows.sequences.values(), inputs, ran)
         for state in rows.sequences.values():
-            first, stop = state.sealed_slots // PAGE_SLOTS, state.sealable_pages
-            if first < stop:
+            first = state.sealed_slots // PAGE_SLOTS
+            if first < len(state.keys) and first < (stop := state.sealable_pages):
                 self.layers.seal(state.handle, first, state.keys[first:stop])
                 state.sealed_slots = stop * PAGE_SLOTS
                 self._sealed += state.keys[first:stop]
