@@ -47,9 +47,6 @@ from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
 from relay.speculation.windows import Verdict, Window
 
-# For sweeps: `ring.scheduler.DEADLINE=0.15,ring.token_budget._PROMPT_GRACE_S=0.25,ring.scheduler.SMOOTH=0.5`
-DEADLINE, LEAST, SMOOTH = 0, 40, 0
-
 
 class StepPlan(NamedTuple):
     """The decision for one step, like vLLM's `SchedulerOutput`."""
@@ -185,17 +182,7 @@ class Scheduler:
         if (lacking := self.step_rows // 2 - room) > 0:
             # The bottleneck has work in hand. Topping it up row by row would cut prompts into slivers.
             room, self.retry_s = 0, now_s + lacking * budget.row_s
-        full = room
-        if DEADLINE and self.policy:
-            due, rate = 0, 0
-            for each, at in self.queue._prompts.items():
-                due += each.unsent
-                rate = max(rate, due / max(at + DEADLINE - now_s, 0.005))
-            room = min(room, len(self.queue._tokens) + max(int(rate * (budget.last_step_s + 0.002)), LEAST))
         committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
-        left, room = left + full - room, full
-        if SMOOTH:
-            budget.used = room - left
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
@@ -228,15 +215,12 @@ class Scheduler:
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
         price = budget.price(waiting_s, now_s)
-        if SMOOTH:  # A step that is long already makes rows dearer.
-            budget.mean_used = getattr(budget, "mean_used", 0) * 0.98 + 0.02 * budget.used
-            price *= max(1 + SMOOTH * (budget.used - budget.mean_used) / 200, 0.3)
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
         conditions = Conditions(
             price,
-            min(budget.load_price(now_s) / price, 1),
+            budget.load_price(now_s) / price,
             budget.far_share,
             room,
             budget.last_step_s,
