@@ -59,7 +59,7 @@ thread now stays 8 to 16 MB ahead. We had not suspected this at all, and real mo
 **Threads take rows, when the model is small.** A layer was ten jobs for the thread pool, and between them one thread did
 the norms and wrote the keys, which miss the cache at every store. Eight threads were only twice as fast as one. If a
 layer's weights fit in a core's cache, each thread now takes a slice of rows through the whole layer, and the threads meet
-once a layer. No bit changes, since no row's arithmetic depends on its batch. [The drafter](sparse-drafter.md) does
+once a layer. No bit changes, since no row's arithmetic depends on its batch. The drafter does
 likewise, and the first stage gets eight threads where the others get five.
 
 | two layers of the toy on eight threads, median ms; a busy machine | by matrix | by rows |
@@ -73,7 +73,7 @@ each layer, which made a real model's prompts 2.5 times slower until that was fo
 
 ## The account, after
 
-AFTER
+On a busy machine the first stage's cycle is now 16.9 ms, against a modelled 16.4.
 
 ## What lost on real processes
 
