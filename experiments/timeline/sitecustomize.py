@@ -6,6 +6,7 @@ import os
 import sys
 import threading
 import time
+from pathlib import Path
 
 TRACED_S = 34  # From the first rows on. The workload's requests have arrived by 20 s, and few have ended.
 events = []  # Name, start, end, and a detail.
@@ -38,8 +39,7 @@ def save():
     while not any(name == "layers" for name, *_ in events[-100:]):
         time.sleep(0.2)
     time.sleep(TRACED_S)
-    with open(os.path.join(os.environ["TIMELINE"], f"{os.getpid()}.json"), "w") as file:
-        json.dump(events[:], file)
+    Path(os.environ["TIMELINE"], f"{os.getpid()}.json").write_text(json.dumps(events[:]))
 
 
 def install():
