@@ -56,6 +56,7 @@ def distill(
     from relay.model.checkpoint import open_checkpoint
     from relay.model.drafter import default_path
     from relay.speculation.distill import recipe
+    from relay.speculation.distill.baseline import retrieval_hit_rate
     from relay.speculation.distill.cluster import ClusterTeacher
     from relay.speculation.distill.corpus import Prompts, read_corpus
     from relay.worker.warm import warm
@@ -70,18 +71,21 @@ def distill(
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-    teachers = (
-        [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
-        if url
-        else recipe.local_teachers(checkpoint, split, cores)
-    )
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
         job = recipe.Job(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
+        teachers = (
+            [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
+            if url
+            else recipe.local_teachers(job, split)
+        )
         drafter = recipe.distill(job, teachers, prompts, report)
+        untrained = retrieval_hit_rate(checkpoint, job.folder)
     drafter.save(out)
     weights = shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
     typer.echo(f"After {shape.first_layers} layers, its held-out hit rate is {drafter.label.hit_rate:.3f}.")
+    advice = "" if drafter.label.hit_rate > untrained else " That is better: delete the file, or take longer."
+    typer.echo(f"Without the file, drafts come by retrieval, at about {untrained:.2f}.{advice}")
 
 
 def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:

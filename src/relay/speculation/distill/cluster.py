@@ -29,7 +29,7 @@ ATTEMPTS, RETRY_S = 12, 5.0
 class ClusterTeacher:
     """Implements `Teacher`. Each thread that uses it keeps one stream going."""
 
-    capacity_slots, most_samples = LONGEST_SAMPLE + PAGE_SLOTS, 1
+    capacity_slots, most_samples, first_samples = LONGEST_SAMPLE + PAGE_SLOTS, 1, 1
 
     def __init__(
         self, checkpoint: Checkpoint, first_layers: int, url: str, headers: Mapping[str, str]

@@ -16,8 +16,7 @@ from relay.speculation.distill.samples import ROWS, Sample, random_sampling, ran
 
 MEDIAN_PROMPT_TOKENS, PROMPT_SPREAD = 256, 0.8  # Lengths are log-normal, so that a few are very long.
 LONGEST_SAMPLE = 4096
-FIRST_BATCH = 4  # Samples. From its speed, later batches are cut to fit the time.
-BATCH_TIME_SHARE = 0.25
+BATCH_TIME_SHARE = 0.25  # The most that one batch should take. Each is sized by the speed of the last.
 DISK_SHARE = 0.6  # Of the free space.
 TICK_S = 0.5
 
@@ -25,6 +24,7 @@ TICK_S = 0.5
 class Teacher(Protocol):
     capacity_slots: int  # That the samples of one batch may take between them.
     most_samples: int
+    first_samples: int  # In its first batch.
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         """Have the model continue each prompt for `ROWS` tokens."""
@@ -63,7 +63,7 @@ class Collection:
         return (time.monotonic() - self._began_s) / self._seconds
 
     def _collect(self, seed: int, teacher: Teacher) -> None:
-        rng, count = np.random.default_rng(seed), FIRST_BATCH
+        rng, count = np.random.default_rng(seed), teacher.first_samples
         while count > 0 and self.samples < self._wanted and self._bytes_left > 0 and not self._stopped:
             began = self._done_share
             samples = self._batch(teacher, count, rng)

@@ -17,7 +17,7 @@ from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config
 from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape
 from relay.speculation.distill.calibration import Evaluator, calibrate, gather_trials
-from relay.speculation.distill.collecting import LONGEST_SAMPLE, Collection, Teacher
+from relay.speculation.distill.collecting import BATCH_TIME_SHARE, LONGEST_SAMPLE, Collection, Teacher
 from relay.speculation.distill.corpus import Prompts
 from relay.speculation.distill.network import Weights, initial_weights
 from relay.speculation.distill.samples import ROWS, Sample, studied_and_held_out
@@ -36,6 +36,8 @@ MAX_COPIES, BATCH_SLOTS = (
     16,
     2**16,
 )  # Of the split model, side by side; and the most that one's KV cache holds.
+FULL_BATCH = 32  # Samples. With fewer, a step's time goes on reading the weights.
+SLOW_CORE_RATE = 25e9  # Multiply-adds a second. It sizes the first batch, before any has been timed.
 PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.
 MEMORY_SHARE = 0.6
 TINY_MODEL_BYTES = 2**25  # Its rows take longer to pass between stages than to run, so two stages are enough.
@@ -51,6 +53,10 @@ class Job:
     seconds: float
     end_s: float  # By the monotonic clock.
     cores: int
+
+    @property
+    def collecting_s(self) -> float:
+        return self.seconds * (PRUNED_COLLECTING_SHARE if self.shape.kept else COLLECTING_SHARE)
 
 
 def choose_shape(config: Config, first_layers: int) -> Shape:
@@ -68,28 +74,38 @@ def choose_shape(config: Config, first_layers: int) -> Shape:
     return replace(tight, wide_tokens=min(1 + int(spare / (2 * config.width)), readout))
 
 
-def local_teachers(checkpoint: Checkpoint, split: Sequence[range], cores: int) -> list[Teacher]:
-    """Copies of the split model. Several with few threads each are quicker than one with many."""
-    config, memory_bytes = checkpoint.config, MEMORY_SHARE * psutil.virtual_memory().available
+def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
+    """Copies of the split model. Several with few threads each are quicker than one with many.
+
+    But each reads all the weights for each step, so there are only as many as have time for a full batch.
+    """
+    checkpoint, cores, memory_bytes = (
+        job.checkpoint,
+        job.cores,
+        MEMORY_SHARE * psutil.virtual_memory().available,
+    )
+    config = checkpoint.config
     if model_bytes(checkpoint) < TINY_MODEL_BYTES:
         split = [split[0], range(split[0].stop, config.layers)]
+    samples = int(BATCH_TIME_SHARE * job.collecting_s * cores * SLOW_CORE_RATE / (2 * ROWS * config.weights))
     each_slot_bytes = sum(slot_bytes(config, len(layers)) for layers in split)
     fixed_bytes = model_bytes(checkpoint) + len(split) * PROCESS_BYTES
-    copies = int(
-        min(MAX_COPIES, cores, max(memory_bytes // (fixed_bytes + BATCH_SLOTS * each_slot_bytes), 1))
-    )
-    copies = max(count for count in range(1, copies + 1) if cores % count * 8 <= cores)
+    fitting = int(memory_bytes // (fixed_bytes + BATCH_SLOTS * each_slot_bytes))
+    most = max(min(MAX_COPIES, cores, fitting, samples // FULL_BATCH), 1)
+    copies = max(count for count in range(1, most + 1) if cores % count * 8 <= cores)
     slots = np.clip(
         (memory_bytes / copies - fixed_bytes) / each_slot_bytes, LONGEST_SAMPLE + PAGE_SLOTS, BATCH_SLOTS
     )
-    return [SplitModel(checkpoint.path, split, int(slots), cores // copies) for _ in range(copies)]
+    first_samples = max(samples // copies, 2)
+    return [
+        SplitModel(checkpoint.path, split, int(slots), cores // copies, first_samples) for _ in range(copies)
+    ]
 
 
 def distill(job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report) -> DrafterFile:
     config = job.checkpoint.config
     wanted = ROWS_A_WEIGHT * job.shape.weights(config) // ROWS
-    share = PRUNED_COLLECTING_SHARE if job.shape.kept else COLLECTING_SHARE
-    collection = Collection(prompts, config.context, job.folder, wanted, share * job.seconds)
+    collection = Collection(prompts, config.context, job.folder, wanted, job.collecting_s)
     collection.run(teachers, lambda: report(f"sampling the model: {collection.tokens:,} tokens"))
     return fit(job, lambda news: report(f"{news}, from {collection.tokens:,} tokens"))
 

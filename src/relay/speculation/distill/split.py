@@ -85,8 +85,11 @@ class StageProcess:
 class SplitModel:
     """Implements `Teacher`. Only one of its stages works at a time, so each may use all the threads."""
 
-    def __init__(self, model: Path, split: Sequence[range], capacity_slots: int, threads: int) -> None:
+    def __init__(
+        self, model: Path, split: Sequence[range], capacity_slots: int, threads: int, first_samples: int
+    ) -> None:
         self.capacity_slots, self.most_samples = capacity_slots, capacity_slots // ROWS
+        self.first_samples = first_samples
         self._stages = [StageProcess(model, layers, capacity_slots, threads) for layers in split]
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
