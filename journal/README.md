@@ -110,12 +110,14 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Limping](limping.md). A slow stage's streams move to its twin on mere suspicion, and it is replaced only if it stays slow without them.
 - [Whom to blame, and when](blame.md). The planner checks suspicions against what its own gateway hears, and blames
   nobody until an outage has settled.
+- [Lost streams wait at the gateway](pacing-recovery.md). Among many rings, each is given streams to recompute only as
+  fast as it gets through them.
 - [Wrong tokens and endless stalls that two audits missed](safety.md). Each class of fault now has one guard, at a point
   that all of its kind must pass.
 
 ## The cluster
 
-- [Why etcd](why-etcd.md). etcd holds membership and plans, off the token's path, and every call goes to all of its
+- [Why etcd](why-etcd.md). etcd holds membership and plans, off the token's path, and every call goes to three of its
   members at once.
 - [Embedding etcd](embedded-etcd.md). A member throws its disk away at every start if the others can do without it, so
   an old disk cannot vote.
@@ -125,6 +127,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
   suspicion replaces a stage.
 - [Routing](routing.md). Choose among the less loaded rings, and prefer the one that has the prompt's prefix cached.
+- [156 machines, before a single request](many-machines.md). An idle mesh of datagram links took a gateway's whole core.
+  Large clusters use TCP for those, and each node talks to three members of etcd.
 - [Eight rings on 44 machines](eight-rings.md). 2,400 streams ran at 0.99 of one ring's speed, and survived the loss of
   a city.
 
