@@ -33,8 +33,11 @@ merges came, so the gap never opened.
 | Send streams that share a prefix to one ring, one after another | On paper it saves a sixth of the rows of our mix. But a stream that waits for one ring starves beside those that take any. Not built. |
 
 Gateways do not talk to each other, and a ring's status is a few tenths of a second old. So each gateway assumes that every
-other has just sent a ring as much as it has itself. No stream waits for more than half of `--stall-s`, so new requests
-cannot starve it.
+other has just sent a ring as much as it has itself. 
+
+At first a long queue held lost streams back whoever had caused it, for up to half of `--stall-s`. The audit showed that one
+tenant's flood of prompts then froze another's streams for 35 s, which the ring's own fair queue would have served in one.
+Now a ring is also given 60% of its capacity in lost streams by the clock, whatever its queue.
 
 ## A queue that the first stage cannot see
 

@@ -4,6 +4,8 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
+from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.simulator import Simulation
@@ -49,3 +51,16 @@ def test_streams_on_other_rings_do_not_pause_for_those_of_a_lost_stage():
 
     gaps_s = sorted(max(b - a for a, b in pairwise(each.arrivals_s) if a > lost_s - 0.5) for each in streams)
     assert gaps_s[-held - 1] < 0.35 and gaps_s[-1] < 4
+
+
+def test_one_tenants_flood_does_not_keep_anothers_lost_streams_waiting():
+    slow_rows = replace(load_profile("harbourline"), layer_row_us=1500)
+    sim = Simulation(rings=3, spares=0, profile=slow_rows, speculation=SpeculationConfig("off"))
+    streams = [sim.submit([1 + number] * 50, max_tokens=40) for number in range(12)]
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    for number in range(120):
+        sim.submit_job(Job("mallory", (1 + number % 60, 1 + number // 60) * 200, 1, Sampling(0)))
+    sim.crash(sim.stage(2, ring=max(sim.statuses, key=lambda status: status.sequences).ring))
+    sim.run_until(lambda: all(stream.ended() for stream in streams))
+
+    assert 2 < max(b - a for stream in streams for a, b in pairwise(stream.arrivals_s)) < 10

@@ -14,7 +14,8 @@ from relay.gateway.placements import Placements
 from relay.gateway.record import Record
 from relay.gateway.ring_health import RingHealth
 
-MAX_BACKLOG_S = 1.5  # A ring with this much to do first is not ready.
+MAX_BACKLOG_S = 1.5  # A ring with this much to do first is not ready...
+LEAST_DUTY = 0.6  # ...but is still given this share of its time in them, or a flood would keep them out.
 ALIKE_S = 0.1  # Rings whose waits differ by less take turns, or every gateway would choose the same one.
 # While at most this share of streams is waiting, rings that lost nothing give them this share of their time.
 SMALL_LOSS, BYSTANDERS_DUTY = 1 / 8, 1 / 4
@@ -38,15 +39,19 @@ class Recovery:
         is_small_loss = len(self._placements.waiting) <= SMALL_LOSS * len(self._placements.records)
         bystanders = [ring for ring in usable if is_small_loss and ring.began_s < record.advanced_s]
         resting = bystanders if now_s < self._bystanders_rest_until_s else []
-        ring = self._soonest(record, [ring for ring in usable if ring not in resting])
-        if ring is None or ring.recovery_wait_s(self._health.gateways) > MAX_BACKLOG_S:
+        ready = [ring for ring in usable if ring not in resting and self._is_ready(ring, now_s)]
+        if not ready:
             self._none_ready_until_s = now_s + BEAT_S / 4
             return None
+        ring, rows = self._soonest(record, ready), len(record.job.prompt) + len(record.tokens)
+        work_s = self._health.gateways * rows * ring.candidate().row_s  # Each gateway does as we do.
+        ring.recovery_due_s = now_s + work_s / LEAST_DUTY
         if ring in bystanders:
-            rows = len(record.job.prompt) + len(record.tokens)
-            work_s = self._health.gateways * rows * ring.candidate().row_s  # Each gateway does as we do.
             self._bystanders_rest_until_s = now_s + work_s / (BYSTANDERS_DUTY * len(bystanders))
         return ring
+
+    def _is_ready(self, ring: RingHealth, now_s: float) -> bool:
+        return now_s >= ring.recovery_due_s or ring.recovery_wait_s(self._health.gateways) <= MAX_BACKLOG_S
 
     def _may_wait(self, record: Record, now_s: float) -> bool:
         """With one ring or two, no better is worth waiting for."""
@@ -60,9 +65,9 @@ class Recovery:
         rings = (last, self._health.twin_of(last)) if last else ()
         return [ring for ring in rings if ring and ring.holds_pages]
 
-    def _soonest(self, record: Record, rings: Sequence[RingHealth]) -> RingHealth | None:
+    def _soonest(self, record: Record, rings: Sequence[RingHealth]) -> RingHealth:
         roomy = [ring for ring in rings if ring.candidate().has_room(record.job)] or rings
         waits_s = {ring: ring.recovery_wait_s(self._health.gateways) for ring in roomy}
-        soon_s = min(waits_s.values(), default=0) + ALIKE_S
+        soon_s = min(waits_s.values()) + ALIKE_S
         alike = [ring for ring in roomy if waits_s[ring] <= soon_s]
-        return alike[record.job.sampling.seed % len(alike)] if alike else None
+        return alike[record.job.sampling.seed % len(alike)]

@@ -34,6 +34,7 @@ class RingHealth:
         """`timer` is the first stage's, and is kept up by the caller."""
         self.plan, self.first_stage = plan, plan.stages[0].worker
         self.began_s = now_s
+        self.recovery_due_s = now_s  # From then on it is given a lost stream however long its queue.
         self.status: RingStatus | None = None
         self.placements: dict[int, Placement] = {}  # By ticket.
         self.limping = Limping(plan)
