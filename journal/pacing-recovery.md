@@ -6,7 +6,7 @@ rings come back one by one, so the first three are given all the streams. After 
 burst, and its own streams stutter.
 
 **The choice.** Bind late. A stream that has lost its pages waits at its gateway until some ring has less than 1.5 s of
-work ahead of it. While few streams are waiting, rings that lost nothing give them only a quarter of their time. The code
+work ahead of it. If an eighth of the cluster or less was lost, rings that lost nothing give it only a quarter of their time. The code
 is `gateway/recovery.py`.
 
 ## A lost city
@@ -56,5 +56,8 @@ what it sends to bystanders. In the simulator, with ten rings:
 |---|---|---|
 | spread at once | 1.6 s | 0.40 s |
 | **spread at a quarter of the others' time** | 3.1 s | 0.31 s |
+
+With only four real rings the same gentleness took 27 s, since three bystanders have little to give. So it applies from
+eight rings on.
 
 [Ten thousand streams](../docs/scale.md) has both faults on real machines.

@@ -17,7 +17,7 @@ from relay.gateway.ring_health import RingHealth
 MAX_BACKLOG_S = 1.5  # A ring with this much to do first is not ready...
 LEAST_DUTY = 0.6  # ...but is still given this share of its time in them, or a flood would keep them out.
 ALIKE_S = 0.1  # Rings whose waits differ by less take turns, or every gateway would choose the same one.
-# While at most this share of streams is waiting, rings that lost nothing give them this share of their time.
+# If at most this share of the cluster was lost, rings that lost nothing give it this share of their time.
 SMALL_LOSS, BYSTANDERS_DUTY = 1 / 8, 1 / 4
 
 
@@ -36,8 +36,11 @@ class Recovery:
             return holder
         if not self._may_wait(record, now_s):
             return self._soonest(record, usable)
-        is_small_loss = len(self._placements.waiting) <= SMALL_LOSS * len(self._placements.records)
-        bystanders = [ring for ring in usable if is_small_loss and ring.began_s < record.advanced_s]
+        waiting_share = len(self._placements.waiting) / len(self._placements.records)
+        lost_share = max(waiting_share, 1 / len(self._health.rings))
+        bystanders = [
+            ring for ring in usable if lost_share <= SMALL_LOSS and ring.began_s < record.advanced_s
+        ]
         resting = bystanders if now_s < self._bystanders_rest_until_s else []
         ready = [ring for ring in usable if ring not in resting and self._is_ready(ring, now_s)]
         if not ready:
