@@ -50,8 +50,9 @@ def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records
             if not can_grow(tree, node) or count == len(queries):
                 continue
             offered += 1
-            gain = gain_after(tree, node, terms) * doubt(node) - row_cost
-            if gain > 0:
+            if_certain = gain_after(tree, node, terms)
+            gain = if_certain * doubt(node) - row_cost
+            if gain > 0 and if_certain >= terms.rules.least_queried * terms.price:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position
                 query.hint, query.matched = node.hint, min(node.matched, LONGEST_MATCH)
