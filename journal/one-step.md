@@ -26,7 +26,8 @@ at 2.79 times speculation off before and after, at 3.3 rows a token.
 
 **Not built: deciding the next step while this one runs.** The next step's drafts come from this step's output, so only
 the verifier's answers can be handled in the meantime, and they are. Deciding costs 1.6 ms of a 15 ms step (under the
-profiler), all of it inside the modelled time.
+profiler), all of it inside the modelled time. On a slower processor that was not enough, and
+[the rest of the worker's work now overlaps the step too](real-time.md).
 
 ## Long contexts and short requests
 

@@ -6,8 +6,8 @@ of that gap named, and then removed.
 
 **The choice.** The worker's own work now overlaps the modelled step, and there is less of it. A step's clock starts
 when its inputs were ready, its output waits on a timer outside the computing thread, the KV cache's memory is touched
-before it is needed, and each thread takes whole rows of a small model. The scheduler's policy is unchanged: we tried
-eleven more ideas for it, and none gained more than 1.3%.
+before it is needed, and each thread takes whole rows of a small model. The scheduler's policy has hardly changed: we
+tried eleven more ideas for it, and none gained more than 1.3%.
 
 ## The account, before
 
@@ -81,6 +81,7 @@ On a busy machine the first stage's cycle is now 16.9 ms, against a modelled 16.
 |---|---|
 | Opening a run of packets at once, and handing their shards on together | 0.43 to 0.35 ms for a batch of 75 packets, for 30 more lines. We had blamed Python's cost for each packet, but in a worker the same code takes three times as long, so most of it is cold caches after each sleep. |
 | Encrypting a batch during its modelled time | Not built. It would save about 3 ms a trip, but only under a modelled cost, and the links would have to number packets ahead of their clock. |
+| Keeping the kernels' threads awake between the layers and the drafter | No change that we could see, in one pair of runs on a busy machine. |
 | Tuning garbage collection | Nothing to gain: 0.03 ms a step. |
 | Handling verdicts in a second thread, while the kernels run | Not built. It would hide 1.5 ms, but verdicts end sequences and free the pages that the kernels are reading. |
 
@@ -97,14 +98,14 @@ figure is the mean speed of the middle half of the streams, over off, which is s
 | Both, with 150 ms | 2.974 | The first token's p99 rises by 90 ms. |
 | Let a late draft's bar rise smoothly to certainty at a whole trip, as renewal theory suggests | 2.922 at best | |
 | Halve what a very late draft is worth | 2.928 | |
-| Ask the drafter only after rows worth 1.3 times the price; 1.8 times | 2.940; 2.926 | `storm` loses 1%. |
+| Ask the drafter only after rows worth 1.3 times the price; 1.8 times | 2.940; 2.926 | `storm` loses 1%. **We kept 1.3,** which is no gain here but spares the real drafter a fifth of its rows. |
 | Count a fast stream's tokens for as little as half | 2.945 | With the row above, `repetitive` loses 15%. |
 | No boost for slow streams | 2.944 | The slowest 1% loses 2%. |
 | Raise the price by a quarter | 2.935 | |
 | Send n-gram drafts a step early more often | 2.897 | |
 | On `thin`, with the real datagram protocol: 0.64, 0.41 and 0.27 of the price | +1%, −11%, +2% | The link goes from 75% to 86% full, and one overflow undoes the gain. |
 
-The best of these buys 1.3% with the first token's time, which the promise does not let us spend freely, so we kept none.
+The best of these buys 1.3% with the first token's time, which the promise does not let us spend freely, so it went.
 The code of the first three is in the commit "Try spreading prompts over steps, and pricing each step by its length".
 
 **Why it is so flat.** A token takes 3.4 rows, and a row costs the other streams 0.14 of a token. So about half of any time

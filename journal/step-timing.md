@@ -1,5 +1,7 @@
 # Where the last tenth could come from
 
+*[A later entry](real-time.md) found where real processes lost their time, and it was not in the datagrams.*
+
 **The problem.** 300 streams of fresh code ([`steady`](README.md#the-setup-behind-the-figures)) ran at 2.79 times speculation off in virtual time, and the aim was to pass 3 with real processes.
 The first stage was 97% busy and the others under two thirds, the draft tree grew only one level a step, and a loaded trip took 222 ms against 184.
 
