@@ -21,6 +21,7 @@ _NOTE_PRICE = 0.9
 # A query that averts a reject saves a whole trip, which is more than its computed gain. So its cost is
 # discounted.
 _QUERY_DISCOUNT = 0.3
+_LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
 _BLEND = 0.2
 
 
@@ -79,7 +80,7 @@ class DraftBudget:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""
         assert self._query_rows is not None
         row_cost = terms.price * self._query_rows
-        queries = forest.queries(terms, _QUERY_DISCOUNT * row_cost)
+        queries = forest.queries(terms, _QUERY_DISCOUNT * row_cost, _LEAST_QUERIED * terms.price)
         surplus = queries.gain - row_cost * fixed_rows
         if queries.offered:
             self._surplus += _BLEND * (surplus - self._surplus)

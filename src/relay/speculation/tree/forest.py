@@ -131,10 +131,13 @@ class Forest:
             drafts[sequence] = Drafts(start, position, tokens[own], parent_offsets[own])
         return drafts
 
-    def queries(self, terms: Terms, row_cost: float) -> Queries:
-        """The rows after which running the drafter is expected to gain more than `row_cost` tokens."""
+    def queries(self, terms: Terms, row_cost: float, least_gain: float = 0.0) -> Queries:
+        """The rows after which running the drafter is expected to gain more than `row_cost` tokens.
+
+        A row is left out if even a certain draft after it would gain less than `least_gain`.
+        """
         records = np.empty(MAX_QUERIES, QUERY)
-        count, gain, offered = choose_queries(self._trees, terms, row_cost, records)
+        count, gain, offered = choose_queries(self._trees, terms, row_cost, least_gain, records)
         records = records[:count]
         samplings = [self._samplings[sequence] for sequence in records["sequence"].tolist()]
         draws = list(map(Draw, samplings, (records["position"] + 1).tolist()))

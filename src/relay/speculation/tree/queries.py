@@ -40,7 +40,9 @@ class Queries(NamedTuple):
 
 
 @kernel
-def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records) -> tuple[int, float, int]:
+def choose_queries(
+    trees: Trees, terms: Terms, row_cost: float, least_gain: float, queries: Records
+) -> tuple[int, float, int]:
     """Fill `queries` from this step's rows. Returns their count, their gain, and how many were considered."""
     count, whole_gain, offered = 0, 0.0, 0
     for sequence, tree in trees.items():
@@ -52,7 +54,7 @@ def choose_queries(trees: Trees, terms: Terms, row_cost: float, queries: Records
             offered += 1
             if_certain = gain_after(tree, node, terms)
             gain = if_certain * doubt(node) - row_cost
-            if gain > 0 and if_certain >= terms.rules.least_queried * terms.price:
+            if gain > 0 and if_certain >= least_gain:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position
                 query.hint, query.matched = node.hint, min(node.matched, LONGEST_MATCH)

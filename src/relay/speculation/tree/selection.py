@@ -39,7 +39,6 @@ class Rules(NamedTuple):
     max_in_window: int = 48
     max_children: int = 4  # Of one node.
     max_boost: float = 8.0
-    least_queried: float = 1.3  # Times the price. A row that gains less seldom has a child worth sending.
     haste: float = 0.05  # The tokens that a correct draft gains by leaving one step sooner.
     lateness: float = 2.0  # The share of its gain that a draft loses by leaving one token's time late.
 
