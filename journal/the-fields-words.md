@@ -24,7 +24,7 @@ whatever slows them down. The code became searchable, and easier to extend. **It
 | charter, holdings, narrator, door | cluster spec, model files, status printer, connection |
 
 Older entries in this journal may use the left column. The verifier moved to `speculation/`, the drafters and prompt
-lookup got a folder each, and the modelled cost moved to `testbed/`. Thirteen small modules were merged into their
+lookup got a folder each, and the modelled cost moved to `testbed/`. Twelve small modules were merged into their
 neighbours. `make lint` now forbids an import cycle within any package, and found two when it was turned on.
 
 ## Options that lost
@@ -46,18 +46,19 @@ neighbours. `make lint` now forbids an import cycle within any package, and foun
 
 `relay simulate --seeds 0:40 --digests` prints a checksum of each seed's whole history: every frame, every change in
 etcd and every token, with its time. It is the same before and after each commit that changed more than comments and
-help texts. The first two commits were checked on 20 seeds by an earlier form of that command.
+help texts. The first two commits were checked on 20 seeds by a script that hashed every frame and its time of arrival.
 
 There was one surprise. Field names travel in some frames, and a frame's size sets its arrival time, so renaming `seats`
 changes a history. That commit was compared with the two renamed fields pinned to their old names on the wire, and it
-raised the protocol's version.
+raised the protocol's version. One rename did escape: the simulator does not cover joining, and renaming one of the
+registrar's routes left an older joiner waiting for ever, as an audit found.
 
 `steady` in virtual time (`relay simulate --workload`) gave identical counts across the two commits that touched the
 scheduler most. Across the first, for example, both sides sent 481,417 drafts and accepted 120,924.
 
 ## What a newcomer found
 
-An independent reader, told only that they knew vLLM, was asked to explain a token's way round the ring, and to add a
+An independent reader, who had only the repository, was asked to explain a token's way round the ring, and to add a
 drafter and an architecture. They managed all three, and listed twelve obstacles. Three were bugs that no test had
 found, because nobody who knew the code would have made the mistake:
 
