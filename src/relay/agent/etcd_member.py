@@ -164,6 +164,5 @@ class EtcdMember:
         for member in (*removed, *self._learners.past(STUCK_LEARNER_S)):
             await self._connection.ask("cluster/member/remove", ID=member)
         for learner in learners:
-            await self._connection.ask(
-                "cluster/member/promote", ID=learner
-            )  # Refused until it has caught up.
+            # Refused until it has caught up.
+            await self._connection.ask("cluster/member/promote", ID=learner)

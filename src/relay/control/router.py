@@ -21,7 +21,8 @@ SLACK_S = 1.0  # Nor is a difference in the wait to start, up to this much.
 PREFIX_STEP_TOKENS = 16 * PAGE_SLOTS
 MAX_REMEMBERED_PREFIXES = 100_000
 RECENT_REQUESTS = 512
-# A popular prefix was the longest match of more of those than this, which weigh this share of a ring's.
+# A prefix is popular if it was the longest match of more recent requests than the first of these, and they
+# make up more than the second as a share of one ring's load.
 POPULAR_REQUESTS, POPULAR_SHARE = 2, 0.2
 
 
@@ -75,7 +76,10 @@ class Router:
         return ring
 
     def _is_popular(self, prefix: bytes, job: Job, rings: int) -> bool:
-        """A conversation never is: each of its turns matches further than the last."""
+        """Whether to spread the prefix over all rings.
+
+        A conversation's never is: each turn matches further.
+        """
         count, weight = self._matches.count(prefix), 1 + len(job.prompt) / NEAR_SLOTS
         return count > POPULAR_REQUESTS and count * weight > POPULAR_SHARE * RECENT_REQUESTS / rings
 

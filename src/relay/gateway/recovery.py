@@ -2,7 +2,7 @@
 
 It goes at once to a ring that has its pages. Otherwise it must be prefilled again, and among many rings it
 waits at the gateway until one is ready for it. After a lost city the rings come back one by one, and the
-first would else be given every stream. After a lost stage, all the others would stutter at once.
+first would otherwise be given every stream. After a lost stage, all the other rings would stutter at once.
 """
 
 import math
@@ -14,10 +14,11 @@ from relay.gateway.placements import Placements
 from relay.gateway.record import Record
 from relay.gateway.ring_health import RingHealth
 
-MAX_BACKLOG_S = 1.5  # A ring with this much to do first is not ready...
-LEAST_DUTY = 0.6  # ...but is still given this share of its time in them, or a flood would keep them out.
+MAX_BACKLOG_S = 1.5  # A ring with more prefill waiting than this is not ready for a lost stream...
+LEAST_DUTY = 0.6  # ...but still spends this share of its time on them, or a flood would keep them out.
 ALIKE_S = 0.1  # Rings whose waits differ by less take turns, or every gateway would choose the same one.
-# If at most this share of the cluster was lost, rings that lost nothing give it this share of their time.
+# *Bystanders* are rings that lost nothing. If at most the first share of the cluster was lost, they spend
+# only the second share of their time on recovery, to spare their own streams.
 SMALL_LOSS, BYSTANDERS_DUTY = 1 / 8, 1 / 4
 
 
@@ -27,11 +28,11 @@ class Recovery:
         self._none_ready_until_s = self._bystanders_rest_until_s = -math.inf
 
     def must_wait(self, record: Record, now_s: float) -> bool:
-        """A quick answer, from when we last looked at the rings."""
+        """Whether `choose` has just found no ring ready, so that asking again is pointless."""
         return now_s < self._none_ready_until_s and self._may_wait(record, now_s)
 
     def choose(self, record: Record, usable: Sequence[RingHealth], now_s: float) -> RingHealth | None:
-        """None if it should wait."""
+        """The ring to place the stream on now, or None if it should wait."""
         if holder := next((ring for ring in self._holders(record) if ring in usable), None):
             return holder
         if not self._may_wait(record, now_s):

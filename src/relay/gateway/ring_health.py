@@ -13,7 +13,9 @@ from relay.ring.messages import Admission, Load, RingStatus
 
 FORMING_S = 3.0  # Streams may go to a new generation this long before it has shown that it works.
 GIVE_UP_S = 2.0  # If a ring has been down this long, no repair is on its way, and streams move to others.
-STATUS_LIFE_S, STATUS_LIFE_PATIENCES = 5.0, 3  # Whichever is longer. A first stage is mute while it computes.
+# A status is stale after the longer of this time and this many `patience_s`. A first stage sends none while
+# it computes.
+STATUS_LIFE_S, STATUS_LIFE_PATIENCES = 5.0, 3
 MIN_PATIENCE_S = 0.35  # An idle ring's answers are reported as much as 0.2 s apart.
 MAX_HASTE_S = 0.15
 MIN_QUIET_S = 0.1
@@ -50,9 +52,8 @@ class RingHealth:
         self._down = HeartbeatTimer(now_s, FORMING_S)
         self._unanswered: dict[int, int] = {}  # Rows, by ticket.
         self._unreported: list[int] = []  # Rows of each request admitted since the last status.
-        self._recalled: dict[
-            int, int
-        ] = {}  # Rows of recovering streams found in its prefix cache, by ticket.
+        # Rows of recovering streams found in its prefix cache, by ticket.
+        self._recalled: dict[int, int] = {}
 
     @property
     def route(self) -> list[str]:
@@ -60,7 +61,7 @@ class RingHealth:
 
     @property
     def sequences(self) -> int:
-        """Of all gateways."""
+        """How many the ring has, from all gateways."""
         return self.status.sequences if self.status else 0
 
     @property
@@ -98,7 +99,7 @@ class RingHealth:
 
     @property
     def hedge_after_s(self) -> float:
-        """A little less: long steps at every stage are rare, and if they are short a false alarm is cheap."""
+        """A little less than `patience_s`: a trip is rarely that slow, and a false alarm is cheap."""
         return self.patience_s - min(self._steps_s / 2, MAX_HASTE_S)
 
     @property
@@ -117,7 +118,7 @@ class RingHealth:
         return now_s - self.answered_s
 
     def has_gone_quiet(self, now_s: float) -> bool:
-        """A stream that is late while others are being answered is only waiting its turn."""
+        """Whether the whole ring is silent. If others are answered, a late stream is only queueing."""
         return not self.forming and self.quiet_s(now_s) > max(self._steps_s / 2, MIN_QUIET_S)
 
     def is_stalled(self, now_s: float) -> bool:
@@ -131,7 +132,7 @@ class RingHealth:
         return self.working and not any(self.drawbacks(now_s))
 
     def drawbacks(self, now_s: float) -> tuple[bool, ...]:
-        """Sorts the best ring for a stream first."""
+        """A sort key that puts the best ring for a stream first."""
         shaky = now_s - self.stalled_s < SHAKY_S
         return self.is_stalled(now_s), self.plan.draining, self.limping.loses_streams, shaky
 

@@ -74,7 +74,7 @@ class StageRunner:
         self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
 
     def prepare(self, shard: Shard | None) -> None:
-        """The slow part of taking a stage. Layers that serve are kept, and with them the prefix cache."""
+        """Load the layers, which is slow. If those in memory will do, they stay, with their prefix cache."""
         if shard and not (self._shard and self._shard.serves(shard)):
             self._leave()
             self.loaded = self._assignment = None  # So that two sets are never in memory together.
@@ -169,7 +169,7 @@ class StageRunner:
 
     @property
     def owes_pages(self) -> bool:
-        """To its twin. Safe to read from another thread."""
+        """Whether it has pages left to mirror to its twin. Safe to read from another thread."""
         mirror = self._mirror
         return mirror is not None and mirror.owes_pages
 

@@ -32,10 +32,8 @@ COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
 READOUT_TOKENS = 16_384
 KEPT_SQUARES = 5.0  # A pruned drafter keeps as many weights as this many square matrices. It starts with 15.
-MAX_COPIES, BATCH_SLOTS = (
-    16,
-    2**16,
-)  # Of the split model, side by side; and the most that one's KV cache holds.
+# Of the split model, side by side; and the most that one's KV cache holds.
+MAX_COPIES, BATCH_SLOTS = (16, 2**16)
 FULL_BATCH = 32  # Samples. With fewer, a step's time goes on reading the weights.
 SLOW_CORE_RATE = 25e9  # Multiply-adds a second. It sizes the first batch, before any has been timed.
 PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.

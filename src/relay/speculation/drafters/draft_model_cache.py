@@ -66,9 +66,8 @@ class PathCache:
         # A sequence's text is one list for all its life, so that list names it. The least recent is first.
         self._sequences: dict[int, _Branches] = {}
         self._passes = 0
-        self._rows: dict[
-            Place, tuple[int, int]
-        ] = {}  # This pass's, each with its parent offset and its token.
+        # This pass's, each with its parent offset and its token.
+        self._rows: dict[Place, tuple[int, int]] = {}
 
     def run(self, paths: Sequence[Path]) -> Pass:
         self._passes, self._rows = self._passes + 1, {}
