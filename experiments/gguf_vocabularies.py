@@ -1,4 +1,4 @@
-"""Do our GGUF tokenizers agree with the real ones? See docs/real-model.md.
+"""Do our GGUF tokenizers agree with the real ones? See docs/models.md.
 
     python experiments/gguf_vocabularies.py FOLDER
 

@@ -63,6 +63,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   bound by compute and by the drafter's hit rate.
 - [Where the real milliseconds went](real-time.md). On a slower processor the first stage was bound by its own work,
   and not by the modelled cost. Page faults, late wake-ups and idle threads were the causes.
+- [Why first tokens waited](saturated-stage.md). On a real model a slow later stage was fed in slivers. Drafts had
+  nothing to do with it.
 - [How the speed-up grew](speed-history.md). Each version's benchmarks, and the 42 cases in which speculation was never
   slower than off.
 
@@ -78,7 +80,9 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   client of a running cluster.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
   drafting does not pay.
-- [Drafts with no training](followers.md). Rank every token that has followed this one earlier in the text, and send the
+- [Rows that look alike vote](retrieval.md). With no training, the signs of the first stage's states find what comes next:
+  2 to 4 times off on real models.
+- [Drafts from n-grams alone](followers.md). Rank every token that has followed this one earlier in the text, and send the
   best four.
 
 ## Arithmetic and models
@@ -90,7 +94,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
   one stream without changing its bits.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and
-  says by how much a model does not fit.
+  says by how much a model does not fit. Machines are rated, not timed.
 
 ## The network
 

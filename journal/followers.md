@@ -1,5 +1,7 @@
 # Drafts with no training: several followers, under the noise
 
+*A split model now drafts by [retrieval](retrieval.md). Followers still give the drafts that leave before a drafter has run, and all of them when none does.*
+
 **The problem.** A model with no trained drafter has only n-gram lookup in the request's own text. That proposed one token, the one that followed the longest earlier match, and judged its chance by the match's length alone. With only a few streams the ring has room for many drafts, and we had no more to offer it.
 
 **The choice.** Every token that has followed the last token anywhere earlier in the text, a *follower*, is now a candidate (`speculation/prompt_lookup/followers.py`). Each is described by eight features, and a softmax over the followers and "none of these" gives each its chance. The best four join [the draft tree](draft-trees.md). One feature is the token's

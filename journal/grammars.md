@@ -54,8 +54,10 @@ Do grammars slow other streams? This is the toy, with a tenth of `steady`'s 300 
 | Streams under a schema | 42, 58, 56 |
 
 **That misses our target of a loss under 5%.** The cause is not the rows that those streams take: in virtual time, where
-Python is free, the others get 15.1 alone and 15.3 beside them. So it is processor time, most likely the first stage's
-masks and the Python around them, which we have not profiled. On 16 cores real time already bounds this ring, at about
+Python is free, the others get 15.1 alone and 15.3 beside them. So it is processor time. In a profile of 12 such streams in the simulator,
+following the grammar was three fifths of the time that the first stage spent deciding and running steps. It follows about four drafts for each
+token, and the cost is spread evenly over copying the parser, the mask, the forced tokens and the Python around them. The price charges
+those drafts as ordinary rows. Charging them their real cost is the likely cure, and is not built. On 16 cores real time already bounds this ring, at about
 12 against that 15, so each added microsecond shows. We had no quiet run with 32 cores to a cluster.
 
 ## What each part of drafting is worth

@@ -121,3 +121,9 @@ load of about 20). They gave 14.44, 14.30 and 14.29 against 14.06, 14.03 and 14.
 workloads and with a drafter slightly less trained than the one shipped, this version gave 2.88 times off at 300
 streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. The targets for real processes were 3.0, 2.85,
 2.3 and 2.0. Virtual time flattered the first of those by 5%.
+
+## The first real model
+
+At commit 9911cd2, SmolLM2 with the drafters of that time answered 21 HumanEval problems, on an overloaded machine. With 8 streams, completing a function
+ran at 2.7 and 2.8 times off when greedy and 2.5 at temperature 0.8. Editing one, where four fifths of the answer is copied, ran at 4.9 and 5.1 times, and
+at 7.3 and 9.0 for a lone stream. Commit 37506e3 has the full table, in `docs/real-model.md`, and its scripts, in `experiments/real_model/`.

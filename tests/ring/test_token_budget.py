@@ -1,7 +1,12 @@
 """The first stage holds rows back to drain a queue, and no longer."""
 
-from relay.ring.messages import Cost, Load
+from relay.backend.interface import Sampling
+from relay.backend.layers import LayerRange
+from relay.ring.messages import Cost, Job, Load, Submit
+from relay.ring.scheduler import Scheduler
+from relay.ring.stage_cache import StageCache
 from relay.ring.token_budget import TokenBudget
+from relay.testbed.simulator.models import timeless_constraints, toy_checkpoint
 
 COST = Cost(0.005, 0.001)
 
@@ -69,3 +74,15 @@ def test_on_a_quiet_ring_a_large_lm_head_raises_the_price_of_drafts():
         return budget.load_price(now_s=10)
 
     assert price(draft_row_s=0.002) > 0.02 > 5 * price(draft_row_s=0)
+
+
+def test_a_slower_later_stage_is_not_fed_in_slivers():
+    toy, costs = toy_checkpoint(), [Cost(0.005, 0.00001), Cost(0.005, 0.0001)]
+    cache = StageCache(LayerRange(toy, range(1), 4096))
+    scheduler = Scheduler(cache, costs, 256, None, timeless_constraints(toy), now_s=0)
+    scheduler.admit(0, Submit(0, 0, Job("", (1,) * 3000, 1, Sampling(0)), ()), now_s=0)
+
+    woken_every_millisecond = [scheduler.schedule(now_ms / 1000) for now_ms in range(100)]
+
+    sizes = [len(plan.windows[0].tokens) for plan in woken_every_millisecond if plan]
+    assert min(sizes) >= scheduler.step_rows // 2 and sum(sizes) >= 0.1 / costs[1].row_s
