@@ -66,3 +66,14 @@ run found no wrong token, but three broken promises:
 
 Two other checks were corrected after they failed, since they asked for more than is promised. Spares may start up to 30
 s after `/health` is 200, and a `text/plain` request must be refused only if it has an `Origin`, as a browser's does.
+
+## An hour of random faults
+
+Once rings had twins, `relay chaos` lacked the faults that twins were built for. It now also hangs a stage's computing
+thread, makes a stage limp in three ways, and stops or cuts off a whole city's workers. We ran it for an hour, at the
+parent of commit 6e305ee:
+
+    relay chaos --minutes 60 --seed 1 --streams 30 --threads 1 --standby --profile lossy
+
+Through 225 faults of 13 kinds, 5,249 requests got 2,548,235 tokens, and no promise was broken. This was 30 streams and
+not 300, on a machine busy with other work, so it says nothing of how long a fault stalls a stream.
