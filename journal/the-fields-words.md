@@ -45,8 +45,9 @@ neighbours. `make lint` now forbids an import cycle within any package, and foun
 ## How we knew that nothing changed
 
 `relay simulate --seeds 0:40 --digests` prints a checksum of each seed's whole history: every frame, every change in
-etcd and every token, with its time. It is the same before and after each commit that changed more than comments and
-help texts. The first two commits were checked on 20 seeds by a script that hashed every frame and its time of arrival.
+etcd and every token, with its time. It is the same before and after each commit that changed more than comments, help
+texts and a few private names. The first two commits were checked on 20 seeds by a script that hashed every frame and
+its time of arrival.
 
 There was one surprise. Field names travel in some frames, and a frame's size sets its arrival time, so renaming `seats`
 changes a history. That commit was compared with the two renamed fields pinned to their old names on the wire, and it
@@ -76,19 +77,19 @@ number.
 
 | package | 9fe4d89 | 4a1c3e7 | now |
 |---|---:|---:|---:|
-| `ring/` | 2,953 | 2,828 | 2,565 |
-| `speculation/` | 2,540 | 2,986 | 3,746 |
-| `backend/` |  | 5,565 | 6,000 |
+| `ring/` | 2,953 | 2,828 | 2,559 |
+| `speculation/` | 2,540 | 2,986 | 3,844 |
+| `backend/` |  | 5,565 | 6,058 |
 | `model/` | 2,702 | 1,650 | 1,614 |
 | `transport/` | 560 | 2,496 | 2,535 |
-| `control/` | 1,716 | 2,879 | 3,083 |
-| `worker/` | 991 | 1,520 | 1,517 |
-| `gateway/` | 2,479 | 7,022 | 7,128 |
-| `agent/` |  | 2,186 | 2,215 |
-| `cli/` | 1,096 | 1,346 | 1,357 |
-| `testbed/` | 5,506 | 6,509 | 6,836 |
+| `control/` | 1,716 | 2,879 | 3,103 |
+| `worker/` | 991 | 1,520 | 1,595 |
+| `gateway/` | 2,479 | 7,022 | 7,190 |
+| `agent/` |  | 2,186 | 2,222 |
+| `cli/` | 1,096 | 1,346 | 1,361 |
+| `testbed/` | 5,506 | 6,509 | 6,839 |
 | the rest | 198 | 666 | 711 |
-| **all** | **20,741** | **37,653** | **39,307** |
+| **all** | **20,741** | **37,653** | **39,631** |
 
 These are all lines of Python under `src/relay/`, as `git ls-files 'src/relay/ring/*.py' | xargs cat | wc -l` counts
 them. At 9fe4d89, `control/`, `speculation/` and `transport/` were called `cluster/`, `guess/` and `link/`, and `model/`
