@@ -1,6 +1,6 @@
 """What is a drafter worth on a ring? The real model and drafter, in virtual time.
 
-    python -m experiments.drafters.on_a_ring [--drafter FILE] [--profile NAME] [--streams N] [--lone]
+    python -m experiments.drafters.on_a_ring [--drafter FILE] [--profile NAME] [--streams N] [--concurrency N] [--off]
 
 Recorded traces assume that the drafter drafts after every true row and gets all its feedback. Here it
 gets only what the ring gives it. The workload is the `steady` that is made for tuning.
@@ -28,10 +28,10 @@ CAPACITY_PAGES = 50_000
 class RealRing(Ring):
     """Its traces have blank outputs, which only say how long the answers are."""
 
-    def __init__(self, traces: list[Trace], profile, drafter: Path | None) -> None:
+    def __init__(self, traces: list[Trace], profile, drafter: Path | None, mode: str) -> None:
         checkpoint = open_checkpoint()
         self._load = partial(load, checkpoint, read_drafter(checkpoint, drafter))
-        super().__init__(traces, profile, SpeculationConfig(), None)
+        super().__init__(traces, profile, SpeculationConfig.parse(mode), None)
 
     def _loader(self, shares):
         return lambda layers, _: self._load(layers, CAPACITY_PAGES)
@@ -51,14 +51,19 @@ class RealRing(Ring):
 
 
 def main(
-    drafter: Path | None = None, profile: str = "harbourline", streams: int = 300, lone: bool = False
+    drafter: Path | None = None,
+    profile: str = "harbourline",
+    streams: int = 300,
+    concurrency: int | None = None,
+    off: bool = False,
 ) -> None:
     tokenizer = open_checkpoint().tokenizer()
     traces = [
         Trace(request, tokenizer.encode(request.prompt).ids, [0] * request.max_tokens, None)
         for request in find_workload("steady", SEED, streams, None)
     ]
-    figures = RealRing(traces, load_profile(profile), drafter).run(1 if lone else None).figures()
+    ring = RealRing(traces, load_profile(profile), drafter, "off" if off else "adaptive")
+    figures = ring.run(concurrency).figures()
     print(*(f"{name} {value:.4g}" for name, value in figures.items()), sep="  ")
 
 
