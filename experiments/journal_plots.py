@@ -56,6 +56,16 @@ def residual_correction(rows: Rows) -> Figure:
     return figure
 
 
+def sparse_drafter(rows: Rows) -> Figure:
+    figure = Figure(figsize=(13, 6.5), layout="constrained")
+    for axes, (title, runs) in zip(figure.subplots(2, 2).flat, grouped(rows, "round").items(), strict=True):
+        bars(axes, [run["variant"] for run in runs], [run["agreement"] for run in runs], base=0.7324)
+        axes.set(xlim=(0.715, 0.775), xticks=(0.73, 0.75, 0.77))
+        axes.set_title(title, loc="right")
+    figure.supxlabel("agreement with the model, from one dense block's 0.7324", fontsize="medium")
+    return figure
+
+
 def attacks(rows: Rows) -> Figure:
     panels = {
         "tokens a second": ("The bystander's\nmedian tokens a second", None),
@@ -96,7 +106,7 @@ def never_slower(rows: Rows) -> Figure:
 
 
 def main() -> None:
-    for draw in (first_drafters, residual_correction, attacks, never_slower):
+    for draw in (first_drafters, residual_correction, sparse_drafter, attacks, never_slower):
         name = draw.__name__.replace("_", "-")
         draw(read(name)).savefig(PLOTS / f"{name}.png", dpi=90)
 

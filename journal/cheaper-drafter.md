@@ -1,5 +1,7 @@
 # A cheaper drafter
 
+*The toy's has since become [deep and pruned](sparse-drafter.md). Real models still use this network, with two blocks.*
+
 **The problem.** The first stage was the bottleneck for 300 streams of fresh code ([`steady`](README.md#the-setup-behind-the-figures)), and a third of its time went on the drafter, which ran as many weights as a
 whole layer. **The choice:** one drafter in place of [two](first-drafters.md), which runs 0.46 of a layer. It keeps the rest of the weights that our rules allow it (15% of the model's) in
 tables that are looked up. It is right less often, and wins only a little: the trade between cost and hit rate turned out to be nearly flat.
