@@ -3,9 +3,13 @@
 **The problem.** The [main job](README.md#the-setup-behind-the-figures) had to pass three times speculation off, and was bound by the
 drafter's hit rate for its cost. [The last drafter](cheaper-drafter.md) was one dense block, and was full: more training did nothing, and more
 weights cost as much speed as they gained. **The choice:** train a network three times as large, and *prune* it, by removing two thirds of its
-weights one by one, until it runs no more of them than the old one did. RESULT
+weights one by one, until it runs no more of them than the old one did.
+Its hit rate is 0.023 higher.
 
-TABLE
+| the toy's drafter | share of a layer that it runs | hit rate: mean, and median request |
+|---|---|---|
+| one dense block | 0.46 | 0.741, 0.724 |
+| three pruned blocks | 0.45, and 0.08 for their pattern | **0.764, 0.748** |
 
 The hit rates are from `python -m experiments.drafters.hit_rates steady`, on 100 requests. The speeds are the median request's, with the real
 model and drafter in virtual time (`python -m experiments.drafters.on_a_ring`, one deterministic run each; sustained is `--streams 900
