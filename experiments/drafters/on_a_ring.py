@@ -1,6 +1,7 @@
 """What is a drafter worth on a ring? The real model and drafter, in virtual time.
 
-    python -m experiments.drafters.on_a_ring [--drafter FILE] [--profile NAME] [--streams N] [--concurrency N] [--off]
+    python -m experiments.drafters.on_a_ring [--drafter FILE] [--profile NAME] [--streams N]
+        [--concurrency N] [--off]
 
 Recorded traces assume that the drafter drafts after every true row and gets all its feedback. Here it
 gets only what the ring gives it. The workload is the `steady` that is made for tuning.
