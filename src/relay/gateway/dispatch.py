@@ -154,7 +154,7 @@ class Dispatcher:
         return effects + self._place(record, now_s)
 
     def _run_again(self, record: Record, now_s: float) -> list[Effect]:
-        """At once, and then ever later, which gives a broken worker time to be replaced."""
+        """Rerun a request that met a NaN. Reruns back off, so that a broken worker can be replaced first."""
         if record.spoilings == MAX_RERUNS:
             return self.fail(record, Reason.NON_FINITE)
         if record.spoilings:
@@ -212,7 +212,7 @@ class Dispatcher:
         return self.placements.place(record, ring, "recover", now_s) if ring else []
 
     def _refuse_or_wait(self, record: Record, now_s: float) -> list[Effect]:
-        """No ring will take it now. A mended ring closes within a trip or two, which is worth a wait."""
+        """No ring will take it now. One that has just been repaired is up within two trips, so wait."""
         if not record.admitted and (record.full_rings or not any(r.forming for r in self._rings.values())):
             return self.fail(record, Reason.FULL if record.full_rings else Reason.UNAVAILABLE)
         if record.full_rings:

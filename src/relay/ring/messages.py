@@ -219,7 +219,7 @@ class RingStatus(Struct, frozen=True, tag=True):
 
     ring: Count
     generation: Id
-    closed: bool  # Batches are coming back round.
+    closed: bool  # As of a circuit: batches are coming back round, so the ring is up.
     sequences: Count = 0
     waiting_prompts: Count = 0
     waiting_rows: Id = 0

@@ -180,7 +180,8 @@ class Scheduler:
         self.step_rows = budget.step_rows(self.queue.rows)
         room = budget.room(self.step_rows, now_s)
         if (lacking := self.step_rows // 2 - room) > 0:
-            # The bottleneck has work in hand. Topping it up row by row would cut prompts into slivers.
+            # The slowest stage still has over half a step queued. Wait until half a step fits, or else every
+            # step would carry a few rows, and prompts would pay a step's fixed cost for each few.
             room, self.retry_s = 0, now_s + lacking * budget.row_s
         committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
         rows = {sequence.number: count for sequence, count in committed.items()}

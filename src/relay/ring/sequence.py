@@ -109,8 +109,8 @@ class Sequence:
         self.epoch += 1
         self.slots = start
         self._has_root, self._rollback, self._moved = False, moved, []
-        # A fenced window's page keys never arrive. So send again all that the last epoch was the first to
-        # send.
+        # Windows carry the prefix-cache keys of full pages, and those of the ended epoch may be fenced before
+        # they are read. So go back to the count of keys at which that epoch began, and send the rest again.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
     def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:

@@ -22,11 +22,12 @@ class Path(NamedTuple):
 
 
 class Hints(NamedTuple):
-    """What prompt lookup found for each row: the token after the longest earlier match, and its length."""
+    """Each row's context: prompt lookup's suggestion, and on request all the tokens that lead to the row."""
 
-    tokens: Ints
-    lengths: Ints  # Zero where nothing matches; the token then means nothing.
-    get_paths: Callable[[], Sequence[Path]] = tuple  # Each row's `Path`, for a drafter that reads the text.
+    tokens: Ints  # The token that followed the longest earlier match.
+    lengths: Ints  # Of that match. Zero where nothing matches; the token then means nothing.
+    # Returns each row's `Path`. It is a function because building them is slow, and few drafters need them.
+    get_paths: Callable[[], Sequence[Path]] = lambda: ()
 
 
 class Candidates(NamedTuple):
@@ -34,7 +35,8 @@ class Candidates(NamedTuple):
 
     tokens: Ints  # Shape (rows, candidates).
     chances: Floats  # That each is right. A low chance keeps a candidate from being sent.
-    # Only for the testbed's modelled cost: the rows that the drafter ran, less those that it was asked about.
+    # Only for the testbed's modelled cost. A draft model that had to catch up on the text ran this many more
+    # rows than it was asked about. Leave it at zero otherwise.
     extra_rows: int = 0
 
 
@@ -45,7 +47,9 @@ class Drafter(ABC):
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0
-    pattern_share = 0.0  # What a step reads besides, however many rows it has: where pruned weights lie.
+    # Only for the testbed's modelled cost. A pruned drafter also reads the bit masks that say which weights
+    # it kept, once a step. This is their size, as a share of one layer's.
+    pattern_share = 0.0
 
     @abstractmethod
     def draft(
@@ -59,6 +63,7 @@ class Drafter(ABC):
           request's own noise, which the `Draw` fixes: see `relay.backend.sampler`.
         - The answer replaces prompt lookup's candidates for these rows. So a drafter that has nothing better
           should return the token in `hints`.
+        - For earlier tokens, call `hints.get_paths()`.
         - It is called only for rows that are worth its cost, and only with `--speculation adaptive`.
         """
 

@@ -25,7 +25,8 @@ from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
 from relay.worker.mirror import Mirror
 
-# Of a floor's fixed cost. A worker that wakes later than this is slow, and its steps must show it.
+# A modelled step may be backdated by at most this share of its fixed cost. A worker that wakes later than
+# that is slow, and its step times must show it.
 _FORGIVEN_SHARE = 0.5
 
 
@@ -207,7 +208,7 @@ class StageRunner:
         return Output([])
 
     def _begin_step(self, stage: Stage, now_s: float) -> None:
-        """A floor counts from when the stage was free and its inputs had come, not from when we woke.
+        """A step's modelled time runs from when the stage was free and had its inputs, not from when we woke.
 
         So reading messages overlaps a modelled step, as a host's work overlaps its accelerator's.
         """

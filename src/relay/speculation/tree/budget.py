@@ -18,11 +18,11 @@ _QUERY_PRICE = 0.6  # Above this price the drafter is not run: hardly any of its
 # Above this price the drafter does not even note rows. It is the higher of the two because a prompt that is
 # noted now will help drafts long after the present queue has gone.
 _NOTE_PRICE = 0.9
-# A query that averts a reject saves a whole trip, which is more than its computed gain. So its cost is
-# discounted.
+# Running the drafter on a row is charged at this share of its true cost. Its gain is computed as the drafts
+# that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
-_BLEND = 0.2
+_BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 
 class Conditions(NamedTuple):
@@ -61,13 +61,23 @@ class DraftBudget:
         self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        price, load_share, far_share, room, step_s, _, tokens_per_s, now_s = conditions
-        mean_speed = tokens_per_s / len(forest)
-        terms = Terms(price, load_share, far_share, room, step_s, mean_speed, False, float(now_s), RULES)
-        price = forest.least_price(terms) if price >= _QUERY_PRICE else price
+        terms = Terms(
+            price=conditions.price,
+            load_share=conditions.load_share,
+            far_share=conditions.far_share,
+            room=conditions.room,
+            step_s=conditions.step_s,
+            mean_speed=conditions.tokens_per_s / len(forest),
+            has_drafter=False,
+            now_s=float(conditions.now_s),
+            rules=RULES,
+        )
+        # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
+        # look at the price that the slowest one would pay.
+        price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
         terms = terms._replace(has_drafter=may_query and self._surplus > 0)
-        if price < 1 and room > 0:
+        if price < 1 and terms.room > 0:
             forest.grow_best_first(terms)
         return DraftPlan(
             forest.drafts(),

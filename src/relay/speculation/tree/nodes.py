@@ -82,7 +82,7 @@ _STATE = np.dtype(
         ("stop", "i8"),  # The next free slot.
         ("speed", "f8"),  # Tokens a second, as a moving mean.
         ("speed_at_s", "f8"),
-        ("unseen", "f8"),  # The weight that the mean still gives to the time before the first token.
+        ("unseen", "f8"),  # The share of that mean which is still a guess: the ring's mean fills it in.
     ],
     align=True,
 )
@@ -304,7 +304,7 @@ def doubt(node: Node) -> float:
 
 @inner
 def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
-    """Replace the node's candidates with the drafter's, which has already weighed the n-gram hint."""
+    """Replace the node's candidates with the drafter's. Passing on prompt lookup's hint is up to it."""
     best = chance_of_claim(tree.acceptance, claims[0])
     rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
     node.claim, node.candidates, node.forced = claims[0], 0, 0

@@ -40,7 +40,9 @@ class Rules(NamedTuple):
     max_children: int = 4  # Of one node.
     max_boost: float = 8.0
     haste: float = 0.05  # The tokens that a correct draft gains by leaving one step sooner.
-    lateness: float = 2.0  # The share of its gain that a draft loses by leaving one token's time late.
+    # How fast a late draft loses its gain. At two, the gain is gone once the draft is late by half the time
+    # between its stream's tokens, since its parent's verdict is then near.
+    lateness: float = 2.0
 
 
 class Terms(NamedTuple):
@@ -148,9 +150,10 @@ def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
     boost = _fairness_boost(own_speed, terms) / _row_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
-    # The lateness discount stops here: however late, a draft still gains about one step.
-    least = terms.step_s * max(own_speed, terms.mean_speed)
-    return float(parent.survival * boost * min(max(1 - terms.rules.lateness * late_s * own_speed, least), 1))
+    timeliness = 1 - terms.rules.lateness * late_s * own_speed
+    # However late, a correct draft still gains the tokens that its stream makes in one step.
+    least_timeliness = terms.step_s * max(own_speed, terms.mean_speed)
+    return float(parent.survival * boost * min(max(timeliness, least_timeliness), 1))
 
 
 @kernel
@@ -162,7 +165,9 @@ def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[
         chance = node.chances[rank]
         # An unsure n-gram candidate waits for the drafter's opinion. Waiting loses a step if the candidate is
         # right, and saves a row if it is wrong.
-        should_wait = unasked and node.survival * chance * terms.rules.haste < terms.price * (1 - chance)
+        lost_by_waiting = node.survival * chance * terms.rules.haste
+        saved_by_waiting = terms.price * (1 - chance)
+        should_wait = unasked and lost_by_waiting < saved_by_waiting
         if gain * chance >= terms.price and not node.sent[rank] and not should_wait:
             candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[rank])
             heapq.heappush(heap, candidate)
