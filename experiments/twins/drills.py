@@ -133,6 +133,7 @@ _STAGE_FAULTS: dict[str, Callable[[Rig, str], None]] = {
 
 def all_drills() -> dict[str, Drill]:
     drills = {"none": Drill(lambda rig: rig.wait(LIMP_S), 1.0, may_replace=False)}
+    drills["calm"] = Drill(lambda rig: rig.wait(240), 1.0, may_replace=False)
     for stage, city in enumerate(CITIES):
         for kind, fault in _STAGE_FAULTS.items():
             play = partial(_lose_stage, fault, stage)

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, cast
 
 from relay.ring.interface import Effect, GatewayId
+from relay.ring.messages import ProtocolError
 from relay.testbed.simulator.invariants import WindowOrder
 from relay.testbed.simulator.virtual_time import Action, Process
 from relay.worker.engine import Engine
@@ -32,15 +33,20 @@ class _Inbox:
         return self.tasks.popleft()
 
 
+def _fail_the_run(_: GatewayId, reason: str) -> None:
+    """A real worker only closes the sender's link. Here every sender is our own code, so it is a bug."""
+    raise ProtocolError(reason)
+
+
 class VirtualEngine(Engine):
     def __init__(
         self,
         process: Process,
         runner: StageRunner,
         perform: Callable[[list[Effect]], None],
-        reject: Callable[[GatewayId, str], None],
+        _reject: Callable[[GatewayId, str], None],
     ) -> None:
-        super().__init__(runner, perform, reject, process.loop.time)
+        super().__init__(runner, perform, _fail_the_run, process.loop.time)
         self._process, self._clock = process, process.clock
         self._waiting = _Inbox(partial(self._wake_at, 0))
         self._inbox = cast(Any, self._waiting)

@@ -18,7 +18,6 @@ from relay.backend.constraint import Constraints
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Settings
-from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
 from relay.options import ServingOptions
@@ -205,7 +204,7 @@ class Simulation:
         async def main() -> None:
             try:
                 await node.run()
-            except* (UnfitError, UserError) as reasons:
+            except* UnfitError as reasons:
                 structlog.get_logger().error(str(reasons.exceptions[0]))
                 self.clock.after(RESTART_S, partial(self.restart, process.name))
             self.clock.after(0, lambda: self.crash(process.name) if process.alive else None)
