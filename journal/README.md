@@ -76,8 +76,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   the request, for 0.017 more hits.
 - [A cheaper drafter](cheaper-drafter.md). One drafter at half the cost, right a little less often. The trade is nearly
   flat.
-- [A deep drafter, pruned](sparse-drafter.md). Three times the network, cut back to the same cost, is right more often.
-  More evidence gave nothing.
+- [A deep drafter, pruned](sparse-drafter.md). Three times the network, cut back to the same cost, is right 0.764 of the time
+  and not 0.741. More evidence gave nothing.
 - [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a
   client of a running cluster.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
