@@ -39,7 +39,7 @@ def test_a_worker_that_wakes_late_loses_no_time_and_gains_none() -> None:
     runner.advance(now_s)
     runner.receive(Submit(1, 1, Job("tenant", (1,) * 200, 4, Sampling(seed=1)), ()), 0, now_s := free_s)
     while steps < 4:
-        now_s = max(now_s, runner.wake_s) + random.uniform(0, LAYER.step_s / 4)
+        now_s = max(now_s, runner.wake_s) + random.uniform(0, LAYER.step_s / 2)
         effects, not_before_s = runner.advance(now_s)
         for batch in (effect.message for effect in effects if isinstance(effect, Forward)):
             free_s, steps = free_s + LAYER.of(len(batch.windows[0].tokens)), steps + 1

@@ -56,6 +56,10 @@ class VirtualEngine(Engine):
     async def run(self) -> None:
         """There is no thread to start."""
 
+    @property
+    def is_stalled(self) -> bool:
+        return self._stalled_until_s > self._clock.now_s
+
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
         self.task = Task(next(self._numbers))

@@ -68,9 +68,15 @@ class RandomRun:
         self._check_streams(healed_s)
         if any(gateway.dispatcher.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
-        sim.run_until(lambda: sim.is_whole, "every ring to be whole", SETTLING_S)
+        sim.run_until(self._is_mended, "every ring to be whole", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
         return self._coverage()
+
+    def _is_mended(self) -> bool:
+        """Gateways take a hung first stage for a slow one at first, so their word is not enough."""
+        sim = self.sim
+        stages = [sim.workers[spec.worker.name] for plan in sim.plans.values() for spec in plan.stages]
+        return sim.is_whole and not any(each.process.alive and each.engine.is_stalled for each in stages)
 
     def _pages_are_free(self) -> bool:
         """A hung worker frees its pages by exiting, which may be only now."""
