@@ -57,10 +57,16 @@ times as slow as every other, and the last stage is judged by its pings alone.
 
 ## How it did
 
-Every limping stage in [the drills](../docs/failover.md#measurements) that slowed its streams lost them about 2 s after
-the fault, and its place about 5.5 s later.
+On separate machines, a delayed stage and a pausing one each lost their streams 2 s after the fault, and their place
+5.5 s later. On one machine all nine paused or delayed stages were replaced, and [eight of the nine
+drills](../docs/failover.md#measurements) kept the promised speed. In the other, a stage that paused for 75 ms in every
+100 kept many of its streams for over 5 s. Such pauses make a ping only some 50 ms late, which is near the noise of a
+crowded machine.
 
-The harder test was an accident. Other work took the machine to a load of 155 during five minutes of drills, and every
+An hour at full load on shared hosts raised 19 false alarms, the longest of 4.2 s. They replaced nothing, and no gap in
+that hour reached a second.
+
+A harder test was an accident. Other work took the machine to a load of 155 during five minutes of drills, and every
 process was starved in turn. Rings were called limping some 30 times, mostly for under two seconds. No healthy stage was
 replaced, although one was marked for it and then cleared. On `thin`, at the same load, there were two alarms in two
 minutes.
@@ -75,4 +81,6 @@ gone.
 - A ring with no twin does not notice a slow path between two of its workers, or a slow processor in its last stage.
 - Two limping stages in one ring are each other's witnesses, so neither is replaced. Their ring loses its streams only
   if its trips spend longer between stages.
+- At a load of 80, a last stage slowed by 200 ms a step lost its streams only after 6 s, and kept its place. An idle
+  stage's cost cannot be measured, so proof against a slow processor builds up only while a few streams are on it.
 - Gateways do not vote. If the planner's gateway has a bad path to one stage, it may have that stage replaced.

@@ -7,8 +7,9 @@ etcd, assign the standby and reconnect. A false alarm was expensive, so detectio
 **The choice.** The second machines form a ring of their own, and serve. Each stage mirrors its committed pages to its
 twin. A request's output depends only on the request, so a gateway may place a stalled stream on the twin *as well*, and
 keep whichever ring answers first. That is request *hedging*, and it needs no diagnosis and no etcd. A *gap* is the time
-that a client waits between two tokens. On separate machines a lost stage now leaves a longest gap of about 0.8 s among
-300 streams. The goal of 0.5 s is out of this design's reach.
+that a client waits between two tokens. Eight machines give 1.3 times the median of four, and a lost stage leaves a
+longest gap of 0.7 to 1.1 s among 300 streams. That met the bound of 1.0 s in 24 drills of 30. The goal of 0.5 s is out
+of this design's reach.
 
 ![Every stream's gaps when Perth's stage is paused](../docs/plots/failover-gaps.png)
 
@@ -100,6 +101,18 @@ the planner reassigned the other ring with 187 streams still on it. Now moves wa
 and going home has no deadline. In the run below, going home is the ripple of half a second near 330 s.
 
 ![Every stream's gaps through eleven faults, on separate machines](../docs/plots/failover-machines.png)
+
+## What still misses
+
+On 32 cores shared by two clusters, five of 24 faults of one stage left gaps of 1.00 to 1.07 s, and killing every worker
+in turn left 1.35 s. On separate machines, one drill of six left one stream at 1.05 s.
+
+A gap is the wait before the hedge, a third of a second, plus the twin's trip while it takes on 150 more streams. With
+processors to spare the whole comes to 0.6 to 0.8 s. On shared ones it is about 0.9 s, which leaves no room for a stream
+that needs one more trip. So holding pages back for six batches did not end the stragglers, and we have not traced the
+cause of those that remain. Three of the misses came seconds after the fault, in one stream each, which points to a slow
+move rather than a slow hedge. The next thing to try is to count, for each placement, the rows that each stage of the
+twin lacked.
 
 ## Left undone
 
