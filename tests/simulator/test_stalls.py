@@ -27,8 +27,10 @@ def test_a_stage_that_beats_but_does_not_compute_is_replaced(stages, stage):
     stream = sim.submit(PROMPT, max_tokens=60)
     sim.run_until(lambda: stream.tokens)
     sim.workers[name := sim.stage(stage)].engine.stall(HANG_S)
+    deadline_s = sim.clock.now_s + 40
 
-    assert_exact_without_failure(sim, limit_s=40)
+    sim.run_until(lambda: not sim.workers[name].process.alive, "the hung worker to exit", 11)
+    assert_exact_without_failure(sim, limit_s=deadline_s - sim.clock.now_s)
     assert sim.stage(stage) != name
 
 

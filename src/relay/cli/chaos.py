@@ -28,7 +28,7 @@ def chaos(
     streams: load_options.Streams = None,
     max_tokens: load_options.MaxTokens = None,
     minutes: Annotated[float, Option(min=0, help="For how long to keep that many in flight.")] = 3,
-    gap_s: Annotated[float, Option(min=0.1, help="The usual time between random faults.")] = 20,
+    gap_s: Annotated[float, Option(min=0.1, help="The usual time between random faults.")] = 15,
     seed: Annotated[int, Option(help="The seed of the faults, and of a generated workload.")] = 0,
     drill: Annotated[list[str] | None, Option(help=DRILL_HELP)] = None,
     url: load_options.Urls = None,
