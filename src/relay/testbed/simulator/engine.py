@@ -62,7 +62,8 @@ class VirtualEngine(Engine):
 
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
-        self.task = Task(next(self._numbers))
+        if not self.is_stalled:  # A thread that is already stuck cannot begin a new task.
+            self.task = Task(next(self._numbers))
         self._stalled_until_s = max(self._stalled_until_s, self._clock.now_s + duration_s)
         self._wake_at(0)
 
