@@ -77,10 +77,12 @@ Each line is one run of `relay distill --minutes 20`. Hit rates are on held-out 
 | six or eight busy cores, with bfloat16 instructions | 930,000 | 0.68 | 1,030,000 | 0.75 |
 | through a cluster of four machines, training on 8 such cores | 1,100,000 | 0.69 | | |
 | 16 quiet AVX2 cores, before the two mends below | 420,000 | **0.49** | 250,000 | **0.48** |
+| 6 busy cores after them, with PyTorch held to AVX2 and single precision | 910,000 | 0.66 | 620,000 | 0.78 |
 
-A million tokens is too few: SmolLM2's drafter reached 0.76 on its training text. An earlier run on 222,000 reached 0.63
-on held-out text, which is why sampling went from 42% of the time to 55%. The sizes for real models (two blocks, MLPs of
-twice the width) and the learning rates are still first guesses.
+In the last run, retrieval was right 0.45 and 0.70 of the time on the same samples. A million tokens is too few:
+SmolLM2's drafter reached 0.76 on its training text. An earlier run on 222,000 reached 0.63 on held-out text, which is
+why sampling went from 42% of the time to 55%. The sizes for real models (two blocks, MLPs of twice the width) and the
+learning rates are still first guesses.
 
 **On AVX2 the drafters came out worse than [none](retrieval.md).** We had taken care to train in single precision where
 bfloat16 is slow. But PyTorch's Muon optimizer converts to bfloat16 inside, and with PyTorch held to AVX2 its products
