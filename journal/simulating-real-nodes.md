@@ -80,3 +80,16 @@ heartbeats or shorter streams would make a seed cheaper only by making it a weak
 
 So 10,000 seeds cost five to eight hours of one core, depending on how busy its neighbours are. They divide among any
 number of machines: give each its own range.
+
+## Three seeds that failed
+
+Three of the first 10,000 seeds ended with KV cache pages still held. No token was wrong, and each time the fault was
+the simulator's. Since that is the convenient answer, somebody else checked each change.
+
+- **Seeds 2194 and 5858** hung a first stage just before the run healed. Gateways believe a ring's last status for 5 s,
+  because a real step may take that long. So the run took the ring for whole, and began its 10 s wait for free pages
+  before the worker's own 10 s had passed. A run now also waits until no stage is hung. The reviewer showed that this
+  would no longer notice a watchdog set to 20 s, so `test_stalls.py` now holds it to 11.
+- **Seed 7101** hung one worker twice. The second hang gave its thread a new task, which a stuck thread cannot take. The
+  watchdog saw a step of 9 s end, and rightly tripled its limit. A real slow step followed by a hang now has a test of
+  its own.

@@ -73,6 +73,13 @@ We had guessed that the protocol would be the hard part. It was not: they could 
 The draft budget was, with twenty constants and a price explained in one sentence. It now has its formula, and a worked
 number.
 
+A second reader then tried afresh, with another drafter and another architecture. The drafter took three files and one
+try, and Granite twelve files and two. They found no fault in serving. But start-up named the wrong drafter for one who
+followed the recipe, nothing said where a drafter finds the earlier tokens or what a kernel may not do, and five
+statements disagreed with the code. Those are mended, the first by a third line in the recipe. They too found the
+protocol an afternoon's read, and the draft budget more than that. We have named its factors since, but no third reader
+has tried it. Some names that they could not guess remain, such as `haste`, `heat` and `RingStatus.closed`.
+
 ## Lines
 
 | package | 9fe4d89 | 4a1c3e7 | now |

@@ -34,6 +34,19 @@ def test_a_stage_that_beats_but_does_not_compute_is_replaced(stages, stage):
     assert sim.stage(stage) != name
 
 
+def test_a_stage_that_was_once_very_slow_and_then_hangs_is_still_replaced():
+    sim = Simulation()
+    engine = sim.workers[name := sim.stage(2)].engine
+    engine.stall(8)
+    sim.run_for(12)
+    stream = sim.submit(PROMPT, max_tokens=60)
+    sim.run_until(lambda: stream.tokens)
+    engine.stall(HANG_S)
+
+    sim.run_until(lambda: not sim.workers[name].process.alive, "the hung worker to exit", 3 * 8 + 1)
+    assert_exact_without_failure(sim, limit_s=30)
+
+
 def test_drafters_that_do_not_match_cost_only_speed():
     def lengthen_feedback(_, loaded: Loaded) -> Loaded:
         if drafter := loaded.drafter:
