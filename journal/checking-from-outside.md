@@ -77,3 +77,22 @@ parent of commit 6e305ee:
 
 Through 225 faults of 13 kinds, 5,249 requests got 2,548,235 tokens, and no promise was broken. This was 30 streams and
 not 300, on a machine busy with other work, so it says nothing of how long a fault stalls a stream.
+
+## The second audit
+
+A later audit started afresh, with a new client and judge, and read the newest changes to decide where to look. It found
+no wrong token, but five broken promises:
+
+- A gateway that started while etcd was down took connections and never answered them. It now refuses them.
+- An older version's `relay join` was admitted, and then waited for ever on a route that had been renamed. It is now
+  refused before admission, in words.
+- Among three rings, lost streams waited at the gateway while any tenant kept the queues long, so one tenant's flood
+  stalled another's streams for 35 s. Rings now give them a share of their time, which made that 14 to 21 s.
+- Without a twin, a stage that can send but not receive is replaced after 11 s, and not 1. We narrowed the promise.
+- A request with `prompt_logprobs` cannot be resumed. We narrowed that promise too, and the client now asks afresh.
+
+Two of the audit's own checks were wrong, and were corrected after they failed. One expected gateways on loopback to ask
+for keys, and one started workers with SIGINT ignored.
+
+Its last run shared the machine with other measurements, and got half the cores that it needed. That tested tokens
+through far more repairs than planned, and times not at all.
