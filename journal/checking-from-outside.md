@@ -89,7 +89,7 @@ no wrong token, but five broken promises:
 - Among three rings, lost streams waited at the gateway while any tenant kept the queues long, so one tenant's flood
   stalled another's streams for 35 s. Rings now give them a share of their time, which made that 14 to 21 s.
 - Without a twin, a stage that can send but not receive is replaced after 11 s, and not 1. We narrowed the promise.
-- A request with `prompt_logprobs` cannot be resumed. We narrowed that promise too, and the client now asks afresh.
+- A request with `prompt_logprobs` cannot be resumed. We narrowed that promise too: a client must ask afresh.
 
 Two of the audit's own checks were wrong, and were corrected after they failed. One expected gateways on loopback to ask
 for keys, and one started workers with SIGINT ignored.
