@@ -35,6 +35,8 @@ CONNECT proxy as every other link.
 
 ## Calling every member, instead of failing over
 
+Where etcd has more than three members, a node now [calls three of them](many-machines.md#etcd).
+
 The usual client picks one member and moves on after a timeout. The timeout has to exceed a cold connection across the
 country, which alone would spend the failover's budget, and it would fall due just when a city is lost. So every call
 goes to all three members, the first answer wins, and all three are watched. That triples a small load, and removes
