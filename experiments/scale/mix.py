@@ -22,10 +22,16 @@ TOOLS_PREAMBLE_TOKENS = 100  # What the gateway writes around them.
 RAMP_S = 40
 
 
+class _Source(Source):
+    def code(self, tokens: int) -> str:
+        """About once in 100,000 draws a file ends on the very token, and then nothing more is wanted."""
+        return super().code(tokens) if tokens else ""
+
+
 class Mix:
     def __init__(self, client: int, seed: int) -> None:
         self._client, self._seed = client, seed
-        self._source = Source(random.Random(f"mix-{seed}-{client}"))
+        self._source = _Source(random.Random(f"mix-{seed}-{client}"))
         self._openings = cache(self._draw_openings)
 
     def request(self, number: int) -> Request:
@@ -51,9 +57,9 @@ class Mix:
 
     def _draw_openings(self, tenant: str) -> tuple[str, Agent]:
         """They follow from the tenant's name, so every client has the same."""
-        source = Source(random.Random(f"mix-{self._seed}-{tenant}"))
+        source = _Source(random.Random(f"mix-{self._seed}-{tenant}"))
         schemas = (draw_schema(source.chance.getrandbits(31)) for _ in range(TOOLS))
         functions = ({"name": f"tool_{n}", "parameters": schema} for n, schema in enumerate(schemas))
         tools = json.dumps([{"type": "function", "function": function} for function in functions])
         system_tokens = SHARED_TOKENS["agent"] - source.count(tools) - TOOLS_PREAMBLE_TOKENS
-        return source.code(SHARED_TOKENS["shared"]), Agent(source.code(max(system_tokens, 1)), tools)
+        return source.code(SHARED_TOKENS["shared"]), Agent(source.code(max(system_tokens, 0)), tools)
