@@ -6,9 +6,9 @@ every node sent each call to every gateway's member of etcd, and every gateway t
 second. Our first try at that size never finished joining.
 
 **The choice.** Keep the full mesh, and make its edges cheap. In a large cluster a gateway's links are plain TCP, and a
-first stage sends each gateway one packet a heartbeat. A node uses three members of etcd, in different sites. With those,
-155 machines joined and 34 rings served 32 s after the command. [Ten thousand streams](../docs/scale.md) has the run
-under load.
+first stage sends each gateway one packet a heartbeat. A node uses three members of etcd, in different sites. With
+those, 155 machines joined and 34 rings served 32 s after the command. [Ten thousand streams](../docs/scale.md) has the
+run under load.
 
 ## How we knew
 
@@ -47,8 +47,8 @@ echoes, and with no twin nothing moves until a stage is proven slow. **At severa
 to raise false alarms again;** we did not run that.
 
 A first stage used to send each gateway its tokens at every step, 65 times a second. With more than eight gateways they
-now wait for the next heartbeat, at most 0.1 s, and leave in one packet with the ring's status. First tokens do not wait,
-nor do those of a ring with a twin. A gateway's pings stand for its heartbeats.
+now wait for the next heartbeat, at most 0.1 s, and leave in one packet with the ring's status. First tokens do not
+wait, nor do those of a ring with a twin. A gateway's pings stand for its heartbeats.
 
 ## etcd
 
@@ -57,10 +57,10 @@ members do that as well as sixteen, if one fault cannot take all three. So each 
 of its own: its own site's first, and then a site at a time. It uses the first three, and replaces one that has failed
 for 3 s. It does not leave one for a shorter failure, since during an election all of them refuse.
 
-Every gateway is still a voter. Sixteen work: with the leader cut off, and then four more, rings were mended as quickly
-as ever. But they take 70 s to join, one at a time, and the leader sent 1.7 GB meanwhile. Our guess is that it sent its
-log again at every reply to a heartbeat, of which each member's check for a quorum caused four more a second; those checks
-now slow down as members are added. Beyond twenty or so, most gateways should not vote.
+Every gateway is still a voter. Sixteen work: with the leader cut off, and then four more, 34 rings were planned again
+in about 6 s. But they take 70 s to join, one at a time, and the leader sent 1.7 GB meanwhile. Our guess is that it sent
+its log again at every reply to a heartbeat, of which each member's check for a quorum caused four more a second; those
+checks now slow down as members are added. Beyond twenty or so, most gateways should not vote.
 
 Admitting a machine takes two rounds of gossip among all gateways, so that [no revocation is missed](embedded-etcd.md).
 Machines that join at once now share those rounds. Gossip carries a digest of the roster, and the roster only if that

@@ -39,12 +39,12 @@ of them has room at that moment. Remembering sends it back to the one that has i
 ## Agents, on 34 rings
 
 Counting requests was not enough for [the mix of the large run](../docs/scale.md), in which a tenth of the requests come
-from agents with 6,000-token prompts. All of the large tenant's agents hash to one ring, which took them until it had 1.1
-times the mean *number* of streams. On four real rings those agents ran at 7.7 tokens a second, against 9.5 on a ring with
-its fair share, and they were most of the slowest 1%.
+from agents with 6,000-token prompts. All of the large tenant's agents hash to one ring, which took them until it had
+1.1 times the mean *number* of streams. On four real rings those agents ran at 7.7 tokens a second, against 9.5 on a
+ring with its fair share, and they were most of the slowest 1%.
 
-`python -m experiments.scale.routing` replays that mix on 34 rings with 16 gateways. An even share is 300 streams, 30 agents
-and 26,000 pages of the KV cache's 75,000.
+`python -m experiments.scale.routing` replays that mix on 34 rings with 16 gateways. An even share is 300 streams, 30
+agents and 26,000 pages of the KV cache's 75,000.
 
 | policy | the fullest ring's streams | agents | pages | agents' prefixes found cached |
 |---|---|---|---|---|
@@ -55,6 +55,6 @@ and 26,000 pages of the KV cache's 75,000.
 | That, without spreading popular prefixes | 341 | 41 | 29,300 | 83% |
 
 A prefix is *popular* if it keeps being the longest match of this gateway's requests. It is then worth one miss on every
-ring, and its requests go to the least loaded, where they fill the gaps that hashing leaves. A conversation is never popular,
-because each turn matches further than the last. One ring alone finds 93% cached. On the first table's trace this router gives
-1.08 and 80%.
+ring, and its requests go to the least loaded, where they fill the gaps that hashing leaves. A conversation is never
+popular, because each turn matches further than the last. One ring alone finds 93% cached. On the first table's trace
+this router gives 1.08 and 80%.
