@@ -82,6 +82,7 @@ On a busy machine the first stage's cycle is now 16.9 ms, against a modelled 16.
 | Opening a run of packets at once, and handing their shards on together | 0.43 to 0.35 ms for a batch of 75 packets, for 30 more lines. We had blamed Python's cost for each packet, but in a worker the same code takes three times as long, so most of it is cold caches after each sleep. |
 | Encrypting a batch during its modelled time | Not built. It would save about 3 ms a trip, but only under a modelled cost, and the links would have to number packets ahead of their clock. |
 | Keeping the kernels' threads awake between the layers and the drafter | No change that we could see, in one pair of runs on a busy machine. |
+| Skipping draft trees that have not changed since they last had nothing to offer | 1.08 to 1.01 ms a step, and `repetitive` lost 2 to 4% in virtual time. Cutting the n-gram search to a sixteenth saved no more. The cost of growing trees is spread thin. |
 | Tuning garbage collection | Nothing to gain: 0.03 ms a step. |
 | Handling verdicts in a second thread, while the kernels run | Not built. It would hide 1.5 ms, but verdicts end sequences and free the pages that the kernels are reading. |
 
