@@ -1,18 +1,20 @@
 # Where the real milliseconds went
 
-**The problem.** The same scheduler ran `steady` at 15.3 tokens a second in virtual time, and at 12.9 with real processes
+**The problem.** The same scheduler ran `steady` at 15.3 tokens a second in virtual time, and at about 14 with real processes
 on a quiet machine of 32 AVX2 cores. ([The terms](README.md#the-setup-behind-the-figures).) We wanted every millisecond
 of that gap named, and then removed.
 
 **The choice.** The worker's own work now overlaps the modelled step, and there is less of it. A step's clock starts
 when its inputs were ready, its output waits on a timer outside the computing thread, the KV cache's memory is touched
 before it is needed, and each thread takes whole rows of a small model. The scheduler's policy has hardly changed: we
-tried eleven more ideas for it, and none gained more than 1.3%.
+tried eleven more ideas for it, and none gained more than 1.3%. With [a better drafter](sparse-drafter.md), `steady` went from
+13.95 to 15.24 tokens a second, or [from 2.75 to 2.96 times off](../docs/benchmarks.md). That is still short of 3.
 
 ## The account, before
 
 We timed the main calls of every worker (now `python -m experiments.timeline`) on that quiet machine, with generated
-`steady`. These are mean milliseconds a step, at about 217 rows a step.
+`steady`. These are mean milliseconds a step, at about 217 rows a step. The timing has its own cost: this run made 12.9
+tokens a second.
 
 | the first stage's computing thread | |
 |---|---|
@@ -59,7 +61,7 @@ thread now stays 8 to 16 MB ahead. We had not suspected this at all, and real mo
 **Threads take rows, when the model is small.** A layer was ten jobs for the thread pool, and between them one thread did
 the norms and wrote the keys, which miss the cache at every store. Eight threads were only twice as fast as one. If a
 layer's weights fit in a core's cache, each thread now takes a slice of rows through the whole layer, and the threads meet
-once a layer. No bit changes, since no row's arithmetic depends on its batch. The drafter does
+once a layer. No bit changes, since no row's arithmetic depends on its batch. [The drafter](sparse-drafter.md) does
 likewise, and the first stage gets eight threads where the others get five.
 
 | two layers of the toy on eight threads, median ms; a busy machine | by matrix | by rows |
@@ -73,7 +75,74 @@ each layer, which made a real model's prompts 2.5 times slower until that was fo
 
 ## The account, after
 
-On a busy machine the first stage's cycle is now 16.9 ms, against a modelled 16.4.
+This is one timed run on the quiet machine, in mean milliseconds: `python -m experiments.timeline --workload steady.jsonl.gz`.
+
+| a trip of 246 ms, while prompts arrive and just after | first stage | second | third | last |
+|---|---|---|---|---|
+| waiting for the stage | | 1.1 | 2.6 | 2.7 |
+| the step's modelled time | 14.3 | 14.3 | 14.5 | 11.8 |
+| real work beyond that | 0.4 | 0.1 | 0.2 | 1.7 |
+| waking, encoding, parity, encrypting and sending | 2.3 | 2.6 | 2.7 | 2.0 |
+| the hop's delay | 20 | 50 | 60 | 30 |
+| beyond it: 0.9 for a batch's bytes at 1 Gbit/s, and the emulator's and receiver's waking | 2.1 | 2.1 | 2.2 | 1.2 |
+| decrypting and decoding at the next stage | 1.0 | 1.1 | 1.2 | 0.5 |
+
+The first stage's cycle was 18.3 ms against a modelled 16.6, and a batch now leaves its step 0.4 ms late, not 2.7.
+**Read these as upper bounds.** The timed run made 13.4 tokens a second where untimed ones made 15.2, and we do not know
+how much of that was the timing and how much the host. On a faster processor, though a busy one, the same command gave a
+cycle of 16.9 against 16.4, and sending took 1.3 to 2.0 ms. We never ran our changes on the quiet machine without the new
+drafter, so we cannot say how the 9% gain divides between them. By its hit rate, the drafter should give about 5%.
+
+## What bounds it now
+
+- **`steady`, 2.96.** Links cost up to 20 ms of a loaded trip in our own code and in waking threads, and the first stage's
+  real work still nearly fills its cycle. The missing 1.2% is 0.005 of hit rate, or 0.4 ms of that cycle. Off became
+  1% faster too.
+- **A sustained 300, 2.78.** Every step then has some 95 windows with long contexts, and Python and the KV cache's
+  bandwidth cost by the window. On the busy machine that cycle was 16.4 ms against a modelled 14.2. Cutting and admitting
+  windows in compiled code, as the trees already are, is what we would do next.
+- **`thin`, 2.19.** It did not move. Prompts alone fill the link for the first 25 s, when nothing is drafted, and after that
+  the link is 75% used. Rows are already within 2% of their entropy by our estimate, and packets' headers take 5%.
+  Virtual time with the real datagram protocol gave 2.30, and we have not traced the difference.
+
+## The floor, on an overloaded machine
+
+One run of each arm, side by side with two threads a stage, at `52c116e`, while the machine's load was mostly 75 to 205.
+`saturated` ran a little earlier, with a less trained drafter. All outputs were exact. Empty cases, and `burst` and `long`, were not run here.
+The median, the slowest 1% and the total, over off's:
+
+| | `steady` | `repetitive` | `storm` | `starve` |
+|---|---|---|---|---|
+| `harbourline` |  |  | 6.91, 2.78, 2.63 | 3.11, 2.41, 2.32 |
+| `near` | 1.86, 1.60, 1.65 | 7.41, 3.73, 3.16 | 3.06, 1.79, 1.89 | 2.09, 1.78, 1.72 |
+| `far` | 2.58, 2.09, 2.26 | 25.09, 8.42, 5.66 | 7.31, 2.95, 2.93 | 3.44, 2.71, 2.62 |
+| `lan` | 1.13, 1.04, 1.07 | 4.17, 2.77, 2.35 | 1.29, 1.04, 1.17 | 1.30, 1.08, 1.14 |
+| `busy` | 1.89, 1.49, 1.70 | 3.07, 2.38, 2.82 | 2.49, 1.66, 1.93 | 2.05, 1.58, 1.69 |
+| `saturated` | 1.04, 0.99, 1.08 | 1.06, 1.03, 1.16 | 1.05, 1.00, 1.07 | 1.07, 0.97, 1.07 |
+| `thin` | 1.98, 1.53, 1.70 | 2.37, 1.87, 2.27 | 2.63, 1.68, 1.96 | 2.43, 1.84, 2.06 |
+| a lone stream, 48 tokens | 5.12, 3.25, 4.79 | 12.50, 5.70, 8.59 | 8.56, 4.23, 6.73 | 4.91, 3.28, 4.72 |
+| 30 streams | 3.26, 2.78, 3.03 | 29.19, 14.51, 13.02 | 10.13, 3.64, 4.38 | 3.38, 2.95, 3.04 |
+| 600 streams | 1.76, 1.41, 1.64 | 3.69, 2.66, 2.93 | 2.51, 1.64, 1.87 | 1.92, 1.53, 1.71 |
+
+The first token's p99 in seconds, off and on. Those in bold break the bound.
+
+| | `steady` | `repetitive` | `storm` | `starve` |
+|---|---|---|---|---|
+| `harbourline` |  |  | 0.34, 0.44 | 0.43, 0.52 |
+| `near` | 0.90, 0.94 | 0.73, 0.69 | 0.40, 0.57 | 0.44, 0.51 |
+| `far` | **0.74, 1.07** | 0.53, 0.63 | 0.48, 0.54 | 0.54, 0.63 |
+| `lan` | **1.90, 5.26** | 0.60, 0.74 | **0.79, 1.36** | **0.94, 1.42** |
+| `busy` | 11.23, 12.03 | 9.17, 9.17 | 1.79, 1.80 | **5.75, 8.59** |
+| `saturated` | 75.86, 75.03 | 68.83, 68.67 | 47.26, 47.66 | 55.94, 55.18 |
+| `thin` | 16.68, 19.80 | 15.97, 18.65 | 2.29, 2.39 | 11.29, 3.27 |
+| a lone stream, 48 tokens | 0.50, 0.51 | 0.28, 0.31 | 0.44, 0.44 | 0.38, 0.42 |
+| 30 streams | 1.44, 1.75 | 0.49, 0.57 | 0.44, 0.45 | 0.38, 0.37 |
+| 600 streams | 2.41, 1.74 | 1.12, 1.14 | 0.92, 1.04 | 1.17, 1.27 |
+
+On `lan` even off ran at under half its usual speed, so processors were the bottleneck and not the modelled cost. The
+n-gram index and the drafter then take time from prompts. That is our guess at the misses, and if it is right, a starved
+first stage should give drafts up sooner. In virtual time, on the previous drafter's traces, all 40 cases hold. The
+closest is `steady` on `busy`, whose p99 was 1.21 and 1.24 times off's in two runs, though prompts left at the same rate in both arms.
 
 ## What lost on real processes
 

@@ -20,6 +20,7 @@ with the first were driven and judged by a separate client that shares no code w
 | `9dc64cc` | A draft depth for each request, with drafts from n-grams and a drafter on the last stage | 1.50 |
 | `9fe4d89` | [A drafter on the first stage](first-drafters.md), [one draft budget](draft-budget.md), [draft trees](draft-trees.md), and [compiled scheduling](first-stage-cpu.md) | 2.72 |
 | `23befc1` | [A cheaper drafter](cheaper-drafter.md), and [datagram links](lossy-links.md) | 2.73 |
+| `92ee5de` | [A deep, pruned drafter](sparse-drafter.md), and [less real time in each step](real-time.md). These are [the current figures](../docs/benchmarks.md). | 2.96 |
 
 ## The first version, `9dc64cc`
 
@@ -121,6 +122,9 @@ load of about 20). They gave 14.44, 14.30 and 14.29 against 14.06, 14.03 and 14.
 workloads and with a drafter slightly less trained than the one shipped, this version gave 2.88 times off at 300
 streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. The targets for real processes were 3.0, 2.85,
 2.3 and 2.0. Virtual time flattered the first of those by 5%.
+
+At `b59ace9`, with one run each and two clusters at a time on another machine, 600 streams made 10.64 against off's 5.00,
+`repetitive` 103.1, `storm` 34.7, and `starve` 213 and 13.8. At `76b8b3c`, `thin` gave 2.19 to 2.29 times off on real packets.
 
 ## The first real model
 
