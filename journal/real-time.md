@@ -176,7 +176,7 @@ figure is the mean speed of the middle half of the streams, over off, which is s
 | On `thin`, with the real datagram protocol: 0.64, 0.41 and 0.27 of the price | +1%, −11%, +2% | The link goes from 75% to 86% full, and one overflow undoes the gain. |
 
 The best of these buys 1.3% with the first token's time, which the promise does not let us spend freely, so it went.
-The code of the first three is in the commit "Try spreading prompts over steps, and pricing each step by its length".
+The code of the first three is in commit `130f7d9`.
 
 **Why it is so flat.** A token takes 3.4 rows, and a row costs the other streams 0.14 of a token. So about half of any time
 that a stream saves goes back to the ring, in the rows that its extra tokens need. Saving one step gains about 0.13 of a
