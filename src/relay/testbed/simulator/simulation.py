@@ -18,6 +18,7 @@ from relay.backend.constraint import Constraints
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Settings
+from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
 from relay.options import ServingOptions
@@ -180,7 +181,7 @@ class Simulation:
         self.workers[name] = Worker(self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s)
         if mismatched:
             self.network.strangers.add(self.workers[name].process)
-        self._supervise(self.workers[name])
+        self._supervise(self.workers[name], may_be_refused=mismatched)
 
     def start_gateway(self, name: str, site: str) -> None:
         settings = Settings(
@@ -197,14 +198,14 @@ class Simulation:
         self.every_gateway.append(self.gateways[name])
         self._supervise(self.gateways[name])
 
-    def _supervise(self, node: Worker | Gateway) -> None:
+    def _supervise(self, node: Worker | Gateway, *, may_be_refused: bool = False) -> None:
         """Run it, and start it again if it gives up. Any other exception fails the run."""
-        process = node.process
+        process, expected = node.process, (UnfitError, UserError) if may_be_refused else UnfitError
 
         async def main() -> None:
             try:
                 await node.run()
-            except* UnfitError as reasons:
+            except* expected as reasons:
                 structlog.get_logger().error(str(reasons.exceptions[0]))
                 self.clock.after(RESTART_S, partial(self.restart, process.name))
             self.clock.after(0, lambda: self.crash(process.name) if process.alive else None)
