@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterator
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 from relay.backend.cores import cores
 from relay.processes import NODE_ENVIRONMENT
@@ -16,6 +17,10 @@ CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
 
 # Before NumPy loads, or each test process starts a thread for every core.
 os.environ.update(NODE_ENVIRONMENT)
+
+# By default Hypothesis fails a test that is slow, as its first one on a busy machine can be.
+settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("untimed")
 
 
 @pytest.hookimpl(optionalhook=True)
