@@ -81,9 +81,9 @@ heartbeats or shorter streams would make a seed cheaper only by making it a weak
 So 10,000 seeds cost five to eight hours of one core, depending on how busy its neighbours are. They divide among any
 number of machines: give each its own range.
 
-## Three seeds that failed
+## Five seeds that failed
 
-Three of the first 10,000 seeds ended with KV cache pages still held. No token was wrong, and each time the fault was
+Five of the first 10,000 seeds failed, three of them with KV cache pages still held. No token was wrong, and each time the fault was
 the simulator's. Since that is the convenient answer, somebody else checked each change.
 
 - **Seeds 2194 and 5858** hung a first stage just before the run healed. Gateways believe a ring's last status for 5 s,
@@ -93,3 +93,5 @@ the simulator's. Since that is the convenient answer, somebody else checked each
 - **Seed 7101** hung one worker twice. The second hang gave its thread a new task, which a stuck thread cannot take. The
   watchdog saw a step of 9 s end, and rightly tripled its limit. A real slow step followed by a hang now has a test of
   its own.
+- **Seeds 9308 and 9380** gave a worker other weights, and it was rightly refused. An hour earlier we had made any such
+  error fail the run. It is now expected of that worker, and of no other.

@@ -13,7 +13,7 @@ from matplotlib.figure import Figure
 DOCS = Path(__file__).parents[2] / "docs"
 TABLE_HEADING = "| tokens a second |"
 CASES = ("1 stream", "8 streams", "32 streams", "prompt\nof 512", "prompt\nof 4,096")
-CAPTION = "Random Q4_K_M weights, eight AVX2 cores, HTTP, no speculation. Bars are medians; dots are runs."
+CAPTION = "Random Q4_K_M weights, eight VNNI cores, HTTP, no speculation. Bars are medians; dots are runs."
 BAR_WIDTH = 0.4
 
 Runs = list[list[float]]  # For each case, the tokens a second of each run.
