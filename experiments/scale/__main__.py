@@ -1,4 +1,3 @@
-import random
 import socket
 import time
 from pathlib import Path
@@ -38,7 +37,6 @@ def load(
     seed: int = 0,
 ) -> None:
     """Keep this many streams in flight, spread over the gateways, and resume any that breaks."""
-    random.Random(client).shuffle(urls)  # Or every client would turn from a lost gateway to the same one.
     mix = Mix(client, seed)
     requests = [mix.request(number) for number in range(streams * (2 + seconds // QUICKEST_REQUEST_S))]
     time.sleep(max(start - time.time(), 0))
