@@ -1,5 +1,7 @@
 """What clients get from a cluster that is full or has no ring, and what an operator's mistakes get."""
 
+import json
+import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -7,6 +9,7 @@ from contextlib import closing
 import pytest
 from starlette.datastructures import Headers
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
@@ -14,6 +17,7 @@ from relay.gateway.server import open_listener
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.machines import Machines
 from relay.testbed.cluster.options import Options
+from relay.testbed.simulator.models import toy_checkpoint
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
 
 pytestmark = pytest.mark.xdist_group("gateway-limits")
@@ -105,3 +109,24 @@ def test_an_indented_comment_is_not_a_key(tmp_path):
 def test_a_gateway_that_cannot_answer_yet_refuses_connections() -> None:
     with open_listener("127.0.0.1", 0, beyond_loopback=False) as ours, pytest.raises(ConnectionRefusedError):
         socket.create_connection(ours.getsockname())
+
+
+def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_is_refused(tmp_path):
+    model = shutil.copytree(toy_checkpoint().path, tmp_path / "model")
+    config = json.loads((model / "config.json").read_text()) | {"max_position_embeddings": 2**17}
+    (model / "config.json").write_text(json.dumps(config))
+    with closing(Machines(tmp_path)) as machines:
+        small = machines.serve(str(model), "--memory-gb=0.45")
+        machines.wait_until(small.is_serving)
+        with connect(small.url) as http:
+            slots = PAGE_SLOTS * http.get("/status").json()["rings"][0]["report"]["capacity_pages"]
+            cut, refused = (
+                http.post("/v1/completions", json=request(prompt=[5] * length, max_tokens=1000))
+                for length in (slots - 7, slots)
+            )
+
+    assert (cut.json()["choices"][0]["finish_reason"], cut.json()["usage"]["completion_tokens"]) == (
+        "length",
+        7,
+    )
+    assert (refused.status_code, refused.json()["error"]["code"]) == (400, "too_large")

@@ -50,7 +50,9 @@ class Dispatcher:
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
         record = Record(job, list(committed), Deadline(now_s))
-        if len(self.placements.records) >= MAX_RECORDS or now_s < self._crowded_until_s.get(job.tenant, 0):
+        # No tenant may hold more records than are still free, so none can take them all.
+        has_its_share = self.placements.by_tenant[job.tenant] >= MAX_RECORDS - len(self.placements.records)
+        if has_its_share or now_s < self._crowded_until_s.get(job.tenant, 0):
             return record, self.fail(record, Reason.FULL)
         self.placements.add(record)
         return record, self._place(record, now_s)
@@ -146,8 +148,6 @@ class Dispatcher:
             return effects + self._run_again(record, now_s)
         if admission.outcome == "too_costly":
             return effects + self.fail(record, Reason.GRAMMAR_TOO_COSTLY)
-        if admission.outcome == "too_large" and not record.admitted and self._is_largest(placement.ring):
-            return effects + self.fail(record, Reason.TOO_LARGE)
         record.full_rings.add(placement.ring)
         if self._rings[placement.ring].sequences:
             record.deadline.on_queued(RETRY_S + self._rings[placement.ring].patience_s, now_s)
@@ -162,11 +162,6 @@ class Dispatcher:
             record.job = replace(record.job, speculate=False)  # The fault may lie in a wrong draft.
         record.spoilings += 1
         return self._place_waiting(now_s)
-
-    def _is_largest(self, ring: int) -> bool:
-        return all(
-            r.plan.capacity_pages <= self._rings[ring].plan.capacity_pages for r in self._rings.values()
-        )
 
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every beat."""
@@ -196,10 +191,14 @@ class Dispatcher:
     def _place(self, record: Record, now_s: float) -> list[Effect]:
         if record.admitted and self._recovery.must_wait(record, now_s):
             return []
+        large_enough = [ring for ring in self._rings.values() if record.length < ring.capacity_slots]
+        if self._rings and not large_enough:
+            return self.fail(record, Reason.TOO_LARGE)
         usable = [
             ring
-            for number, ring in self._rings.items()
-            if number not in record.full_rings and (ring.can_resume if record.admitted else ring.admitting)
+            for ring in large_enough
+            if ring.plan.ring not in record.full_rings
+            and (ring.can_resume if record.admitted else ring.admitting)
         ]
         if not usable:
             return self._refuse_or_wait(record, now_s)

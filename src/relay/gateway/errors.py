@@ -30,7 +30,7 @@ _ANTHROPIC_TYPES = {
 _REASONS = {
     Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
-    Reason.TOO_LARGE: (400, "The prompt and max_tokens need more KV cache than any ring has. Ask for less."),
+    Reason.TOO_LARGE: (400, "The prompt is too long: it needs more KV cache than any ring has."),
     Reason.NON_FINITE: (
         500,
         "The model gave a non-finite value for this request, each time that it was run.",

@@ -12,7 +12,7 @@ from relay.ring.messages import Job, LinkReport, RingStatus, TraceEvent
 class Reason(StrEnum):
     FULL = "full"  # Before admission: 429.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
-    TOO_LARGE = "too_large"  # Before admission: 400, since trying again cannot help.
+    TOO_LARGE = "too_large"  # Before admission: 400. After it, the output ends with `length`.
     NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
     GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
@@ -43,6 +43,7 @@ class Progress(NamedTuple):
     logprobs: Sequence[Logprobs]  # One for each token, if the job asked.
     trace: Sequence[TraceEvent]
     prompt_logprobs: Sequence[Logprobs] = ()  # With the first token, if the job asked.
+    is_out_of_room: bool = False  # No ring's KV cache can hold another token, so the output ends here.
 
 
 class PlacementCounts(NamedTuple):

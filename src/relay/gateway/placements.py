@@ -7,7 +7,10 @@ ticket is used twice, so nothing from a placement that has ended can reach its r
 """
 
 import itertools
+from collections import Counter
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from relay.control import wire
 from relay.control.plan import Peer
@@ -34,21 +37,29 @@ class Placements:
     def __init__(self, rings: dict[int, RingHealth]) -> None:
         self.records: dict[Record, None] = {}  # All that are open.
         self.waiting: dict[Record, None] = {}
+        self.by_tenant: Counter[str] = Counter()
         self.disagreements = 0
         self._rings = rings
         self._tickets = itertools.count()
 
     def add(self, record: Record) -> None:
         self.records[record] = self.waiting[record] = None
+        self.by_tenant[record.job.tenant] += 1
 
     def remove(self, record: Record) -> list[Effect]:
         effects = self._withdraw_all(record)
-        self.records.pop(record, None)
+        if record in self.records:
+            del self.records[record]
+            self.by_tenant[record.job.tenant] -= 1
+            if not self.by_tenant[record.job.tenant]:
+                del self.by_tenant[record.job.tenant]
         self.waiting.pop(record, None)
         return effects
 
     def place(self, record: Record, ring: RingHealth, purpose: Purpose, now_s: float) -> list[Effect]:
         assert len(record.placements) < 2 and all(each.ring != ring.plan.ring for each in record.placements)
+        if record.length >= ring.capacity_slots:
+            return []
         placement = Placement(record, ring.plan.ring, next(self._tickets), purpose)
         if not record.placements:
             record.advanced_s = now_s
@@ -56,7 +67,9 @@ class Placements:
         record.ring = placement.ring
         self.waiting.pop(record, None)
         ring.on_submit(placement)
-        submit = Submit(ring.plan.generation, placement.ticket, record.job, tuple(record.tokens))
+        room = ring.capacity_slots - len(record.job.prompt)
+        job = replace(record.job, max_tokens=min(record.job.max_tokens, room))
+        submit = Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens))
         return [Send(ring.first_stage, submit)]
 
     def withdraw(self, placement: Placement) -> list[Effect]:
@@ -78,6 +91,8 @@ class Placements:
         if record.is_complete:
             self._end(placement)  # Its first stage has ended it too.
             return [*self.remove(record), Wake(record)]
+        if record.length >= self._rings[placement.ring].capacity_slots:
+            return [*self.withdraw(placement), Wake(record)]  # It may go on in a larger ring.
         if len(record.placements) > 1 and is_level:
             return [*self._settle(record, placement, now_s), Wake(record)]
         return [Wake(record)]

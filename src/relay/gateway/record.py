@@ -48,6 +48,10 @@ class Record:
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
     @property
+    def length(self) -> int:
+        return len(self.job.prompt) + len(self.tokens)
+
+    @property
     def is_complete(self) -> bool:
         return len(self.tokens) == self.job.max_tokens
 

@@ -4,6 +4,7 @@ import math
 
 from msgspec.structs import replace
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control.heartbeat import HeartbeatTimer
 from relay.control.plan import Plan
 from relay.control.router import Candidate
@@ -58,6 +59,10 @@ class RingHealth:
     @property
     def route(self) -> list[str]:
         return [spec.worker.site for spec in self.plan.stages]
+
+    @property
+    def capacity_slots(self) -> int:
+        return self.plan.capacity_pages * PAGE_SLOTS
 
     @property
     def sequences(self) -> int:

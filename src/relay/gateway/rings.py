@@ -74,6 +74,8 @@ class Reader:
             finally:
                 timer.cancel()
         if self._read == len(record.tokens) and record.failure:
+            if record.failure is Reason.TOO_LARGE:
+                return Progress((), (), (), is_out_of_room=True)
             raise StreamError(record.failure)
         progress = Progress(
             record.tokens[self._read :], record.logprobs, record.trace, record.prompt_logprobs

@@ -4,9 +4,12 @@ A new generation ends every sequence on its ring. So a ring with a twin is first
 which has the gateways move its streams across, and the two twins take turns.
 """
 
+from msgspec.structs import replace
+
 from relay.control.plan import Member, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, replacement, with_worker
+from relay.control.planner.sizing import affordable_pages
 
 MOVING_S = 60.0  # A worker that must leave waits no longer than this for its ring's streams to move.
 MIRRORED_AFTER_S = 20.0  # By then a new ring has all its twin's pages, even from another city.
@@ -75,7 +78,14 @@ def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
             if worker := replacement(decision, spec, able):
                 taken.append(worker)
                 plan = with_worker(decision, plan, stage, worker)
-    return plan
+    return _with_largest_cache(decision, plan) if may_go_home else plan
+
+
+def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
+    """A repair never enlarges the KV cache, because the stages that survived might have to load again."""
+    members = [(decision.liveness.member(spec.worker), spec.layers) for spec in plan.stages]
+    pages = min(affordable_pages(each, layers, decision.settings) if each else 0 for each, layers in members)
+    return replace(plan, capacity_pages=max(pages, plan.capacity_pages))
 
 
 def _is_at_home(decision: Decision, spare: Member, spec: StageSpec) -> bool:

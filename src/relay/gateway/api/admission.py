@@ -7,8 +7,6 @@ each tenant may have only a few thousand tokens of jobs awaiting an answer, and 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
-from msgspec.structs import replace
-
 from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsed_request import ParsedRequest
@@ -44,19 +42,6 @@ class AdmissionControl:
         slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self._cluster.view.plans.values())
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
-
-    def fit(self, request: ParsedRequest) -> ParsedRequest:
-        """Lower `max_tokens` to the largest ring's KV cache, which may be shorter than the context."""
-        pages = max((plan.capacity_pages for plan in self._cluster.view.plans.values()), default=0)
-        prompt = request.prompts[0]
-        room = pages * PAGE_SLOTS - len(prompt.job.prompt)
-        if not (request.cuts_to_fit and len(request.resumed) < room < prompt.job.max_tokens):
-            return request
-        job, stop_criteria = (
-            replace(prompt.job, max_tokens=room),
-            replace(prompt.stop_criteria, max_tokens=room),
-        )
-        return replace(request, prompts=(replace(prompt, job=job, stop_criteria=stop_criteria),))
 
     @contextmanager
     def counting(self, request: ParsedRequest) -> Iterator[None]:

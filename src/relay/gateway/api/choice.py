@@ -73,6 +73,8 @@ class Choice:
                 break
             offsets.append(self._echo_chars + self.output.decoded_chars)
             deltas += self._parse(self.output.take_one(token))
+        if progress.is_out_of_room:
+            deltas += self._parse(self.output.cut_short())
         taken = len(offsets)
         return Piece(
             progress.tokens[:taken], joined(deltas), offsets, progress.logprobs[:taken], progress.trace

@@ -56,6 +56,14 @@ class Detokenizer:
             self.finish_reason, token_bytes = "stop", b""
         elif len(self.tokens) == self._stop_criteria.max_tokens:
             self.finish_reason = "length"
+        return self._release(token_bytes)
+
+    def cut_short(self) -> str:
+        """End as if `max_tokens` had been reached. Returns the text that was being held back."""
+        self.finish_reason = "length"
+        return self._release(b"")
+
+    def _release(self, token_bytes: bytes) -> str:
         text = self._decoder.decode(token_bytes, final=self.finish_reason is not None)
         self.decoded_chars += len(text)
         if self._stop_criteria.stops and len(self.tokens) > self._stop_criteria.min_tokens:

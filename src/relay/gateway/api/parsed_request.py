@@ -51,7 +51,6 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     seeds: tuple[int, ...]  # One for each of the `n` choices. The first is the request's own seed.
     options: ReplyOptions
     resumed: Tokens = ()
-    cuts_to_fit: bool = False  # `max_tokens` may be lowered to what a ring's KV cache can hold.
     syntax: Syntax | None = None  # None if the output is only text.
     # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
     call_salt: bytes = b""

@@ -55,9 +55,7 @@ def parse_generation(
             trace=body.trace,
         )
         prompts.append(Prompt(job, stop_criteria))
-    return ParsedRequest(
-        tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed, dialect.cuts_to_fit
-    )
+    return ParsedRequest(tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed)
 
 
 def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:

@@ -190,4 +190,5 @@ def _in_parts(progress: Progress) -> Iterator[Progress]:
     """Cut progress into parts of `PIECE_TOKENS`. Empty progress gives one empty part."""
     for start in range(0, max(len(progress.tokens), 1), PIECE_TOKENS):
         part = slice(start, start + PIECE_TOKENS)
-        yield Progress(progress.tokens[part], progress.logprobs[part], () if start else progress.trace)
+        trace = () if start else progress.trace
+        yield Progress(progress.tokens[part], progress.logprobs[part], trace, (), progress.is_out_of_room)

@@ -99,7 +99,6 @@ class Api:
             assert route.reply is not None
             self._admissions.check_share(parsed)
             self._admissions.check_room(parsed)
-            parsed = self._admissions.fit(parsed)
             choices = make_choices(parsed, self._model)
             reply = route.reply(parsed, choices, self._model)
             return RequestHandler(parsed, choices, reply, self._admissions, self._metrics, arrived_s)

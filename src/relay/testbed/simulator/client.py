@@ -22,13 +22,13 @@ class Stream:
         self.arrivals_s: list[float] = []  # Of each token.
         self.failures: list[tuple[float, Reason]] = []
         self.resumes = 0
-        self.cancelled = False
+        self.cancelled = self._is_out_of_room = False
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
 
     def ended(self) -> bool:
-        return self.cancelled or len(self.tokens) >= self.job.max_tokens
+        return self.cancelled or self._is_out_of_room or len(self.tokens) >= self.job.max_tokens
 
     def cancel(self) -> None:
         self.cancelled = not self.ended() or self.cancelled
@@ -51,7 +51,8 @@ class Stream:
         try:
             with closing(await gateway.start(self.job, self.tokens)) as reader:
                 while not self.ended():
-                    fresh = (await reader.read(READ_WAIT_S)).tokens
+                    progress = await reader.read(READ_WAIT_S)
+                    fresh, self._is_out_of_room = progress.tokens, progress.is_out_of_room
                     self._clock.record(str(fresh).encode())
                     self.tokens += fresh
                     self.arrivals_s += [self._clock.now_s] * len(fresh)

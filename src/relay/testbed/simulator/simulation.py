@@ -18,6 +18,7 @@ from relay.backend.constraint import Constraints
 from relay.backend.interface import Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Settings
+from relay.control.planner.footprint import Footprint
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
@@ -37,7 +38,6 @@ from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
 
-MEMORY_BYTES = 2**40  # Of every node: never the limit on a cache.
 PATIENCE_S = 600.0
 RESTART_S = 3.0  # For a supervisor to start a node again.
 
@@ -61,6 +61,8 @@ class Simulation:
     constraints: Callable[["Simulation"], Constraints] | None = None  # For each worker.
     poison: bool = True
     capacity_pages: int = 2048
+    footprint: Footprint = field(default_factory=Footprint)
+    memory_bytes: Callable[[str], int] = lambda _name: 2**40
     stall_s: float = ServingOptions.stall_s
     suspect_after_s: float = ServingOptions.suspect_after_s
     tell: Callable[[str], object] | None = None  # It is given what the nodes log.
@@ -191,6 +193,7 @@ class Simulation:
             rings=self.rings,
             standby=self.standby,
             sites=self.profile.sites,
+            footprint=self.footprint,
             capacity_pages=self.capacity_pages,
         )
         me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
@@ -215,7 +218,7 @@ class Simulation:
     def _member(self, name: str, site: str, role: Literal["worker", "gateway"]) -> Member:
         cost = Cost(self.profile.layer_step_ms / 1e3, self.profile.layer_row_us / 1e6)
         peer = Peer(name, self.rng.getrandbits(63), site, address=name)
-        return Member(peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=MEMORY_BYTES)
+        return Member(peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=self.memory_bytes(name))
 
     def _pick_gateway(self) -> Gateway | None:
         running = [gateway for gateway in self.gateways.values() if gateway.process.running]
