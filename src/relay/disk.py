@@ -1,7 +1,13 @@
-"""A node's own files: written whole or not at all, and in a folder that one process has to itself."""
+"""A node's own files: written whole or not at all, and in a folder that one process has to itself.
+
+Relay deletes only what it made. It works only in a folder that it found empty, and even there it removes
+nothing but by a name that it would have given.
+"""
 
 import fcntl
 import os
+import re
+import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -12,6 +18,8 @@ from typing import Generic, TypeVar
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
+MARK, LOCK = "made-by-relay", "lock"
+_EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.
 
 Value = TypeVar("Value")
 
@@ -72,12 +80,29 @@ def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> N
         os.close(folder)
 
 
+def remove_digests(folder: Path, *, but: Path | None = None) -> None:
+    """Delete the folders in it that are named for a digest, as Relay's models and etcd's disks are."""
+    for each in folder.glob("*"):
+        if re.fullmatch("[0-9a-f]{16}", each.name) and each != but:
+            shutil.rmtree(each, ignore_errors=True)
+
+
+def adopt(state_dir: Path) -> None:
+    """Make the folder if need be, and mark it as Relay's. Raises UserError if it is in other use."""
+    is_ours = any((state_dir / name).exists() for name in (MARK, *_EARLIER_MARKS))
+    if not is_ours and any(files for _, _, files in os.walk(state_dir)):
+        raise UserError(f"{state_dir} holds files that are not Relay's; give --state-dir an empty folder")
+    state_dir.mkdir(parents=True, exist_ok=True)
+    (state_dir / MARK).touch()
+
+
 @contextmanager
 def claimed(state_dir: Path) -> Iterator[Path]:
-    """Make the state folder if need be, and lock it against other processes."""
+    """Adopt the state folder, and lock it against other processes. If it is never used, leave no trace."""
     try:
-        state_dir.mkdir(parents=True, exist_ok=True)
-        lock = (state_dir / "lock").open("w")
+        is_new = not state_dir.exists()
+        adopt(state_dir)
+        lock = (state_dir / LOCK).open("a")
     except OSError as error:
         raise UserError(
             f"cannot write in {state_dir} ({error.strerror}); choose another --state-dir"
@@ -89,4 +114,13 @@ def claimed(state_dir: Path) -> Iterator[Path]:
             raise FolderInUseError(
                 f"another Relay is using {state_dir}; choose another --state-dir"
             ) from None
-        yield state_dir.absolute()
+        os.utime(lock.fileno())  # An operator's commands go to the folder that was last claimed.
+        try:
+            yield state_dir.absolute()
+        finally:
+            if all(set(files) <= {MARK, LOCK} for _, _, files in os.walk(state_dir)):
+                with suppress(OSError):
+                    (state_dir / LOCK).unlink()
+                    (state_dir / MARK).unlink()
+                    if is_new:
+                        state_dir.rmdir()

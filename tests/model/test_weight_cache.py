@@ -101,7 +101,7 @@ def test_without_a_writable_disk_the_weights_stay_in_memory(kept, folder, monkey
 
 def test_what_is_long_unused_or_half_written_is_deleted(kept, folder):
     answer(folder)
-    for name in ("unused", "abandoned.partial"):
+    for name in ("0" * 64, "abandoned.partial"):
         (kept / name).touch()
         os.utime(kept / name, (0, 0))
 

@@ -11,7 +11,6 @@ Nobody can tell an old copy of a disk from the latest, so a member trusts its di
 
 import asyncio
 import hashlib
-import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -27,6 +26,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import EtcdRejoin
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.stopwatch import Stopwatch
+from relay.disk import remove_digests
 from relay.transport.tcp import join_address, split_address
 
 TICK_S = 0.25
@@ -107,7 +107,7 @@ class EtcdMember:
     def _found(self) -> list[str]:
         self._gossiper.merge(Roster(etcd_stamp=next_stamp(self._gossiper.roster.etcd_stamp, time.time())))
         self._no_quorum = Stopwatch()
-        shutil.rmtree(self._folder.etcd, ignore_errors=True)
+        remove_digests(self._folder.etcd)
         return self._command([f"{self._name}={self._peer_url}"], "new")
 
     async def _join_as_learner(self, address: str) -> list[str] | None:
@@ -116,7 +116,7 @@ class EtcdMember:
             peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
         except NoAnswerError:
             return None
-        shutil.rmtree(self._folder.etcd, ignore_errors=True)
+        remove_digests(self._folder.etcd)
         return self._command(peers, "existing")
 
     def _command(self, peers: list[str], state: State) -> list[str]:

@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import shutil
 from contextlib import closing
 from functools import partial
 from pathlib import Path, PurePosixPath
@@ -14,7 +13,7 @@ from relay.agent.state_folder import StateFolder
 from relay.control.joining.client import Registrars
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Fetcher, Replica
-from relay.disk import write_whole
+from relay.disk import remove_digests, write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
 
@@ -73,9 +72,7 @@ def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Rep
     """Decide where each file goes, and delete those of any earlier model."""
     is_gateway = folder.node_authority.exists()
     root = folder.files / hashlib.sha256(msgspec.json.encode(spec.digests, order="sorted")).hexdigest()[:16]
-    for other in folder.files.glob("*"):
-        if other != root:
-            shutil.rmtree(other)  # The cluster has changed its model.
+    remove_digests(folder.files, but=root)
     for name, file in spec.files.items():
         if file.has_tensors:
             original = own_copy and _counterpart(own_copy.absolute(), spec, name)

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from relay.control.joining.roster import Roster, site_of
-from relay.disk import FolderInUseError, claimed, state_home, write_whole
+from relay.disk import LOCK, FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
 from relay.transport.tls import Credentials
 
@@ -71,10 +71,7 @@ class StateFolder:
 
 @contextmanager
 def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
-    """Lock a state folder: by default the first free one of this kind, so that agents can share a host.
-
-    The folder is removed afterwards if no machine was ever admitted in it.
-    """
+    """Lock a state folder: by default the first free one of this kind, so that agents can share a host."""
     with ExitStack() as stack:
         candidates = (state_home() / f"{kind}-{number}" for number in itertools.count(1))
         while state_dir is None:
@@ -83,13 +80,7 @@ def claimed_folder(state_dir: Path | None, kind: str) -> Iterator[StateFolder]:
                 break
         else:
             path = stack.enter_context(claimed(state_dir))
-        try:
-            yield StateFolder(path)
-        finally:
-            if [entry.name for entry in path.iterdir()] == ["lock"]:
-                (path / "lock").unlink()
-                with suppress(OSError):
-                    path.rmdir()
+        yield StateFolder(path)
 
 
 def gateways_folder(state_dir: Path | None) -> StateFolder:
@@ -101,4 +92,4 @@ def gateways_folder(state_dir: Path | None) -> StateFolder:
             f"no gateway has started in {state_dir or state_home()}; run this on the machine of "
             "`relay serve` or of a `relay join --gateway`, with the same --state-dir"
         )
-    return max(found, key=lambda folder: (folder.path / "lock").stat().st_mtime)
+    return max(found, key=lambda folder: (folder.path / LOCK).stat().st_mtime)

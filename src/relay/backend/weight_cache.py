@@ -8,6 +8,7 @@ in memory.
 import hashlib
 import mmap
 import os
+import re
 import shutil
 import time
 import zlib
@@ -27,6 +28,7 @@ UNUSED_LIMIT_S = 14 * 24 * 3600
 PARTIAL_LIMIT_S = 3600  # By then its writer has died.
 CHECKSUM_BYTES = 4
 CHUNK_BYTES = 2**20
+_OUR_NAMES = re.compile(r"[0-9a-f]{64}|\w+\.partial")
 
 
 def cached(key: object, size_bytes: int, make: Callable[[], Iterable[Bytes]], *, resident: bool) -> Bytes:
@@ -50,7 +52,8 @@ def sweep() -> None:
     """Delete what nobody has mapped for a long time. A process that still maps it keeps its memory."""
     with suppress(OSError):
         for file in cache_folder("weights").iterdir():
-            if time.time() - file.stat().st_mtime > (PARTIAL_LIMIT_S if file.suffix else UNUSED_LIMIT_S):
+            limit_s = PARTIAL_LIMIT_S if file.suffix else UNUSED_LIMIT_S
+            if _OUR_NAMES.fullmatch(file.name) and time.time() - file.stat().st_mtime > limit_s:
                 file.unlink()
 
 

@@ -12,6 +12,7 @@ from relay.model.errors import CheckpointError
 
 HUB_ID = re.compile(r"(?P<repository>\w[\w.-]*/\w[\w.-]*)(:(?P<quantization>[\w.-]+))?")
 FOLDER_FILES = ["*.json", "*.jinja", "model*.safetensors"]
+_QUANTIZATION = re.compile(r"(?<![A-Z0-9])(?:UD-)?(?:[IT]?Q\d|B?FP?\d\d|[A-Z]{2}FP\d)\w*")
 
 
 def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
@@ -23,7 +24,7 @@ def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
 
 def _open(repository: str, quantization: str | None, *, offline: bool) -> Checkpoint:
     spellings = {quantization, quantization.lower(), quantization.upper()} if quantization else set()
-    patterns = [f"*{each}*.gguf" for each in spellings] or FOLDER_FILES
+    patterns = [f"*{each}[.-]*gguf" for each in spellings] or FOLDER_FILES
     try:
         folder = Path(snapshot_download(repository, allow_patterns=patterns, local_files_only=offline))
     except (HfHubHTTPError, LocalEntryNotFoundError, OSError, ValueError) as error:
@@ -37,8 +38,12 @@ def _open(repository: str, quantization: str | None, *, offline: bool) -> Checkp
                 f"{repository} has no safetensors; for a GGUF file, say {repository}:Q4_K_M"
             )
         return open_checkpoint(folder)
-    # The shortest name, since Q6_K is also in Q6_K_L; and of a file in several parts, the first.
-    files = [file for pattern in patterns for file in folder.rglob(pattern) if "mmproj" not in file.name]
+    files = [file for file in folder.rglob("*.gguf") if _is_in(quantization, file.name)]
     if not files:
-        raise CheckpointError(f"{repository} has no GGUF file with {quantization} in its name")
-    return open_checkpoint(min(files, key=lambda file: (len(file.name), file.name)))
+        raise CheckpointError(f"{repository} has no GGUF file in exactly {quantization}; check its name")
+    return open_checkpoint(min(files, key=lambda file: (len(file.name), file.name)))  # The first part.
+
+
+def _is_in(quantization: str, name: str) -> bool:
+    """The last that a name mentions is the file's. Q6_K is not Q6_K_L, nor is F16 BF16."""
+    return "mmproj" not in name and _QUANTIZATION.findall(name.upper())[-1:] == [quantization.upper()]

@@ -61,7 +61,7 @@ class EtcdMember:
             self.process.wait()
 
     def wipe(self) -> None:
-        shutil.rmtree(self.disk, ignore_errors=True)
+        shutil.rmtree(self.disk / "member", ignore_errors=True)
 
 
 class Etcd:

@@ -12,6 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from relay.disk import adopt
 from relay.errors import UserError
 from relay.processes import (
     LOOPBACK,
@@ -80,6 +81,7 @@ def local_cluster(options: Options) -> Iterator[LocalCluster]:
     """Yields once the cluster is whole. The port defaults to a free one, the state to a temporary folder."""
     with ExitStack() as stack:
         state_dir = options.state_dir or stack.enter_context(temporary_folder("-relay"))
+        adopt(state_dir)  # Before its log is put there.
         port = options.port or stack.enter_context(closing(Ports())).reserve()
         options = replace(options, port=port, state_dir=state_dir)
         group = stack.enter_context(closing(ProcessGroup()))
