@@ -23,6 +23,7 @@ TOKENIZER = TOY.tokenizer()
 PROMPT = tuple(TOKENIZER.encode("config = ").ids)
 (END,) = TOY.config.end_of_text
 SCHEMAS, SCHEMAS_A_TEST = 200, 50
+WIDE = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
 
 
 def job_for(grammar: str, seed: int = 0, max_tokens: int = 150, tenant: str = "a") -> Job:
@@ -109,15 +110,36 @@ def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
 
 
 def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
-    wide = {"type": "object", "properties": {f"p{n}": {"type": "null"} for n in range(1000)}}
+    first = {"enum": ["a b c", "a b d"]}  # With no choice before it, the limit would be met at the start.
     sim = Simulation(checkpoint=TOY)
     costly = sim.submit_job(
-        job_for(json_grammar({"type": "array", "prefixItems": [{"const": "a b c"}, wide], "minItems": 2}))
+        job_for(json_grammar({"type": "array", "prefixItems": [first, WIDE], "minItems": 2}))
     )
     sim.run_until(lambda: costly.failures)
     costly.cancel()
     assert costly.tokens and costly.failures[0][1] == Reason.GRAMMAR_TOO_COSTLY
     assert outputs(sim, [job := job_for(choice_grammar(["a"]), max_tokens=3)]) == [sim.unsplit(job)]
+
+
+@pytest.mark.parametrize(
+    "grammar",
+    [
+        'start: ("x"|"y") t\nt: T{20}\nT: /a{9000}/',
+        'start: ("x"|"y") t\nt: u{30}\nu: v{30}\nv: "abcdefghijklmnopqrstuvwxyz"',
+        json_grammar(
+            {"prefixItems": [{"type": "boolean"}], "items": {"const": "a" * 99}, "minItems": 900}
+            | {"type": "array"}
+        ),
+    ],
+    ids=["regex", "rules", "schema"],
+)
+def test_a_grammar_that_comes_to_force_a_great_deal_of_text_ends_its_stream_alone(grammar):
+    sim = Simulation(checkpoint=TOY)
+    costly, other = sim.submit_job(job_for(grammar, max_tokens=8)), sim.submit(PROMPT, max_tokens=30)
+    sim.run_until(other.ended)
+
+    assert {reason for _, reason in costly.failures} == {Reason.GRAMMAR_TOO_COSTLY}
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
 
 
 @pytest.mark.parametrize(
@@ -129,8 +151,9 @@ def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():
         json_grammar({"enum": list(range(100_000))}),
         regex_grammar("(a"),
         "start: missing",
+        json_grammar({"type": "array", "prefixItems": [{"const": "a b c"}, WIDE], "minItems": 2}),
     ],
-    ids=range(6),
+    ids=range(7),
 )
 def test_a_grammar_that_is_invalid_or_too_large_is_refused(grammar):
     with pytest.raises(GrammarError):

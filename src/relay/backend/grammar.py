@@ -1,20 +1,22 @@
 """Structured output: which tokens a grammar allows next, by way of llguidance.
 
-A grammar is text in llguidance's Lark dialect, or its JSON. What it allows is a function of the output
-so far, so a constrained request is still a function of its prompt, seed and settings.
+A grammar is text in llguidance's Lark dialect. What must always hold: what it allows is a function of the
+output so far, however that was replayed. A feature for which no test shows this is refused.
 
 Gateways import this module, so it must not import Numba.
 """
 
 import functools
 import json
+import re
 import time
-from collections.abc import Callable, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Mapping, Sequence
 
 import numpy as np
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper, regex_to_lark
+from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 
+from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
+from relay.backend.grammar_parser import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import token_bytes_of
 
@@ -24,11 +26,11 @@ MAX_REPLAY_S = 2.0
 REPLAY_TOKENS = 32  # Taken at a time, when a resumed stream catches up.
 MAX_FORCED_TOKENS = 32
 _COMPILED_GRAMMARS = 64
-_LIMITS = LLParserLimits(max_lexer_states=20_000, max_grammar_size=100_000, verbose_errors=False)
 
-
-class GrammarError(ValueError):
-    """A grammar is invalid, or too costly. The message is for the client."""
+# Strings, regexes, special tokens by name, and comments: where anything may be written.
+_FREE_TEXT = re.compile(r'"(?:\\.|[^"\\])*"|(?:#|//)[^\n]*|/(?:\\.|[^/\\])+/|<(?!\[)[^<>\s]+>', re.DOTALL)
+# A rule's options but those allowed here, tokens by number, and llguidance's own options and format.
+_REFUSED = re.compile(r"\b(?!(?:capture|stop_capture|suffix)\b)\w+\s*=|<\[|%llguidance(?!\s*\{\s*\})|\A\s*\{")
 
 
 def json_grammar(schema: Mapping[str, object]) -> str:
@@ -50,22 +52,13 @@ def choice_grammar(choices: Sequence[str]) -> str:
     return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
 
 
-class _Origin(NamedTuple):
-    compile: Callable[[], LLMatcher]
-    end_tokens: frozenset[int]
-
-
-_Path = tuple["_Path", list[int]] | None  # The output so far: the path before, and the latest tokens.
-
-
 class GrammarState:
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
     def __init__(
-        self, matcher: LLMatcher, origin: _Origin, path: _Path = None, *, has_ended: bool = False
+        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, has_ended: bool = False
     ) -> None:
-        self._matcher, self._origin, self._path = matcher, origin, path
-        self.end_tokens = origin.end_tokens
+        self._parser, self._lookahead, self.end_tokens = parser, lookahead, end_tokens
         self._has_ended = has_ended  # After end-of-text, only end-of-text is allowed.
 
     @functools.cached_property
@@ -75,16 +68,12 @@ class GrammarState:
             return sum(1 << token for token in self.end_tokens).to_bytes(
                 max(self.end_tokens) // 8 + 1, "little"
             )
-        mask = self._matcher.compute_bitmask()
-        if self._renewed_after(self._matcher):
-            mask = self._matcher.compute_bitmask()
-        _check(self._matcher)
-        return mask
+        return self._parser.mask()
 
     @functools.cached_property
     def forced(self) -> tuple[int, ...]:
         """The next tokens, as far as the grammar leaves no choice."""
-        return () if self._has_ended else tuple(self._matcher.compute_ff_tokens()[:MAX_FORCED_TOKENS])
+        return () if self._has_ended else tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
 
     def allows(self, token: int) -> bool:
         """Raises GrammarError."""
@@ -106,36 +95,8 @@ class GrammarState:
             return self
         end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
         taken = list(tokens[:end])
-        (matcher := self._matcher.deep_copy()).consume_tokens(taken)
-        if self._renewed_after(matcher):
-            (matcher := self._matcher.deep_copy()).consume_tokens(taken)
-        _check(matcher)
-        return GrammarState(matcher, self._origin, (self._path, taken), has_ended=end is not None)
-
-    def _renewed_after(self, tried: LLMatcher) -> bool:
-        """Begin again with an empty lexer, if `tried` failed because ours is full or has given up.
-
-        Copies share one lexer, which keeps every state that any stream has visited. A string with a
-        `maxLength` has states for each character, so ordinary use fills it.
-        """
-        if not (tried.is_error() and "lexer error" in tried.get_error()):
-            return False
-        self._matcher = self._origin.compile()
-        self._matcher.consume_tokens(_tokens_on(self._path))
-        return True
-
-
-def _check(matcher: LLMatcher) -> None:
-    if matcher.is_error():
-        raise GrammarError(matcher.get_error().partition("\n")[0][:500])
-
-
-def _tokens_on(path: _Path) -> list[int]:
-    runs = []
-    while path:
-        path, run = path
-        runs.append(run)
-    return [token for run in reversed(runs) for token in run]
+        parser, lookahead = self._parser.after(lambda _: [taken]), self._lookahead.after(taken)
+        return GrammarState(parser, lookahead, self.end_tokens, has_ended=end is not None)
 
 
 class Grammars:
@@ -143,20 +104,25 @@ class Grammars:
 
     def __init__(self, checkpoint: Checkpoint) -> None:
         self._end_tokens = frozenset(checkpoint.config.end_of_text)
-        self._tokenizer = _tokenizer_for(checkpoint) if self._end_tokens else None
         self.start = functools.lru_cache(_COMPILED_GRAMMARS)(self._start)
+        if self._end_tokens:
+            tokens = _TokenizerForGrammars(checkpoint)
+            self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=sorted(self._end_tokens))
+            self._alphabet = Alphabet(tokens.tokens, tokens.special_token_ids, tokens.eos_token_id)
 
     def matcher(self, grammar: str) -> LLMatcher:
-        """Raises GrammarError."""
-        if self._tokenizer is None:
-            raise GrammarError("this model has no end-of-text token, with which to finish")
-        if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
-            raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
-        return LLMatcher(self._tokenizer, grammar, log_level=0, limits=_LIMITS)
+        return matcher_of(self._tokenizer, grammar)
 
     def _start(self, grammar: str) -> GrammarState:
         """Before any output. Raises GrammarError."""
-        state = GrammarState(self.matcher(grammar), _Origin(lambda: self.matcher(grammar), self._end_tokens))
+        if not self._end_tokens:
+            raise GrammarError("this model has no end-of-text token, with which to finish")
+        if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
+            raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
+        if refused := _REFUSED.search(_FREE_TEXT.sub(" ", grammar)):
+            raise GrammarError(f"Relay does not support '{refused[0].strip()}' in a grammar")
+        parser = Parser.start(lambda: self.matcher(grammar))
+        state = GrammarState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
         if not any(state.mask):
             raise GrammarError("it allows no output")
         return state
@@ -215,9 +181,3 @@ class _TokenizerForGrammars:
                 if b"".join(self.tokens[token] for token in tokens[skipped:]) == wanted:
                     return list(tokens[skipped:])
         return [self._bytes[byte] for byte in wanted if byte in self._bytes]
-
-
-def _tokenizer_for(checkpoint: Checkpoint) -> LLTokenizer:
-    return LLTokenizer(
-        TokenizerWrapper(_TokenizerForGrammars(checkpoint)), eos_token=list(checkpoint.config.end_of_text)
-    )

@@ -1,0 +1,142 @@
+"""llguidance's parser as a value that never changes, and a bound on the one loop of its that has none.
+
+To compute a mask, llguidance first spells out all the text that the grammar forces next. A hundred bytes of
+grammar can force gigabytes, and the call cannot be interrupted. So a `Lookahead` goes first, a byte at a
+time. What must always hold: no mask is computed in a state whose forced text has not been measured.
+"""
+
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
+
+MAX_FORCED_BYTES = 8 * 2**10  # In one run, with no choice between them.
+MAX_LOOKAHEAD_S = 0.1  # Of processor time. A byte takes 3 microseconds, unless the grammar is ambiguous.
+_LIMITS = LLParserLimits(max_lexer_states=20_000, max_grammar_size=100_000, verbose_errors=False)
+_BYTES = 255  # No UTF-8 has the byte 255, with which llguidance marks special tokens.
+
+_Path = tuple["_Path", list[int]] | None  # The output so far: the path before, and the latest tokens.
+
+
+class GrammarError(ValueError):
+    """A grammar is invalid, or too costly. The message is for the client."""
+
+
+def matcher_of(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:
+    return LLMatcher(tokenizer, grammar, log_level=0, limits=_LIMITS)
+
+
+class Parser:
+    """Its methods raise GrammarError."""
+
+    def __init__(self, compile: Callable[[], LLMatcher], matcher: LLMatcher, path: _Path) -> None:
+        self._compile, self._matcher, self._path = compile, _checked(matcher), path
+
+    @staticmethod
+    def start(compile: Callable[[], LLMatcher]) -> "Parser":
+        return Parser(compile, compile(), None)
+
+    def mask(self) -> bytes:
+        mask = self._matcher.compute_bitmask()
+        if self._renewed_after(self._matcher):
+            mask = self._matcher.compute_bitmask()
+        _checked(self._matcher)
+        return mask
+
+    def forced(self) -> list[int]:
+        return self._matcher.compute_ff_tokens()
+
+    def after(self, runs: Callable[[LLMatcher], Iterable[list[int]]]) -> "Parser":
+        """After these runs of tokens. `runs` may look at the matcher, which takes each run as it comes."""
+        for is_retry in (False, True):
+            matcher, taken = self._matcher.deep_copy(), []
+            for run in runs(matcher):
+                matcher.consume_tokens(run)
+                taken += run
+            if is_retry or not self._renewed_after(matcher):
+                break
+        return Parser(self._compile, matcher, (self._path, taken))
+
+    @property
+    def latest_tokens(self) -> list[int]:
+        return self._path[1] if self._path else []
+
+    def _renewed_after(self, tried: LLMatcher) -> bool:
+        """Begin again with an empty lexer, if `tried` failed because ours is full or has given up.
+
+        Copies share one lexer, which keeps every state that any stream has visited. A string with a
+        `maxLength` has states for each character, so ordinary use fills it.
+        """
+        if not (tried.is_error() and "lexer error" in tried.get_error()):
+            return False
+        path, runs = self._path, []
+        while path:
+            path, run = path
+            runs.append(run)
+        self._matcher = self._compile()
+        self._matcher.consume_tokens([*chain.from_iterable(reversed(runs))])
+        return True
+
+
+def _checked(matcher: LLMatcher) -> LLMatcher:
+    if matcher.is_error():
+        raise GrammarError(matcher.get_error().partition("\n")[0][:500])
+    return matcher
+
+
+class Alphabet:
+    """A vocabulary of *letters*: single bytes, and then the model's special tokens."""
+
+    bos_token_id = None
+
+    def __init__(self, tokens: Sequence[bytes], special: Sequence[int], end: int) -> None:
+        self._bytes_of, self._letter_of = tokens, {token: n for n, token in enumerate(special, _BYTES)}
+        self.tokens = [*(bytes([byte]) for byte in range(_BYTES)), *(tokens[token] for token in special)]
+        self.special_token_ids, self.eos_token_id = [*self._letter_of.values()], self._letter_of[end]
+        self.tokenizer = LLTokenizer(TokenizerWrapper(self), slices=[])
+
+    def __call__(self, text: bytes) -> list[int]:
+        return list(text)
+
+    def spell(self, token: int) -> Sequence[int]:
+        return [self._letter_of[token]] if token in self._letter_of else self._bytes_of[token]
+
+
+class Lookahead(NamedTuple):
+    """The same grammar, over letters and forcing nothing, stopped at the output's next choice."""
+
+    alphabet: Alphabet
+    parser: Parser
+    lead: int  # How many letters it is ahead of the output.
+
+    @staticmethod
+    def start(alphabet: Alphabet, grammar: str) -> "Lookahead":
+        unforced = f'{grammar}\n%llguidance {{"no_forcing": true}}'
+        return Lookahead(alphabet, Parser.start(lambda: matcher_of(alphabet.tokenizer, unforced)), 0)._on([])
+
+    def after(self, tokens: Sequence[int]) -> "Lookahead":
+        """The grammar must allow the tokens. Raises GrammarError if too much is forced after them."""
+        letters = [letter for token in tokens for letter in self.alphabet.spell(token)]
+        if len(letters) <= self.lead:
+            return Lookahead(self.alphabet, self.parser, self.lead - len(letters))
+        return self._on(letters[self.lead :])
+
+    def _on(self, chosen: list[int]) -> "Lookahead":
+        parser = self.parser.after(lambda matcher: chain([chosen], _forced_letters(matcher)))
+        return Lookahead(self.alphabet, parser, len(parser.latest_tokens) - len(chosen))
+
+
+def _forced_letters(matcher: LLMatcher) -> Iterator[list[int]]:
+    until_s = time.thread_time() + MAX_LOOKAHEAD_S
+    for count in range(1, MAX_FORCED_BYTES + 2):
+        if matcher.is_stopped() or matcher.is_accepting():
+            return
+        allowed = int.from_bytes(matcher.compute_bitmask(), "little")
+        if allowed.bit_count() != 1 or matcher.is_error():
+            return
+        if count % 8 == 0 and time.thread_time() > until_s:
+            raise GrammarError("the text that it forces is too costly to follow")
+        yield [allowed.bit_length() - 1]
+    raise GrammarError(f"it forces more than {MAX_FORCED_BYTES} bytes in a row")

@@ -1,0 +1,137 @@
+"""Every state that decides a token is a function of the request and its tokens, however they are replayed."""
+
+import json
+from random import Random
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from llguidance.gbnf_to_lark import any_to_lark
+from msgspec.structs import fields
+
+from relay.backend.grammar import (
+    GrammarError,
+    GrammarState,
+    choice_grammar,
+    grammars_of,
+    json_grammar,
+    regex_grammar,
+)
+from relay.backend.interface import Sampling
+from relay.backend.sampler import unpack_mask
+from relay.gateway.api.bodies import Function
+from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
+from relay.gateway.api.tools.syntax import CallFormat
+from relay.ring.messages import Job
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.models import toy_checkpoint
+from relay.testbed.traffic.schemas import draw_schema
+
+TOY = toy_checkpoint()
+TOKENIZER = TOY.tokenizer()
+PROMPT = tuple(TOKENIZER.encode("config = ").ids)
+(END,) = TOY.config.end_of_text
+TOKENS = 40
+
+RECORD = {
+    "type": "object",
+    "properties": {"name": {"type": "string", "maxLength": 6}, "description": {"enum": ["a b", "a c"]}},
+    "required": ["name", "description"],
+    "additionalProperties": False,
+}
+TOOLS = [Function(name="open", parameters=RECORD, strict=True)]
+COUNTED = f'start: ("x = " record "\\n")+\nrecord[max_tokens=12]: %json {json.dumps(RECORD)}'
+GRAMMARS = {
+    "none": None,
+    "schema": json_grammar(draw_schema(3)),
+    "regex": regex_grammar(r"([0-9]{3}-(é|ab) and then )+\."),
+    "choice": choice_grammar(["yes, of course", "yes, or no", "né"]),
+    "gbnf": any_to_lark('root ::= ("let " [a-z]{1,4} " = " [0-9]+ ";")+'),
+    "nested": COUNTED.replace("[max_tokens=12]", ""),
+    "lazy": 'start: (word " is the word ")+\nword[lazy]: /[a-z]{0,6}/ "."',
+    "suffix": 'start: (word "and so on ")+\nword[suffix="; ", capture="word"]: /[a-z]{1,5}/',
+    "ignore": 'start: ("first" "second" /[0-9]/)+\n%ignore / {1,2}/',
+    "substring": 'start: (PART " | next: ")+\nPART: %regex {"substring_words": "one two three four"}',
+    "parametric": 'start: p::0\np::_: "" %if is_ones([0:2])\n'
+    ' | "the first " p::set_bit(0) %if bit_clear(0)\n | "the second " p::set_bit(1) %if bit_clear(1)',
+    "special token": 'start: /[a-z]{2,9}/ " is all" <|endoftext|>',
+    "reasoning": after_reasoning(json_grammar(RECORD), "possible"),
+    **{f"{form} calls": forced_calls(form, TOOLS, one=False) for form in CallFormat},
+    **{f"{form} calls or text": optional_calls(form, TOOLS) for form in CallFormat},
+}
+OPTIONS = {
+    "greedy": {"temperature": 0},
+    "truncated": {"temperature": 1.5, "top_k": 20, "top_p": 0.9, "min_p": 0.01},
+    "penalties": {"presence_penalty": 1.0, "frequency_penalty": 0.5, "repetition_penalty": 1.4},
+    "min_tokens": {"logit_bias": ((END, 100.0),), "stop_tokens": (END,), "stop_from": len(PROMPT) + 17},
+    "reports": {"logprobs": 2, "prompt_logprobs": 1, "reports_states": True},
+}
+
+
+def test_no_sampling_option_is_left_out_of_these_tests():
+    tested = {"seed", "grammar"}.union(*OPTIONS.values())
+    assert tested == {field.name for field in fields(Sampling)}
+
+
+@pytest.mark.parametrize("grammar", GRAMMARS.values(), ids=GRAMMARS)
+def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
+    sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
+    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(OPTIONS.values()))
+    unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
+    for job, tokens in unbroken.items():
+        for cut in range(TOKENS):
+            sim.submit_job(job).tokens += tokens[:cut]
+
+    sim.finish()
+
+    assert [stream.tokens for stream in sim.streams] == [unbroken[stream.job] for stream in sim.streams]
+
+
+def walk(state: GrammarState, rng: Random) -> tuple[list[int], list[bytes]]:
+    """Random tokens that the grammar allows, and the mask before each."""
+    tokens, masks = [], []
+    for _ in range(2 * TOKENS):
+        masks.append(state.mask)
+        tokens.append(int(rng.choice(np.flatnonzero(unpack_mask(state.mask, TOY.config.vocabulary)))))
+        state = state.after(tokens[-1:])
+    return tokens, masks
+
+
+@settings(max_examples=200)
+@given(
+    st.sampled_from([*filter(None, GRAMMARS.values())])
+    | st.integers(0, 999).map(draw_schema).map(json_grammar),
+    st.integers().map(Random),
+)
+def test_a_mask_is_the_same_however_the_tokens_before_it_were_replayed(grammar, rng):
+    start = grammars_of(TOY).start(grammar)
+    tokens, masks = walk(start, rng)
+
+    for cut, mask in enumerate(masks):
+        pause = rng.randint(0, cut)
+        assert start.after(tokens[:pause]).after(tokens[pause:cut]).mask == mask
+
+
+@pytest.mark.parametrize(
+    "grammar",
+    [
+        COUNTED,
+        after_reasoning(COUNTED, "open"),
+        "start: a\na[lazy, max_tokens # Why not?\n = 3]: /[a-z]*;/",
+        'start: /"/ a "/"\na[max_tokens=3]: /[a-z]*/',
+        json.dumps({"grammars": [{"lark_grammar": "start: a\na[max_tokens=3]: /[a-z]*/"}]}),
+        'start: a\na[stop=""]: /[a-z]*/',
+        "start: a\na[temperature=0.5]: /[a-z]*/",
+        "start: <[100-200]>",
+        '%llguidance {"no_forcing": false}\nstart: "a"',
+    ],
+    ids=range(9),
+)
+def test_a_grammar_feature_that_is_not_known_to_replay_exactly_is_refused(grammar):
+    with pytest.raises(GrammarError):
+        grammars_of(TOY).check(grammar)
+
+
+def test_a_grammar_may_mention_such_features_in_its_text():
+    grammars_of(TOY).check('start: "a[max_tokens=3]" /<[1]>stop=/ // stop="x"\n# max_tokens=1')
