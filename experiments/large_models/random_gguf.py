@@ -32,18 +32,30 @@ class Shape(NamedTuple):
     head_width: int = 128
     experts: int = 0
     experts_used: int = 0
+    vocabulary: int = 0  # If the model has more tokens than its tokenizer's file.
+
+    @property
+    def is_hybrid(self) -> bool:
+        return self.architecture == "qwen35moe"
 
 
 SHAPES = {
     "llama-8b": Shape("llama", "llama-bpe", 32, 4096, 14336, 32, 8, 131072, 5e5),
     "qwen3-30b-a3b": Shape("qwen3moe", "qwen2", 48, 2048, 768, 32, 4, 262144, 1e7, 128, 128, 8),
+    "qwen3.6-35b-a3b": Shape("qwen35moe", "qwen35", 40, 2048, 512, 16, 2, 262144, 1e7, 256, 256, 8, 248320),
 }
+# Of the 35B's recurrent layers, which are all but each fourth.
+KEY_HEADS, VALUE_HEADS, HEAD_WIDTH, TAPS, ATTENTION_EVERY = 16, 32, 128, 4, 4
 
 
 class Tensor(NamedTuple):
     name: str
     type: Type
     shape: tuple[int, ...]  # The inputs come last.
+
+    @property
+    def full_name(self) -> str:
+        return self.name if self.name.endswith(("ssm_a", ".bias")) else f"{self.name}.weight"
 
     @property
     def blocks(self) -> int:
@@ -61,7 +73,9 @@ def q4_k_m_tensors(shape: Shape, vocabulary: int) -> Iterator[Tensor]:
         # llama.cpp's rule for which layers keep two of their matrices in a finer type.
         favoured = layer < eighth or layer >= 7 * shape.layers // 8 or (layer - eighth) % 3 == 2
         finer = Type.Q6_K if favoured else Type.Q4_K
-        for tensor in (*attention_tensors(shape, finer), *mlp_tensors(shape, finer)):
+        is_recurrent = shape.is_hybrid and (layer + 1) % ATTENTION_EVERY
+        mixer = recurrent_tensors if is_recurrent else attention_tensors
+        for tensor in (*mixer(shape, finer), *mlp_tensors(shape, finer)):
             yield tensor._replace(name=f"blk.{layer}.{tensor.name}")
     yield Tensor("output_norm", Type.F32, (shape.width,))
     yield Tensor("output", Type.Q6_K, (vocabulary, shape.width))
@@ -70,7 +84,7 @@ def q4_k_m_tensors(shape: Shape, vocabulary: int) -> Iterator[Tensor]:
 def attention_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
     queries, keys = shape.heads * shape.head_width, shape.key_heads * shape.head_width
     yield Tensor("attn_norm", Type.F32, (shape.width,))
-    yield Tensor("attn_q", Type.Q4_K, (queries, shape.width))
+    yield Tensor("attn_q", Type.Q4_K, (queries * (1 + shape.is_hybrid), shape.width))  # With its gates.
     yield Tensor("attn_k", Type.Q4_K, (keys, shape.width))
     yield Tensor("attn_v", finer, (keys, shape.width))
     yield Tensor("attn_output", Type.Q4_K, (shape.width, queries))
@@ -79,9 +93,27 @@ def attention_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
         yield Tensor("attn_k_norm", Type.F32, (shape.head_width,))
 
 
+def recurrent_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
+    channels, values = (2 * KEY_HEADS + VALUE_HEADS) * HEAD_WIDTH, VALUE_HEADS * HEAD_WIDTH
+    yield Tensor("attn_norm", Type.F32, (shape.width,))
+    yield Tensor("attn_qkv", finer, (channels, shape.width))
+    yield Tensor("attn_gate", Type.Q4_K, (values, shape.width))
+    yield from (Tensor(name, Type.Q4_K, (VALUE_HEADS, shape.width)) for name in ("ssm_beta", "ssm_alpha"))
+    yield from (Tensor(name, Type.F32, (VALUE_HEADS,)) for name in ("ssm_a", "ssm_dt.bias"))
+    yield Tensor("ssm_conv1d", Type.F32, (channels, TAPS))
+    yield Tensor("ssm_norm", Type.F32, (HEAD_WIDTH,))
+    yield Tensor("ssm_out", Type.Q4_K, (shape.width, values))
+
+
 def mlp_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
     suffix, each = ("_exps", (shape.experts,)) if shape.experts else ("", ())
-    yield Tensor("ffn_norm", Type.F32, (shape.width,))
+    yield Tensor("post_attention_norm" if shape.is_hybrid else "ffn_norm", Type.F32, (shape.width,))
+    if shape.is_hybrid:
+        yield Tensor("ffn_gate_inp_shexp", Type.F32, (shape.width,))
+        yield from (
+            Tensor(f"ffn_{name}_shexp", Type.Q4_K, (shape.mlp_width, shape.width)) for name in ("gate", "up")
+        )
+        yield Tensor("ffn_down_shexp", finer, (shape.width, shape.mlp_width))
     if shape.experts:
         yield Tensor("ffn_gate_inp", Type.F32, (shape.experts, shape.width))
     yield Tensor(f"ffn_gate{suffix}", Type.Q4_K, (*each, shape.mlp_width, shape.width))
@@ -91,10 +123,12 @@ def mlp_tensors(shape: Shape, finer: Type) -> Iterator[Tensor]:
 
 def draw(tensor: Tensor, rng: np.random.Generator) -> np.ndarray:
     """Gains of one, or the bytes of a matrix with a mean of zero and a deviation of about DEVIATION."""
-    if len(tensor.shape) == 1:
+    if tensor.name.endswith("ssm_a"):  # Heads that remember for one token to thousands.
+        return -(2 ** -np.linspace(0, 12, *tensor.shape).round()).astype(np.float32)
+    if len(tensor.shape) == 1 and "gate_inp" not in tensor.name:
         return np.ones(tensor.shape, np.float32)
     if tensor.type == Type.F32:
-        return DEVIATION * rng.standard_normal(tensor.shape, np.float32)
+        return (0.5 if "conv1d" in tensor.name else DEVIATION) * rng.standard_normal(tensor.shape, np.float32)
     blocks = rng.integers(256, size=(tensor.blocks, tensor.block_bytes), dtype=np.uint8)
     scales = blocks.view(np.float16)
     if tensor.type == Type.Q6_K:
@@ -121,19 +155,35 @@ def describe(writer: gguf.GGUFWriter, shape: Shape) -> None:
         writer.add_expert_count(shape.experts)
         writer.add_expert_used_count(shape.experts_used)
         writer.add_expert_feed_forward_length(shape.mlp_width)
+    if shape.is_hybrid:
+        writer.add_expert_shared_feed_forward_length(shape.mlp_width)
+        writer.add_rope_dimension_count(shape.head_width // 4)
+        writer.add_rope_dimension_sections([11, 11, 10, 0])
+        writer.add_ssm_conv_kernel(TAPS)
+        writer.add_ssm_state_size(HEAD_WIDTH)
+        writer.add_ssm_group_count(KEY_HEADS)
+        writer.add_ssm_time_step_rank(VALUE_HEADS)
+        writer.add_ssm_inner_size(VALUE_HEADS * HEAD_WIDTH)
+        writer.add_full_attention_interval(ATTENTION_EVERY)
 
 
 def write(shape: Shape, vocabularies: Path, out: Path) -> None:
     writer = gguf.GGUFWriter(out, shape.architecture)
     describe(writer, shape)
     fields = gguf.GGUFReader(vocabularies / f"ggml-vocab-{shape.tokenizer}.gguf").fields
+    added = range(len(fields["tokenizer.ggml.tokens"].data), shape.vocabulary)
+    padding = {
+        "tokenizer.ggml.tokens": [f"[PAD{token}]" for token in added],
+        "tokenizer.ggml.token_type": [gguf.TokenType.UNUSED.value for _ in added],
+    }
     for key, field in fields.items():
         if key.startswith("tokenizer."):
-            writer.add_key_value(key, field.contents(), *field.types)
-    tensors = list(q4_k_m_tensors(shape, len(fields["tokenizer.ggml.tokens"].data)))
+            contents = field.contents()
+            writer.add_key_value(key, contents + padding[key] if key in padding else contents, *field.types)
+    tensors = list(q4_k_m_tensors(shape, max(added.start, added.stop)))
     for tensor in tensors:
         size = tensor.blocks * tensor.block_bytes
-        writer.add_tensor_info(f"{tensor.name}.weight", tensor.shape, np.dtype("f4"), size, tensor.type)
+        writer.add_tensor_info(tensor.full_name, tensor.shape, np.dtype("f4"), size, tensor.type)
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_ti_data_to_file()

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from relay.backend.synthetic import RandomCheckpoint
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config, Experts, Rope, SlidingWindow
+from relay.model.config import Config, DeltaNet, Experts, Rope, SlidingWindow
 from relay.model.stored import KINDS
 
 PLAIN = Config(
@@ -32,6 +32,18 @@ CONFIGS = {
         scaled_embedding=True,
         score_divisor_squared=50,
         window=SlidingWindow(21, (0,), Rope(500)),
+    ),
+    "hybrid": replace(
+        PLAIN,
+        qk_norm=True,
+        gated_attention=True,
+        rotary_width=16,
+        experts=Experts(3, 2, True, shared_width=256),
+        delta_net=DeltaNet(2, 8, 16, 32, taps=4),
+        recurrent_layers=(0,),
+    ),
+    "recurrent": replace(
+        PLAIN, delta_net=DeltaNet(2, 4, 48, 64, taps=3, tiled=True), recurrent_layers=(0, 1)
     ),
 }
 

@@ -13,8 +13,10 @@ import numpy as np
 import pytest
 import torch
 import transformers
+from safetensors.torch import save_file
 
 import relay
+from relay.backend.interface import Rows
 from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
@@ -56,6 +58,15 @@ GEMMA_ROPE = {
 }
 EXPERTS = {"num_experts": 5, "num_experts_per_tok": 2, "moe_intermediate_size": 256, "head_dim": 16}
 GEMMA = {"num_hidden_layers": 6, "head_dim": 16, "sliding_window": 23, "rope_parameters": GEMMA_ROPE}
+HYBRID = {
+    "num_hidden_layers": 4,
+    "head_dim": 32,
+    "linear_num_key_heads": 2,
+    "linear_num_value_heads": 6,
+    "linear_key_head_dim": 16,
+    "linear_value_head_dim": 32,
+}
+HYBRID_EXPERTS = EXPERTS | HYBRID | {"moe_intermediate_size": 16, "shared_expert_intermediate_size": 32}
 CONFIGS = {
     "llama": ("llama", {"tie_word_embeddings": True}),
     "llama3": ("llama", {"head_dim": 80, "rope_parameters": LLAMA3_ROPE}),
@@ -64,11 +75,16 @@ CONFIGS = {
     "qwen3": ("qwen3", {"head_dim": 16}),
     "qwen3_moe": ("qwen3_moe", EXPERTS | {"norm_topk_prob": True}),
     "qwen3_moe_unnormalised": ("qwen3_moe", EXPERTS),
+    "qwen3_5": ("qwen3_5_text", HYBRID),
+    "qwen3_5_moe": ("qwen3_5_moe_text", HYBRID_EXPERTS),
+    "qwen3_next": ("qwen3_next", HYBRID_EXPERTS),
     "gemma3": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 16}),
     "gemma3_27b": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 8}),
 }
 # Those that are also tested as GGUF files. That format has no fields for the others' options.
 IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
+CONVERTED = Path(__file__).parent / "converted"  # By `experiments.hybrid_oracle`.
+CONVERTED_LENGTHS = [1, 2, 5, 50, 200]
 
 
 def random_model(name, deviation=0.15, **changes):
@@ -76,8 +92,12 @@ def random_model(name, deviation=0.15, **changes):
     model_type, fields = CONFIGS[name]
     config = transformers.AutoConfig.for_model(model_type, **SHAPE | fields | changes)
     model = transformers.AutoModelForCausalLM.from_config(config).eval()
-    for weights in model.parameters():
+    for name, weights in model.named_parameters():
         weights.data += deviation * torch.randn_like(weights)
+        if name.endswith("A_log"):  # A fresh head forgets within 16 tokens, which would hide a lost state.
+            weights.data = torch.linspace(-7, -1, len(weights))
+        if name.endswith("dt_bias"):
+            weights.data = torch.randn_like(weights)
     return model
 
 
@@ -128,6 +148,17 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
 
 
+@pytest.mark.parametrize("name", ["qwen3_5", "qwen3_5_moe", "qwen3_next"])
+def test_a_file_from_llama_cpps_converter_gives_its_logprobs_and_its_head_is_left_aside(name):
+    model, tokens = whole_model(open_checkpoint(CONVERTED / f"{name}.gguf")), some_tokens(200, vocabulary=101)
+
+    logits = model.sampler.logits(feed(model, model.open(200, [])[0], 0, tokens))
+
+    logprobs = torch.tensor(logits[np.subtract(CONVERTED_LENGTHS, 1)]).log_softmax(1).numpy()
+    assert np.abs(logprobs - np.load(CONVERTED / f"{name}.npy")).max() < 2e-3
+    assert any("nextn" in tensor.name for tensor in gguf.GGUFReader(CONVERTED / f"{name}.gguf").tensors)
+
+
 @pytest.mark.parametrize("name", IN_GGUF)
 def test_a_wide_model_of_all_types_in_three_parts_is_near_transformers(name, tmp_path):
     # Every expert is used, since rounding may swap two whose scores are close. Float32 tests the choosing.
@@ -159,6 +190,34 @@ def test_a_multimodal_gemma_is_read_from_a_config_as_google_publishes_it(tmp_pat
     (tmp_path / "config.json").write_text(json.dumps({"model_type": "gemma3", "text_config": published}))
 
     assert worst_error(tmp_path, text, some_tokens(200, vocabulary=101)) < 1e-3
+
+
+@pytest.mark.parametrize("name", ["qwen3_5", "qwen3_5_moe", "qwen3_next"])
+def test_a_state_that_was_zeroed_100_tokens_ago_would_fail_that_comparison(name, tmp_path):
+    oracle, tokens = random_model(name), some_tokens(200, vocabulary=101)
+    oracle.save_pretrained(tmp_path)
+    shutil.copy(TOY / "tokenizer.json", tmp_path)
+    model, (_, expected) = whole_model(open_checkpoint(tmp_path)), logits_of_both(tmp_path, oracle, tokens)
+    sequence, _ = model.open(200, [])
+    feed(model, sequence, 0, tokens[:100])
+
+    model.cache.plan(Rows(*np.empty((3, 0), np.int32))).states[:] = 0
+    logits = model.sampler.logits(feed(model, sequence, 100, tokens[100:]))
+
+    assert np.abs(logits[-1] - expected[-1]).max() > 0.05
+
+
+def test_a_multimodal_qwen_with_stacked_experts_and_a_head_for_drafting_is_read(tmp_path):
+    text = random_model("qwen3_5_moe")
+    tensors = {name.replace("model.", "model.language_model."): x for name, x in text.state_dict().items()}
+    save_file(tensors | {"mtp.fc.weight": torch.ones(2, 2)}, tmp_path / "model.safetensors")
+    fields = {"model_type": "qwen3_5_moe", "text_config": text.config.to_dict() | {"eos_token_id": 7}}
+    (tmp_path / "config.json").write_text(json.dumps(fields))
+    shutil.copy(TOY / "tokenizer.json", tmp_path)
+
+    assert "model.language_model.layers.0.mlp.experts.gate_up_proj" in tensors
+    assert worst_error(tmp_path, text, some_tokens(200, vocabulary=101)) < 1e-3
+    assert open_checkpoint(tmp_path).config.end_of_text == (7,)
 
 
 def test_a_missing_part_and_a_cut_file_are_named(tmp_path):
@@ -302,4 +361,4 @@ def test_a_gateway_can_open_a_checkpoint_without_numba():
 @pytest.mark.parametrize("architecture", ARCHITECTURES, ids=lambda each: each.gguf_name)
 def test_each_architecture_is_tested_here_and_named_in_refusals(architecture):
     assert set(architecture.model_types) & {model_type for model_type, _ in CONFIGS.values()}
-    assert architecture.gguf_name in SUPPORTED.lower().replace(" ", "")
+    assert architecture.gguf_name in SUPPORTED.lower().replace(" ", "").replace(".", "")

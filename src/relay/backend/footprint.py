@@ -4,8 +4,10 @@ It needs no Numba, so planners use it.
 """
 
 import math
+from typing import NamedTuple
 
 from relay.backend.formats import PANEL, panel_bytes
+from relay.backend.interface import PAGE_SLOTS
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, Config
 from relay.model.drafter import slot_words
@@ -14,6 +16,12 @@ from relay.model.drafter import slot_words
 MAX_FLOAT32_WIDTH = 128
 # How many rows must share each read of a matrix, for a step to be efficient.
 DENSE_ROWS, EXPERT_ROWS = 64, 32
+MAX_SEQUENCES = 4096
+# An agent's next turn may rewrite this much of the end of its last, and then recomputes no more than 512 rows
+# that it had sent. Snapshots are a little closer than that, since a sequence's last page may go unsealed.
+REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480
+STATES_A_SEQUENCE = 2  # Its working state and its anchor.
+LOG_ENTRIES_A_STATE = 16
 
 
 def is_16_bit(config: Config) -> bool:
@@ -39,14 +47,73 @@ def page_heads(config: Config, layer_count: int) -> int:
 
 
 def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> int:
-    """What one cached row takes in a range of layers: keys, values, its output and its place in the tree."""
+    """What one cached row takes in a range of layers: keys, values, its output and its place in the tree.
+
+    A recurrent layer is allowed what an attention layer would take, and spends it on states.
+    """
     kv_bytes = page_heads(config, layer_count) * 2 * config.head_width * number_bytes(config)
-    return kv_bytes + row_bytes(config) + 4 * (2 + for_drafter * sum(slot_words(config)))
+    # Each sequence keeps its rows' inputs since its last snapshot.
+    inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
+    words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))
+    return kv_bytes + row_bytes(config) + 4 * words
+
+
+class StateSizes(NamedTuple):
+    """Of one recurrent layer, in floats: see `recurrent_plan.Recurrence`."""
+
+    state_shape: tuple[int, int]
+    entry_floats: int
+    entries: int = LOG_ENTRIES_A_STATE
+
+    @property
+    def size_bytes(self) -> int:
+        """Of one state, with its share of the log."""
+        return 4 * (math.prod(self.state_shape) + self.entries * self.entry_floats)
+
+
+def state_sizes(config: Config) -> StateSizes:
+    net = config.delta_net
+    assert net
+    floats = (net.taps - 1) * net.channels + net.key_width * net.output_width
+    return StateSizes((net.key_heads, floats // net.key_heads), net.channels + 2 * net.value_heads)
+
+
+def snapshot_slots(config: Config) -> int:
+    """How far apart snapshots are. A short context has them closer, or it would have none."""
+    return min(SNAPSHOT_SLOTS, PAGE_SLOTS * max(1, config.context // (8 * PAGE_SLOTS)))
+
+
+def kept_snapshots(config: Config) -> int:
+    """How many a sequence leaves in the prefix cache."""
+    return -(-min(REWRITTEN_SLOTS, config.context) // snapshot_slots(config)) + 1
+
+
+def state_capacity(config: Config, capacity_slots: int) -> int:
+    """How many states a range holds. The least cache has room for one sequence and all its snapshots."""
+    return kept_snapshots(config) + 2 * STATES_A_SEQUENCE + capacity_slots // _slots_a_state(config)
+
+
+def least_state_bytes(config: Config, layer: int) -> int:
+    """What a layer's states take beyond `slot_bytes`."""
+    return state_capacity(config, 0) * state_sizes(config).size_bytes if config.is_recurrent(layer) else 0
+
+
+def max_sequences(config: Config, capacity_slots: int) -> int:
+    """See `Layers.max_sequences`. One more is left room for, as `nan_guard` opens one of its own."""
+    if not config.recurrent_layers:
+        return MAX_SEQUENCES
+    return min(MAX_SEQUENCES, state_capacity(config, capacity_slots) // STATES_A_SEQUENCE - 1)
+
+
+def _slots_a_state(config: Config) -> int:
+    return -(-state_sizes(config).size_bytes // (2 * config.key_width * number_bytes(config)))
 
 
 def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:
     """The size of one layer's weights. In a quantized file, layers differ."""
-    return sum(packed_bytes(checkpoint, f"blk.{layer}.{name}") for name in checkpoint.config.layer_shapes)
+    return sum(
+        packed_bytes(checkpoint, f"blk.{layer}.{name}") for name in checkpoint.config.layer_shapes(layer)
+    )
 
 
 def end_bytes(checkpoint: Checkpoint) -> tuple[int, int]:

@@ -115,6 +115,10 @@ class Layers(Protocol):
         """Open sequences may hold this many pages between them. The caller keeps to it."""
 
     @property
+    def max_sequences(self) -> int:
+        """How many may be open, given the room for their recurrent states. The caller keeps to it."""
+
+    @property
     def used_pages(self) -> int:
         """Pages that an open sequence holds. Those kept only for the prefix cache do not count."""
 
@@ -135,6 +139,13 @@ class Layers(Protocol):
     def decode_rows(self, encoded: bytes) -> Floats:
         """From a whole number of `row_bytes`."""
 
+    def settle(self, sequence: int, slot: int) -> None:
+        """Say that the rows on this slot's path are committed, and that those after it may be rolled back.
+
+        Until this is called, every row is taken to be committed. It decides only speed: a recurrent layer
+        must run some rows again to go back on one that it took to be committed.
+        """
+
     def run(self, rows: Rows, states: Floats) -> Floats:
         """Run rows through the layers, writing their slots. A slot with no descendant may be skipped.
 
@@ -150,10 +161,16 @@ class Layers(Protocol):
         The last of them are moved from the ascending slots `moved`.
         """
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
-        """Add full pages of committed rows to the prefix cache.
+    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        """Add full pages of committed rows to the prefix cache. They must be in place, and never change.
 
-        They must be in place, and are never rewritten.
+        Returns the keys of all that was added. Recurrent states are among it, in pieces the size of a page.
+        """
+
+    def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
+        """Make what `open` needs for a hit on all these pages the last to be evicted.
+
+        Returns the keys of what it lacks.
         """
 
     def forget(self, keys: Sequence[bytes]) -> None:

@@ -8,8 +8,10 @@ stage the drafter's own keys and values.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relay.backend import wire_rows
 from relay.backend.footprint import number_bytes, page_heads, row_bytes, slot_bytes
@@ -36,16 +38,17 @@ class _Sequence:
 
 class PagedCache:
     def __init__(
-        self, config: Config, layers: int, for_drafter: bool, capacity_slots: int, poison: bool
+        self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
     ) -> None:
         """`poison` is for tests: it fills with NaN whatever must not be read again."""
         pages = capacity_slots // PAGE_SLOTS
-        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, for_drafter))
+        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
         part = PAGE_SLOTS * config.head_width
+        heads = page_heads(config, sum(not config.is_recurrent(layer) for layer in layers))
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
-            kv=reserve((pages, page_heads(config, layers), 2, part * number_bytes(config)), np.uint8),
+            kv=reserve((pages, heads, 2, part * number_bytes(config)), np.uint8),
             outputs=reserve((pages, PAGE_SLOTS, row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
@@ -54,6 +57,7 @@ class PagedCache:
             parent_offsets=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
         )
+        self.page_bytes = sum(part.shape[1] for part in self._contents)
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
         self._poison = poison
         self._open: dict[int, _Sequence] = {}
@@ -61,12 +65,15 @@ class PagedCache:
         self._held_slots: Ints = np.zeros(1, np.int32)  # By sequence, so that a step is checked at once.
 
     @property
+    def _travelling(self) -> tuple[NDArray[Any], ...]:
+        return self.slots.kv, self.slots.outputs, self.slots.drafter_keys, self.slots.drafter_values
+
+    @property
     def _contents(self) -> list[Bytes]:
         """What travels with a page, each as `[page, bytes]`."""
-        parts = self.slots.kv, self.slots.outputs, self.slots.drafter_keys, self.slots.drafter_values
         return [
             part.view(np.uint8).reshape(len(part), math.prod(part.shape[1:]) * part.itemsize)
-            for part in parts
+            for part in self._travelling
         ]
 
     def forget_drafter_memory(self) -> None:
@@ -92,6 +99,9 @@ class PagedCache:
         if self._poison:
             self._poison_pages(freed)
 
+    def settle(self, sequence: int, slot: int) -> None:
+        """Pages can be rolled back to anywhere, so they need no notice."""
+
     def reach(self, rows: Rows) -> None:
         """Allocate pages, so that each of these rows has its slot."""
         beyond = (rows.slots >= self._held_slots[rows.sequences]).nonzero()[0]
@@ -114,22 +124,35 @@ class PagedCache:
         if self._poison:
             self._poison_from(sequence, length)
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
+    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
         pages = self._open[sequence].pages[first_page : first_page + len(keys)]
         for page, key in zip(pages, keys, strict=True):
             self.pool.name(page, key)
+        return list(keys)
+
+    def forget(self, keys: Sequence[bytes]) -> None:
+        for key in keys:
+            self.pool.forget(key)
+
+    def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
+        return list(keys[self.pool.refresh(keys) :])
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
-        found = [(key, page) for key in keys if (page := self.pool.find(key)) is not None]
-        contents = self._contents
-        parts = (part[page].data for _, page in found for part in contents)
-        return [key for key, _ in found], b"".join(parts)
+        found = [(key, contents) for key in keys if (contents := self._export(key)) is not None]
+        return [key for key, _ in found], b"".join(contents for _, contents in found)
+
+    def _export(self, key: bytes) -> bytes | None:
+        page = self.pool.find(key)
+        return None if page is None else b"".join(part[page].tobytes() for part in self._travelling)
+
+    def _records(self, keys: Sequence[bytes], contents: bytes) -> Bytes:
+        if len(contents) != len(keys) * self.page_bytes:
+            raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {self.page_bytes}")
+        return np.frombuffer(contents, np.uint8).reshape(-1, self.page_bytes)
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
-        parts = self._contents
-        *edges, page_bytes = np.cumsum([part.shape[1] for part in parts]).tolist()
-        if len(contents) != len(keys) * page_bytes:
-            raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {page_bytes}")
+        parts, records = self._contents, self._records(keys, contents)
+        edges = np.cumsum([part.shape[1] for part in parts[:-1]])
         held, places, indices = [], [], []
         for index, key in enumerate(keys):
             if cached := self.pool.hold_prefix([key]):
@@ -139,8 +162,7 @@ class PagedCache:
                 held.append(page)
                 places.append(page)
                 indices.append(index)
-        imported = np.frombuffer(contents, np.uint8).reshape(-1, page_bytes)[indices]
-        for part, pieces in zip(parts, np.split(imported, edges, axis=1), strict=True):
+        for part, pieces in zip(parts, np.split(records[indices], edges, axis=1), strict=True):
             part[places] = pieces
         self.slots.lags[places] = 0
         self.pool.release(held)
@@ -183,7 +205,7 @@ class PagedCache:
             heads, size = self.slots.kv[page], self.slots.number_bytes
             width = heads.shape[2] // (PAGE_SLOTS * size)
             heads[:, VALUES, offset * width * size :] = POISON
-            heads[:, KEYS].reshape(-1, width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+            heads[:, KEYS].reshape(len(heads), width, PAGE_SLOTS * size)[..., offset * size :] = POISON
             self.slots.drafter_keys[page, :, offset:] = self.slots.drafter_values[page, offset:] = np.nan
             self.slots.outputs[page, offset:] = POISON
             offset = 0

@@ -6,12 +6,14 @@ from functools import cached_property
 import numpy as np
 
 from relay.backend import wire_rows
-from relay.backend.footprint import efficient_rows, number_bytes, row_bytes
+from relay.backend.footprint import efficient_rows, max_sequences, number_bytes, row_bytes
+from relay.backend.hybrid_cache import HybridCache
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import keep_scratch_between_steps
+from relay.backend.recurrent_plan import NO_RECURRENCE
 from relay.backend.rotary import rotary
 from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table, embedding_scale
@@ -49,9 +51,12 @@ class LayerRange:
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
         self.efficient_rows = efficient_rows(config)
         self.weights, self._matrices = load_weights(checkpoint, layers, processor)
-        self.cache = PagedCache(config, len(layers), for_drafter, capacity_slots, poison)
+        cache = HybridCache if any(map(config.is_recurrent, layers)) else PagedCache
+        self.cache = cache(config, layers, for_drafter, capacity_slots, poison)
+        self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor = processor
+        self.rerun_rows = 0  # Those that were run again, for a recurrent state that had been lost.
         keep_scratch_between_steps()
         # The ends of the model need these, and must not wait for the disk in their first step.
         if layers.start == 0:
@@ -100,6 +105,9 @@ class LayerRange:
             np.frombuffer(encoded, np.uint8).reshape(-1, self.row_bytes), self._number_bytes
         )
 
+    def settle(self, sequence: int, slot: int) -> None:
+        self.cache.settle(sequence, slot)
+
     def run(self, rows: Rows, states: Floats) -> Floats:
         rows = kernel_rows(rows)
         assert states.shape == (len(rows.slots), self.width), states.shape
@@ -110,8 +118,25 @@ class LayerRange:
         for start in range(0, len(outputs), MAX_ROWS_AT_ONCE):
             some = slice(start, start + MAX_ROWS_AT_ONCE)
             part = Rows(rows.sequences[some], rows.slots[some], rows.parent_offsets[some])
-            forward(self.weights, self.cache.slots, part, outputs[some], threads())
+            if isinstance(self.cache, HybridCache):
+                outputs[some] = self._run_hybrid(self.cache, part, outputs[some])
+            else:
+                forward(self.weights, self.cache.slots, NO_RECURRENCE, part, outputs[some], threads())
         return outputs
+
+    def _run_hybrid(self, cache: HybridCache, rows: Rows, x: Floats) -> Floats:
+        """Ancestors whose effect on a recurrent state has been lost are run again, ahead of these rows."""
+        cache.admit(rows, x)
+        lost, inputs = cache.lost(rows)
+        if len(inputs) > MAX_ROWS_AT_ONCE:
+            self.rerun_rows += len(inputs)
+            self.run(lost, np.array(inputs))
+            lost, inputs = cache.lost(rows)
+        if inputs:
+            self.rerun_rows += len(inputs)
+            rows, x = kernel_rows(Rows(*np.hstack([lost, rows]))), np.vstack([inputs, x])
+        forward(self.weights, cache.slots, cache.plan(rows), rows, x, threads())
+        return x[len(inputs) :]
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         return self.cache.recall(sequence, start, stop)
@@ -119,12 +144,14 @@ class LayerRange:
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         self.cache.rewind(sequence, length, moved)
 
-    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> None:
-        self.cache.seal(sequence, first_page, keys)
+    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        return self.cache.seal(sequence, first_page, keys)
+
+    def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
+        return self.cache.refresh(keys)
 
     def forget(self, keys: Sequence[bytes]) -> None:
-        for key in keys:
-            self.cache.pool.forget(key)
+        self.cache.forget(keys)
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         return self.cache.export_pages(keys)

@@ -56,6 +56,11 @@ class PagePool:
             pages.append(page)
         return pages
 
+    def refresh(self, keys: Iterable[bytes]) -> int:
+        """Make the pages that the leading `keys` name the last to be evicted. Returns how many there are."""
+        self.release(pages := self.hold_prefix(keys))
+        return len(pages)
+
     def release(self, pages: Sequence[int]) -> list[int]:
         """Let go of a chain of pages, and return those that became free."""
         already_free = len(self._free)

@@ -54,6 +54,7 @@ def shrink(config: Config, kinds: list[str]) -> Config:
     """A tiny model with every option of this one, and a width that each of its types allows."""
     width = 256 if is_16_bit(config) or any(kind.endswith("_K") for kind in kinds) else 32
     heads = width // math.gcd(width, config.head_width)
+    experts, net = config.experts, config.delta_net
     # An option that lists layers might name neither of the two that are left, so it is given the first.
     listing = [name for name, value in asdict(config).items() if name.endswith("_layers") and value]
     return replace(
@@ -67,7 +68,8 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         vocabulary=64,
         context=ROWS + SEGMENT_POSITIONS * is_16_bit(config),
         window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
-        experts=config.experts and Experts(4, 2, config.experts.normalised),
+        experts=experts and Experts(4, 2, experts.normalised, width if experts.shared_width else 0),
+        delta_net=net and replace(net, key_heads=2, value_heads=width // 8, key_width=32, value_width=16),
     )
 
 

@@ -38,7 +38,7 @@ class Rotary:
 
 @functools.cache
 def rotary(config: Config, rope: Rope) -> Rotary:
-    return Rotary(rope, config.head_width, config.context)
+    return Rotary(rope, config.rotary_width or config.head_width, config.context)
 
 
 def _frequencies(rope: Rope, head_width: int) -> Floats:

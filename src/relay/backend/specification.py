@@ -10,14 +10,19 @@ from relay.backend.footprint import is_16_bit
 from relay.backend.formats import BLOCK, FORMATS, Bytes, scales, split, to_floats
 from relay.backend.interface import Floats
 from relay.backend.kernels import maths
+from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
 from relay.backend.kernels.simd import LANES
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats, read_rows
-from relay.backend.weights import SEGMENT_POSITIONS
+from relay.backend.weights import SEGMENT_POSITIONS, unit_gains
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config, Experts, Rope
+from relay.model.config import Config, DeltaNet, Experts, Rope
 
 F32 = np.float32
+LOG_TERMS = (
+    *(7.0376836292e-2, -1.1514610310e-1, 1.1676998740e-1, -1.2420140846e-1, 1.4249322787e-1),
+    *(-1.6668057665e-1, 2.0000714765e-1, -2.4999993993e-1, 3.3333331174e-1, -0.5),
+)
 
 
 def fma(a: ArrayLike, b: ArrayLike, c: ArrayLike) -> Floats:
@@ -38,10 +43,10 @@ def chain(a: Floats, b: Floats) -> Floats:
     return total
 
 
-def lane_sum(a: Floats, b: Floats) -> Floats:
+def lane_sum(a: Floats, b: Floats, count: int = LANES) -> Floats:
     """The sum of `a * b` over their last axis: a chain in each lane, then the upper lanes onto the lower."""
-    padding = [(0, 0)] * (a.ndim - 1) + [(0, -a.shape[-1] % LANES)]
-    lanes = chain(*(np.moveaxis(np.pad(x, padding).reshape(*x.shape[:-1], -1, LANES), -2, 0) for x in (a, b)))
+    padding = [(0, 0)] * (a.ndim - 1) + [(0, -a.shape[-1] % count)]
+    lanes = chain(*(np.moveaxis(np.pad(x, padding).reshape(*x.shape[:-1], -1, count), -2, 0) for x in (a, b)))
     while lanes.shape[-1] > 1:
         lanes = np.add(*np.split(lanes, 2, -1))
     return lanes
@@ -64,6 +69,19 @@ def exp(x: Floats) -> Floats:
     ):
         p = fma(p, r, term)
     return np.where(x < -maths.EXP_RANGE, F32(0), np.ldexp(p, whole.astype(np.int32)))
+
+
+def log(x: Floats) -> Floats:
+    bits = x.view(np.int32) + (maths.ONE_BITS - maths.SQRT_HALF_BITS)
+    whole, r = (bits >> 23) - 127, ((bits & 0x7FFFFF) + maths.SQRT_HALF_BITS).view(F32) - 1
+    p = np.zeros_like(x)
+    for term in LOG_TERMS:
+        p = fma(p, r, term)
+    return fma(whole, maths.LN2_HIGH, fma(whole, maths.LN2_LOW, fma(p * r, r, r)))
+
+
+def sigmoid(x: Floats) -> Floats:
+    return np.asarray(1 / (exp(np.minimum(0 - x, F32(maths.EXP_RANGE))) + 1), F32)
 
 
 def product(x: Floats, kind: str, stored: Bytes) -> Floats:
@@ -101,8 +119,8 @@ def rotate(x: Floats, config: Config, rope: Rope) -> Floats:
     """`[position, head, dimension]`"""
     rotary(config, rope).reach(len(x))
     cos, sin = rotary(config, rope).table[: len(x), :, None].swapaxes(0, 1)
-    a, b = np.split(x, 2, -1)
-    return np.concatenate([a * cos - b * sin, b * cos + a * sin], -1)
+    a, b, rest = np.split(x, [cos.shape[-1], 2 * cos.shape[-1]], -1)
+    return np.concatenate([a * cos - b * sin, b * cos + a * sin, rest], -1)
 
 
 def attend(queries: Floats, keys: Floats, values: Floats, first: int, segment: int) -> Floats:
@@ -129,6 +147,16 @@ def attend(queries: Floats, keys: Floats, values: Floats, first: int, segment: i
     return sums / total
 
 
+def recur(q: Floats, k: Floats, v: Floats, decay: Floats, beta: Floats) -> Floats:
+    """The gated delta rule, over `[position, head, dimension]`."""
+    state, outputs = np.zeros((*v.shape[1:], k.shape[-1]), F32), []
+    for at in range(len(v)):
+        change = (v[at, ..., None] - lane_sum(state, k[at, :, None], CHAINS) * decay[at]) * beta[at]
+        state = fma(change, k[at, :, None], state * decay[at])
+        outputs.append(lane_sum(state, q[at, :, None], CHAINS)[..., 0])
+    return np.array(outputs)
+
+
 def choose_experts(scores: Floats, experts: Experts) -> list[tuple[int, np.float32]]:
     """One row's, with their shares."""
     chosen = np.argsort(-scores, kind="stable")[: experts.used]
@@ -153,8 +181,12 @@ class Layer:
         self._checkpoint, self._config, self._index = checkpoint, checkpoint.config, index
 
     def __call__(self, x: Floats) -> Floats:
-        x = x + self._norm("post_attention_norm", self._attention(self._norm("attn_norm", x)))
-        x = x + self._norm("post_ffw_norm", self._mixture(self._norm("ffn_norm", x)))
+        net = self._config.delta_net if self._config.is_recurrent(self._index) else None
+        normed = self._norm("attn_norm", x)
+        x = x + self._norm(
+            "post_attention_norm", self._delta_net(normed, net) if net else self._attention(normed)
+        )
+        x = x + self._norm("post_ffw_norm", self._feed_forward(self._norm("ffn_norm", x)))
         return to_bfloat16(x) if is_16_bit(self._config) else x
 
     def _attention(self, x: Floats) -> Floats:
@@ -177,9 +209,30 @@ class Layer:
         mixed = [
             attend(q[at], k[: at + 1], v[: at + 1], max(0, at + 1 - reach), segment) for at in range(len(x))
         ]
-        return self._linear("attn_output", np.array(mixed).reshape(len(x), -1))
+        gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
+        return self._linear("attn_output", np.array(mixed).reshape(len(x), -1) * gates)
 
-    def _mixture(self, x: Floats) -> Floats:
+    def _delta_net(self, x: Floats, net: DeltaNet) -> Floats:
+        raw = np.pad(self._linear("attn_qkv", x), [(net.taps - 1, 0), (0, 0)])
+        spans = np.array([raw[tap : tap + len(x)] for tap in range(net.taps)])
+        qkv = activate(chain(spans, self._vector("ssm_conv1d.weight").reshape(-1, net.taps).T), "silu")
+        qk, v = np.split(qkv, [-net.output_width], 1)
+        heads = np.arange(net.value_heads)
+        shared = heads % net.key_heads if net.tiled else heads // (net.value_heads // net.key_heads)
+        q, k = (
+            norm(each.reshape(len(x), -1, net.key_width), gains, UNIT_EPSILON / net.key_width)[:, shared]
+            for each, gains in zip(np.split(qk, 2, 1), unit_gains(net), strict=True)
+        )
+        step = self._linear("ssm_alpha", x) + self._vector("ssm_dt.bias")
+        decay = exp((np.maximum(step, 0) + log(exp(-abs(step)) + 1)) * self._vector("ssm_a"))
+        beta = sigmoid(self._linear("ssm_beta", x))
+        v = v.reshape(len(x), -1, net.value_width)
+        mixed = self._norm("ssm_norm", recur(q, k, v, decay[..., None, None], beta[..., None, None]))
+        return self._linear(
+            "ssm_out", mixed.reshape(len(x), -1) * activate(self._linear("attn_gate", x), "silu")
+        )
+
+    def _feed_forward(self, x: Floats) -> Floats:
         if not (experts := self._config.experts):
             return self._mlp(x, "", 0)
         outputs = [self._mlp(x, "_exps", expert) for expert in range(experts.count)]
@@ -187,7 +240,10 @@ class Layer:
         for row, scores in enumerate(self._linear("ffn_gate_inp", x)):
             for expert, share in choose_experts(scores, experts):
                 blended[row] = fma(outputs[expert][row], share, blended[row])
-        return blended
+        if not experts.shared_width:
+            return blended
+        shares = sigmoid(lane_sum(x, self._vector("ffn_gate_inp_shexp.weight")[None]))
+        return fma(self._mlp(x, "_shexp", 0), shares, blended)
 
     def _mlp(self, x: Floats, suffix: str, expert: int) -> Floats:
         gates, values = (self._linear(f"ffn_{name}{suffix}", x, expert) for name in ("gate", "up"))
@@ -199,6 +255,9 @@ class Layer:
         stored = read_rows(self._checkpoint, name)[expert * tensor.shape[-2] :][: tensor.shape[-2]]
         out = product(x, tensor.kind, stored)
         return out + read_floats(self._checkpoint, bias) if bias in self._checkpoint.tensors else out
+
+    def _vector(self, name: str) -> Floats:
+        return read_floats(self._checkpoint, f"blk.{self._index}.{name}")
 
     def _norm(self, role: str, x: Floats) -> Floats:
         """If the architecture has this one."""

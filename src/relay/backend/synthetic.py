@@ -43,6 +43,8 @@ def random_rows(kind: str, shape: tuple[int, ...], seed: str) -> Bytes:
     else:
         uniform = blocks.view(np.int16)[:, :1] / 2**15
         floats = (1 + uniform / 4 if len(shape) == 1 else uniform * 1.7 * deviation).astype(np.float32)
+        if seed.endswith(".ssm_a"):  # Heads that remember for tens to thousands of rows.
+            floats = (-(uniform * uniform) / 16).astype(np.float32)
         blocks = (
             floats.astype(np.float16).view(np.uint8)
             if kind == "F16"
@@ -75,7 +77,8 @@ def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
         own = name.replace("blk.1.", f"blk.{config.layers // 2}.")
         return checkpoint.tensors[own].kind if name.startswith("blk.1.") else "F32"
 
-    return RandomCheckpoint(replace(config, layers=3), kind_of)
+    recurrent = (1,) if config.is_recurrent(config.layers // 2) else ()
+    return RandomCheckpoint(replace(config, layers=3, recurrent_layers=recurrent), kind_of)
 
 
 def _no_tokenizer() -> NoReturn:

@@ -1,6 +1,7 @@
 """Reads a checkpoint's tensors into arrays, undoing what each file format does to them. It needs no Numba."""
 
 import math
+from decimal import Context, Decimal
 
 import numpy as np
 
@@ -27,6 +28,9 @@ def read_rows(checkpoint: Checkpoint, name: str) -> Bytes:
 def read_floats(checkpoint: Checkpoint, name: str) -> Floats:
     tensor = checkpoint.tensors[name]
     floats = to_floats(tensor.kind, read_rows(checkpoint, name).reshape(math.prod(tensor.shape[:-1]), -1))
+    if tensor.logarithm:  # NumPy's `exp` differs between machines.
+        rates = [-float(Context(prec=30, traps=[]).exp(Decimal(each))) for each in floats.ravel().tolist()]
+        floats = np.array(rates, np.float32)
     return (floats + np.float32(1) if tensor.less_one else floats).reshape(tensor.shape)
 
 

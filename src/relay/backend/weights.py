@@ -1,5 +1,6 @@
 """Loads a range's layers into the form that `forward` takes."""
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -9,8 +10,11 @@ from relay.backend.cores import cores
 from relay.backend.footprint import is_16_bit, packed_bytes
 from relay.backend.interface import Floats
 from relay.backend.kernels.attention import Attention
-from relay.backend.kernels.forward import ROUTER, Weights
+from relay.backend.kernels.delta_net import DeltaNetWeights
+from relay.backend.kernels.feed_forward import FeedForward
+from relay.backend.kernels.forward import MATRICES, MIXER_OUT, Weights
 from relay.backend.kernels.products import MATRIX
+from relay.backend.kernels.self_attention import AttentionWeights
 from relay.backend.matrix import Matrix
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
@@ -18,54 +22,103 @@ from relay.backend.tiles.attention import attention_tiles
 from relay.backend.tiles.compiler import Processor
 from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config
+from relay.model.config import Config, DeltaNet
 
 SEGMENT_POSITIONS = 512  # Small enough that one head's keys and values stay in a core's cache.
 MAX_LOADING_THREADS = 8  # Each may hold one stored tensor in memory.
+ATTENTION_ROLES = "attn_q", "attn_k", "attn_v", "attn_gate", "attn_output"
+DELTA_NET_ROLES = "attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "ssm_out"
 
 
 def load_weights(checkpoint: Checkpoint, layers: range, processor: Processor) -> tuple[Weights, list[Matrix]]:
     """Returns the weights and their matrices. Keep both: the weights hold only the matrices' addresses."""
-    config, window, experts = checkpoint.config, checkpoint.config.window, checkpoint.config.experts
-    matrices = _load_matrices(checkpoint, layers, processor)
-    records = np.zeros((len(layers), ROUTER + 1), MATRIX)
-    loaded = np.concatenate([matrix.record for matrix in matrices]).reshape(len(layers), -1)
-    records[:, : loaded.shape[1]] = loaded
-
-    def vectors(*names: str) -> Floats:
-        """Joined, for each layer. Empty if this model has none."""
-        present = [name for name in names if name in config.layer_shapes]
-        parts = [read_floats(checkpoint, f"blk.{layer}.{name}") for layer in layers for name in present]
-        return np.concatenate([np.empty(0, np.float32), *parts]).reshape(len(layers), -1)
-
+    config, experts = checkpoint.config, checkpoint.config.experts
+    places = {
+        name: (index, place)
+        for index, layer in enumerate(layers)
+        for place, role in enumerate(_roles(config, layer))
+        if (name := f"blk.{layer}.{role}.weight") in checkpoint.tensors
+    }
+    matrices = _load_matrices(checkpoint, list(places), processor)
+    records = np.zeros((len(layers), MATRICES), MATRIX)
+    for at, matrix in zip(places.values(), matrices, strict=True):
+        records[at] = matrix.record[0]
+    recurrent = [layer for layer in layers if config.is_recurrent(layer)]
+    attending = [layer for layer in layers if layer not in recurrent]
     weights = Weights(
-        attention=_attention(config, processor),
-        window=window.positions if window else config.context,
+        attention=_attention_weights(checkpoint, attending, processor),
+        delta_net=_delta_net_weights(checkpoint, recurrent),
+        feed_forward=FeedForward(
+            use_gelu=config.activation == "gelu_tanh",
+            experts_used=experts.used if experts else 0,
+            normalised_experts=bool(experts and experts.normalised),
+            shared_gates=_vectors(checkpoint, layers, "ffn_gate_inp_shexp.weight"),
+        ),
         epsilon=config.norm_epsilon,
-        use_gelu=config.activation == "gelu_tanh",
-        experts_used=experts.used if experts else 0,
-        normalised_experts=bool(experts and experts.normalised),
-        rotary=rotary(config, config.rope).table,
-        window_rotary=rotary(config, window.rope if window else config.rope).table,
+        projected_width=int(records["outputs"][:, :MIXER_OUT].sum(axis=1).max()),
         matrices=records,
-        windowed=np.array([bool(window and layer in window.layers) for layer in layers]),
-        attention_gains=vectors("attn_norm.weight"),
-        qkv_bias=vectors("attn_q.bias", "attn_k.bias", "attn_v.bias"),
-        query_gains=vectors("attn_q_norm.weight"),
-        key_gains=vectors("attn_k_norm.weight"),
-        post_attention_gains=vectors("post_attention_norm.weight"),
-        mlp_gains=vectors("ffn_norm.weight"),
-        post_mlp_gains=vectors("post_ffw_norm.weight"),
+        recurrent=np.array([layer in recurrent for layer in layers]),
+        places=np.array([(recurrent if at in recurrent else attending).index(at) for at in layers]),
+        mixer_gains=_vectors(checkpoint, layers, "attn_norm.weight"),
+        post_mixer_gains=_vectors(checkpoint, layers, "post_attention_norm.weight"),
+        mlp_gains=_vectors(checkpoint, layers, "ffn_norm.weight"),
+        post_mlp_gains=_vectors(checkpoint, layers, "post_ffw_norm.weight"),
     )
     return weights, matrices
 
 
-def _load_matrices(checkpoint: Checkpoint, layers: range, processor: Processor) -> list[Matrix]:
-    mlp = ["ffn_gate", "ffn_up", "ffn_down"]
-    if checkpoint.config.experts:
-        mlp = [*(f"{role}_exps" for role in mlp), "ffn_gate_inp"]
-    roles = ["attn_q", "attn_k", "attn_v", "attn_output", *mlp]
-    names = [f"blk.{layer}.{role}.weight" for layer in layers for role in roles]
+def _roles(config: Config, layer: int) -> list[str]:
+    """Those of the matrices that a layer may have, in the order that `forward` takes them."""
+    suffixes = "_shexp" if config.experts else "", "_exps"
+    mlps = [f"ffn_{part}{suffix}" for suffix in suffixes for part in ("gate", "up", "down")]
+    return [*(DELTA_NET_ROLES if config.is_recurrent(layer) else ATTENTION_ROLES), *mlps, "ffn_gate_inp"]
+
+
+def _vectors(checkpoint: Checkpoint, layers: Sequence[int], *roles: str) -> Floats:
+    """Joined, for each layer. Empty if this model has none."""
+    names = [f"blk.{layer}.{role}" for layer in layers for role in roles]
+    parts = [read_floats(checkpoint, name) for name in names if name in checkpoint.tensors]
+    return np.concatenate([np.empty(0, np.float32), *parts]).reshape(len(layers), -1 if layers else 0)
+
+
+def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Processor) -> AttentionWeights:
+    config, window = checkpoint.config, checkpoint.config.window
+    return AttentionWeights(
+        shape=_attention(config, processor),
+        window=window.positions if window else config.context,
+        epsilon=config.norm_epsilon,
+        gated=config.gated_attention,
+        rotary=rotary(config, config.rope).table,
+        window_rotary=rotary(config, window.rope if window else config.rope).table,
+        windowed=np.array([bool(window and layer in window.layers) for layer in layers], bool),
+        bias=_vectors(checkpoint, layers, "attn_q.bias", "attn_k.bias", "attn_v.bias"),
+        query_gains=_vectors(checkpoint, layers, "attn_q_norm.weight"),
+        key_gains=_vectors(checkpoint, layers, "attn_k_norm.weight"),
+    )
+
+
+def _delta_net_weights(checkpoint: Checkpoint, layers: list[int]) -> DeltaNetWeights:
+    net = checkpoint.config.delta_net or DeltaNet(1, 1, 1, 1, 1)  # With no such layers, any will do.
+    taps = _vectors(checkpoint, layers, "ssm_conv1d.weight").reshape(len(layers), net.channels, net.taps)
+    return DeltaNetWeights(
+        key_heads=net.key_heads,
+        value_heads=net.value_heads,
+        tiled=net.tiled,
+        epsilon=checkpoint.config.norm_epsilon,
+        unit_gains=unit_gains(net),
+        taps=taps.swapaxes(1, 2).copy(),
+        rates=_vectors(checkpoint, layers, "ssm_a"),
+        step_bias=_vectors(checkpoint, layers, "ssm_dt.bias"),
+        gains=_vectors(checkpoint, layers, "ssm_norm.weight"),
+    )
+
+
+def unit_gains(net: DeltaNet) -> Floats:
+    """After an RMS norm, these give a query the length `1 / sqrt(width)`, and a key the length one."""
+    return np.repeat([[1 / net.key_width], [1 / np.sqrt(net.key_width)]], net.key_width, 1).astype(np.float32)
+
+
+def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processor) -> list[Matrix]:
     if max(packed_bytes(checkpoint, name) for name in names) < weight_cache.KEPT_FROM_BYTES:
         return [Matrix.load(checkpoint, name, processor) for name in names]  # Sooner than threads start.
     # Both are cached. Compute them now, or every thread would.

@@ -18,6 +18,7 @@ def simulate(
     digests: Annotated[
         bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
     ] = False,
+    hybrid: Annotated[bool, typer.Option(help="Run the faults on a model with recurrent layers.")] = False,
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
@@ -32,15 +33,15 @@ def simulate(
     elif seed is not None:
         from relay.testbed.simulator.random_run import RandomRun
 
-        run = RandomRun(seed, tell=typer.echo)
+        run = RandomRun(seed, tell=typer.echo, hybrid=hybrid)
         typer.echo(f"{run.play()}, digest {run.sim.clock.digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
-        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests)
+        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, hybrid)
     else:
         raise UserError(f"--seeds takes two numbers, such as 0:1000, not {seeds!r}")
 
 
-def _try_seeds(seeds: range, processes: int | None, digests: bool) -> None:
+def _try_seeds(seeds: range, processes: int | None, digests: bool, hybrid: bool) -> None:
     from collections import Counter
 
     from rich.console import Console
@@ -49,7 +50,7 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool) -> None:
     from relay.testbed.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
-    outcomes = track(try_seeds(seeds, processes), "seeds", len(seeds), console=Console(stderr=True))
+    outcomes = track(try_seeds(seeds, processes, hybrid), "seeds", len(seeds), console=Console(stderr=True))
     for seed, outcome in zip(seeds, outcomes, strict=True):
         if isinstance(outcome, str):
             typer.echo(outcome)

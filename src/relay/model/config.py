@@ -38,12 +38,38 @@ class SlidingWindow(Struct, frozen=True):
     rope: Rope
 
 
-class Experts(Struct, frozen=True):
+class Experts(Struct, frozen=True, omit_defaults=True):
     """Each row goes through the `used` MLPs, of `count`, that a router scores highest."""
 
     count: int
     used: int
     normalised: bool  # Their shares sum to one.
+    shared_width: int = 0  # Of one more MLP, which every row goes through, with a share of its own.
+
+
+class DeltaNet(Struct, frozen=True):
+    """A recurrent mixer: see `backend.kernels.delta_net`. Widths are those of one head."""
+
+    key_heads: int
+    value_heads: int
+    key_width: int
+    value_width: int
+    taps: int  # How many rows its convolution spans.
+    tiled: bool = False  # Value heads take the key heads in turn, and not in runs. Qwen3.5's GGUF files do.
+
+    def __post_init__(self) -> None:
+        sizes = self.key_heads, self.value_heads, self.key_width, self.value_width, self.taps
+        if min(sizes) < 1 or self.value_heads % self.key_heads:
+            raise unsupported(f"the recurrent layer {self}")
+
+    @property
+    def output_width(self) -> int:
+        return self.value_heads * self.value_width
+
+    @property
+    def channels(self) -> int:
+        """Numbers in one row's queries, keys and values."""
+        return 2 * self.key_heads * self.key_width + self.output_width
 
 
 # An option for only some layers is a tuple of indices named `*_layers`, as `backend.probe` expects.
@@ -69,13 +95,21 @@ class Config(Struct, frozen=True, omit_defaults=True):
     score_divisor_squared: float | None = None  # Gemma's `query_pre_attn_scalar`; by default `head_width`.
     window: SlidingWindow | None = None
     experts: Experts | None = None
+    rotary_width: int | None = None  # How much of each head is rotated, if not all.
+    gated_attention: bool = False  # Attention's output is multiplied by a sigmoid of another projection.
+    delta_net: DeltaNet | None = None
+    recurrent_layers: tuple[int, ...] = ()  # These have `delta_net` in place of attention.
 
     def __post_init__(self) -> None:
-        normed_width = self.head_width if self.qk_norm else 0
-        if any(width % WIDTH_MULTIPLE for width in (self.width, self.mlp_width, normed_width)):
+        widths = [self.width, self.mlp_width, self.head_width if self.qk_norm or self.gated_attention else 0]
+        widths += [self.delta_net.key_width, self.delta_net.value_width] if self.delta_net else []
+        widths += [self.experts.shared_width] if self.experts else []
+        if any(width % WIDTH_MULTIPLE for width in widths):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
         if min(self.layers, self.key_heads, self.head_width) < 1 or self.heads % self.key_heads:
             raise unsupported(f"{self.layers} layers of {self.heads} heads and {self.key_heads} key heads")
+        if self.rotary_width is not None and self.rotary_width not in range(2, self.head_width + 1, 2):
+            raise unsupported(f"rotating {self.rotary_width} of a head's {self.head_width} dimensions")
         if self.experts and not 0 < self.experts.used <= self.experts.count:
             raise unsupported(f"using {self.experts.used} experts of {self.experts.count}")
 
@@ -88,32 +122,68 @@ class Config(Struct, frozen=True, omit_defaults=True):
         """Numbers in one row's keys, and in its values."""
         return self.key_heads * self.head_width
 
-    @property
-    def layer_shapes(self) -> Shapes:
+    def is_recurrent(self, layer: int) -> bool:
+        return layer in self.recurrent_layers
+
+    def layer_shapes(self, layer: int) -> Shapes:
         """One layer's tensors. A matrix is `(outputs, inputs)`."""
-        width, outputs = self.width, {"q": self.query_width, "k": self.key_width, "v": self.key_width}
-        suffix, stack = ("_exps", (self.experts.count,)) if self.experts else ("", ())
         return {
-            "attn_norm.weight": (width,),
-            **{f"attn_{name}.weight": (size, width) for name, size in outputs.items()},
+            "attn_norm.weight": (self.width,),
+            **(self._delta_net_shapes if self.is_recurrent(layer) else self._attention_shapes),
+            "ffn_norm.weight": (self.width,),
+            **self._feed_forward_shapes,
+            **{f"post_{name}_norm.weight": (self.width,) for name in ("attention", "ffw") if self.post_norms},
+        }
+
+    @property
+    def _attention_shapes(self) -> Shapes:
+        outputs = {"q": self.query_width, "k": self.key_width, "v": self.key_width}
+        return {
+            **{f"attn_{name}.weight": (size, self.width) for name, size in outputs.items()},
             **{f"attn_{name}.bias": (size,) for name, size in outputs.items() if self.qkv_bias},
             **{f"attn_{name}_norm.weight": (self.head_width,) for name in "qk" if self.qk_norm},
-            "attn_output.weight": (width, self.query_width),
-            "ffn_norm.weight": (width,),
-            **({"ffn_gate_inp.weight": (*stack, width)} if stack else {}),
-            f"ffn_gate{suffix}.weight": (*stack, self.mlp_width, width),
-            f"ffn_up{suffix}.weight": (*stack, self.mlp_width, width),
-            f"ffn_down{suffix}.weight": (*stack, width, self.mlp_width),
-            **{f"post_{name}_norm.weight": (width,) for name in ("attention", "ffw") if self.post_norms},
+            **({"attn_gate.weight": (self.query_width, self.width)} if self.gated_attention else {}),
+            "attn_output.weight": (self.width, self.query_width),
         }
+
+    @property
+    def _delta_net_shapes(self) -> Shapes:
+        net = self.delta_net
+        assert net
+        return {
+            "attn_qkv.weight": (net.channels, self.width),
+            "attn_gate.weight": (net.output_width, self.width),
+            "ssm_beta.weight": (net.value_heads, self.width),
+            "ssm_alpha.weight": (net.value_heads, self.width),
+            "ssm_conv1d.weight": (net.channels * net.taps,),
+            "ssm_a": (net.value_heads,),
+            "ssm_dt.bias": (net.value_heads,),
+            "ssm_norm.weight": (net.value_width,),
+            "ssm_out.weight": (self.width, net.output_width),
+        }
+
+    @property
+    def _feed_forward_shapes(self) -> Shapes:
+        def mlp(suffix: str, inner: int, *stack: int) -> Shapes:
+            into = {f"ffn_{name}{suffix}.weight": (*stack, inner, self.width) for name in ("gate", "up")}
+            return {**into, f"ffn_down{suffix}.weight": (*stack, self.width, inner)}
+
+        if not (experts := self.experts):
+            return mlp("", self.mlp_width)
+        routed = {
+            "ffn_gate_inp.weight": (experts.count, self.width),
+            **mlp("_exps", self.mlp_width, experts.count),
+        }
+        shared = {"ffn_gate_inp_shexp.weight": (self.width,), **mlp("_shexp", experts.shared_width)}
+        return routed | shared if experts.shared_width else routed
 
     def shapes_of(self, layers: range, *, ends: bool = False) -> Shapes:
         """The tensors that these layers need. `ends` adds the embedding and the LM head, for a drafter."""
         first, last = ends or 0 in layers, ends or self.layers - 1 in layers
-        layer, table = self.layer_shapes, (self.vocabulary, self.width)
+        table = self.vocabulary, self.width
         return {
             **({EMBEDDING: table} if first else {}),
-            **{f"blk.{index}.{name}": layer[name] for index in layers for name in layer},
+            **{f"blk.{at}.{name}": shape for at in layers for name, shape in self.layer_shapes(at).items()},
             **({OUTPUT_NORM: (self.width,), self.output_name: table} if last else {}),
         }
 
@@ -127,7 +197,9 @@ class Config(Struct, frozen=True, omit_defaults=True):
 
     @property
     def layer_weights(self) -> int:
-        return sum(map(math.prod, self.layer_shapes.values()))
+        """In the mean, if layers differ."""
+        shapes = (shape for layer in range(self.layers) for shape in self.layer_shapes(layer).values())
+        return sum(map(math.prod, shapes)) // self.layers
 
     @property
     def weights(self) -> int:

@@ -1,7 +1,8 @@
 """How a checkpoint is refused."""
 
 SUPPORTED = (
-    "Relay runs Llama, Mistral, Qwen2, Qwen3, Qwen3 MoE and Gemma 3 models, "
+    "Relay runs Llama, Mistral, Qwen2, Qwen3, Qwen3 MoE, Qwen3.5, Qwen3.5 MoE, Qwen3 Next "
+    "and Gemma 3 models, "
     "from a Hugging Face folder of safetensors or a GGUF file"
 )
 

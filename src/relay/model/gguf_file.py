@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.model.architectures import for_gguf
-from relay.model.architectures.architecture import Fields
+from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.config import OUTPUT, Config, Rope
 from relay.model.errors import CheckpointError, unsupported
+from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
 from relay.model.stored import Source, StoredTensor
@@ -19,6 +20,7 @@ from relay.model.stored import Source, StoredTensor
 # Chat models end a turn with these, which their files do not always list as end-of-text.
 END_OF_TURN = {"<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<end_of_turn>"}
 ROPE_DIVISORS = "rope_freqs.weight"
+BLOCK_TENSOR = re.compile(r"blk\.(\d+)\.(\w+)(.*)")
 PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 
 
@@ -39,12 +41,15 @@ def read_gguf(path: Path) -> Source:
     if divisors := tensors.pop(ROPE_DIVISORS, None):
         config = replace(config, rope=Rope(config.rope.theta, _read_divisors(divisors)))
         header_extents += divisors.extents
+    tensors = unfuse(config, _of_own_layers(tensors, architecture, config.layers, shape["block_count"]))
     # A tensor that we would not use means arithmetic that we do not have.
     if extra := tensors.keys() - config.shapes.keys():
         raise unsupported(f"a model with the tensor {min(extra)}")
     if missing := config.shapes.keys() - tensors.keys():
         raise CheckpointError(f"{path} lacks the tensor {min(missing)}")
     if architecture.gguf_adjacent_pairs:
+        if config.rotary_width:
+            raise unsupported("rotating only part of a head")
         rotated = (name for name in tensors if ".attn_q." in name or ".attn_k." in name)
         tensors |= {name: tensors[name]._replace(adjacent_pairs=True) for name in rotated}
 
@@ -54,6 +59,18 @@ def read_gguf(path: Path) -> Source:
 
     template = fields.get("tokenizer.chat_template")
     return Source(config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields))
+
+
+def _of_own_layers(tensors: Tensors, architecture: Architecture, layers: int, blocks: int) -> Tensors:
+    """Under our names, and without the blocks after the last layer. Those are heads for drafting."""
+    kept = {}
+    for name, tensor in tensors.items():
+        block = BLOCK_TENSOR.fullmatch(name)
+        if not block:
+            kept[name] = tensor
+        elif int(block[1]) not in range(layers, blocks):
+            kept[f"blk.{block[1]}.{architecture.gguf_roles.get(block[2], block[2])}{block[3]}"] = tensor
+    return kept
 
 
 def _headers(path: Path) -> list[Header]:
@@ -79,12 +96,11 @@ def _config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, StoredTe
     """What all architectures have in common."""
     heads, tokens = shape["attention.head_count"], tokenizer_fields["tokens"]
     head_width = shape.get("attention.key_length", shape["embedding_length"] // heads)
-    if shape.get("rope.dimension_count", head_width) != head_width:
-        raise unsupported("rotating only part of a head")
+    rotary_width = shape.get("rope.dimension_count", head_width)
     ends = {tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom")}
     ends |= {token for token, text in enumerate(tokens) if text in END_OF_TURN}
     return Config(
-        layers=shape["block_count"],
+        layers=shape["block_count"] - shape.get("nextn_predict_layers", 0),
         width=shape["embedding_length"],
         mlp_width=shape.get("expert_feed_forward_length") or shape["feed_forward_length"],
         heads=heads,
@@ -96,6 +112,7 @@ def _config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, StoredTe
         norm_epsilon=shape["attention.layer_norm_rms_epsilon"],
         rope=_rope(shape),
         tied=OUTPUT not in tensors,
+        rotary_width=None if rotary_width == head_width else rotary_width,
     )
 
 

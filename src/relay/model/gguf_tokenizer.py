@@ -12,11 +12,16 @@ SPECIAL_TOKENS = {"bos_token": "bos", "eos_token": "eos", "pad_token": "padding"
 UNKNOWN, CONTROL, USER_DEFINED = 2, 3, 4  # Of `token_type`.
 SPACE = "\u2581"  # SentencePiece's.
 # The file only names the way its text is split before merging. Llama 3's and Qwen2's differ in their digits.
+# Qwen3.5's also counts marks as letters.
 SPLIT = (
-    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|%s"
-    r"| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?[%(letters)s]+|%(digits)s"
+    r"| ?[^\s%(letters)s\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
 )
-SPLITS = {"llama-bpe": SPLIT % r"\p{N}{1,3}", "qwen2": SPLIT % r"\p{N}"}
+SPLITS = {
+    "llama-bpe": SPLIT % {"letters": r"\p{L}", "digits": r"\p{N}{1,3}"},
+    "qwen2": SPLIT % {"letters": r"\p{L}", "digits": r"\p{N}"},
+    "qwen35": SPLIT % {"letters": r"\p{L}\p{M}", "digits": r"\p{N}"},
+}
 GPT2_SPLITS = ("gpt-2", "smollm")
 
 
@@ -59,7 +64,7 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
         steps.append(pre_tokenizers.Split(Regex(SPLITS[split]), "isolated"))
     if split == "smollm":
         steps.append(pre_tokenizers.Digits(individual_digits=True))
-    if split == "qwen2":
+    if split.startswith("qwen"):
         tokenizer.normalizer = normalizers.NFC()
     steps.append(pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=split in GPT2_SPLITS))
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)

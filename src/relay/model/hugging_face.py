@@ -4,12 +4,14 @@ import json
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.model.architectures import for_hugging_face
-from relay.model.architectures.architecture import Architecture, Fields, read_rope
+from relay.model.architectures.architecture import Architecture, Fields, read_rope, rotary_share
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
+from relay.model.fused import Tensors, fusions, unfuse
 from relay.model.stored import Extent, Source, StoredTensor, cut_short, stored_at
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
@@ -32,7 +34,8 @@ def read_folder(folder: Path) -> Source:
     if not fields:
         raise unsupported(f"{folder}, which has no config.json,")
     architecture = for_hugging_face(fields.get("model_type"))
-    config = read_config(fields, _end_of_text(fields, _json(folder / "generation_config.json")))
+    ends = _end_of_text(fields, fields.get("text_config", {}), _json(folder / "generation_config.json"))
+    config = read_config(fields, ends)
     shards = _json(folder / INDEX).get("weight_map", {})
     files = tuple(folder / name for name in sorted(set(shards.values())) or ["model.safetensors"])
     for needed in (*files, folder / "tokenizer.json"):
@@ -42,7 +45,7 @@ def read_folder(folder: Path) -> Source:
     small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
-        {name: _find(listing, architecture, name, shape) for name, shape in config.shapes.items()},
+        _find_all(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
         lambda: _tokenizer(folder / "tokenizer.json"),
         _chat_template(folder, tokenizer_fields),
@@ -76,6 +79,8 @@ def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
         tied=fields.get("tie_word_embeddings", False),
         activation="silu" if activation == "silu" else "gelu_tanh",
     )
+    if (share := rotary_share(fields)) != 1:
+        common = replace(common, rotary_width=int(common.head_width * share))
     return architecture.from_hugging_face(common, fields)
 
 
@@ -91,12 +96,27 @@ def _list_tensors(file: Path) -> Listing:
     return {name.replace("language_model.", "", 1): (header, entry) for name, entry in entries.items()}
 
 
-def _find(listing: Listing, architecture: Architecture, name: str, shape: tuple[int, ...]) -> StoredTensor:
-    theirs = architecture.hugging_face_name(name)
+def _find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
+    fused = (
+        f"blk.{layer}.{role}.weight" for layer in range(config.layers) for role in fusions(config, layer)
+    )
+    found = {name: _find(listing, architecture, config, name) for name in (*config.shapes, *fused)}
+    tensors = unfuse(config, {name: tensor for name, tensor in found.items() if tensor})
+    if missing := [name for name in config.shapes if name not in tensors]:
+        raise CheckpointError(f"the model lacks the tensor {architecture.hugging_face_name(missing[0])}")
+    return tensors
+
+
+def _find(listing: Listing, architecture: Architecture, config: Config, name: str) -> StoredTensor | None:
+    theirs = architecture.hugging_face_name(name) or ""
+    if "{expert}" in theirs and theirs.format(expert=0) not in listing:  # They are stacked in one tensor.
+        theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
-        less_one = architecture.gains_less_one and name.endswith("norm.weight")
-        return _locate(listing, theirs)._replace(less_one=less_one)
-    experts = [_locate(listing, theirs.format(expert=expert)) for expert in range(shape[0])]
+        less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
+        tensor = _locate(listing, theirs) if theirs in listing else None
+        return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
+    assert config.experts
+    experts = [_locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
     if len({(expert.kind, expert.shape) for expert in experts}) > 1:
         raise unsupported(f"experts of several types or shapes in {name}")
     extents = tuple(extent for expert in experts for extent in expert.extents)

@@ -57,6 +57,7 @@ class StoredTensor(NamedTuple):
     # llama.cpp's converter reorders Llama's queries and keys, so that rotary pairs are neighbours.
     adjacent_pairs: bool = False
     less_one: bool = False  # Gemma's folders store a norm's gains less one.
+    logarithm: bool = False  # Qwen3.5's folders store a rate of decay as the logarithm of its negative.
 
     @property
     def size_bytes(self) -> int:

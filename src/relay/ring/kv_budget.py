@@ -11,9 +11,10 @@ What must always hold: the grants add up to no more than the capacity.
 from collections import Counter
 from collections.abc import Callable, Iterator
 
+from relay.backend.footprint import MAX_SEQUENCES
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.sequence import Sequence
-from relay.ring.stage_cache import MAX_SEQUENCES, pages_for
+from relay.ring.stage_cache import pages_for
 
 # Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96
@@ -24,10 +25,10 @@ _CLEARLY_MORE = 1.25
 
 
 class KvBudget:
-    def __init__(self, capacity_pages: int) -> None:
+    def __init__(self, capacity_pages: int, max_sequences: int) -> None:
         self.capacity_pages, self.granted_pages = capacity_pages, 0
         # A minimum grant makes the limit on sequences follow from the limit on pages.
-        self._least_pages = -(-capacity_pages // MAX_SEQUENCES)
+        self._least_pages = -(-capacity_pages // max_sequences)
         self._grants: dict[str, dict[Sequence, int]] = {}  # By tenant, the oldest first.
         self._held: Counter[str] = Counter()
 

@@ -77,7 +77,7 @@ class Scheduler:
         self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
         self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
-        self.kv, self.preempted = KvBudget(capacity_pages), Preempted()
+        self.kv, self.preempted = KvBudget(capacity_pages, cache.layers.max_sequences), Preempted()
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
         self._sequences: dict[int, Sequence] = {}

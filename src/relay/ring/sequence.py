@@ -136,6 +136,7 @@ class Sequence:
             keys_from=keys_from if keys_from < len(keys) else 0,
             keys=tuple(keys[keys_from:]),
             wants_feedback=wants_feedback,
+            root=(start + committed if committed else self.reach) - 1,
         )
         self._tally.windows += count > 0
         self._tally.drafts += count

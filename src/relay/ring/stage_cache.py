@@ -20,8 +20,6 @@ from relay.ring.messages import Gap, LiveSequences
 from relay.ring.sequence_state import Fit, SequenceState
 from relay.speculation.windows import Window
 
-MAX_SEQUENCES = 4096
-
 
 def pages_for(slots: int) -> int:
     return -(-slots // PAGE_SLOTS)
@@ -131,13 +129,18 @@ class StageCache:
         if fit is Fit.ROLLBACK:
             self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
         state.append(window)
+        self.layers.settle(state.handle, window.root)
         return state
 
     def _admit_first(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if not window.header or len(self.sequences) >= MAX_SEQUENCES or not self._has_room(len(window.keys)):
+        if (
+            not window.header
+            or len(self.sequences) >= self.layers.max_sequences
+            or not self._has_room(len(window.keys))
+        ):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts one epoch behind, so that its first window is a rollback like any other.
@@ -154,9 +157,8 @@ class StageCache:
         for state in rows.sequences.values():
             first = state.sealed_slots // PAGE_SLOTS
             if first < len(state.keys) and first < (stop := state.sealable_pages):
-                self.layers.seal(state.handle, first, state.keys[first:stop])
+                self._sealed += self.layers.seal(state.handle, first, state.keys[first:stop])
                 state.sealed_slots = stop * PAGE_SLOTS
-                self._sealed += state.keys[first:stop]
         return ran
 
     def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
@@ -202,6 +204,6 @@ class StageCache:
             self._free(sequence)
 
     def take_sealed(self) -> list[bytes]:
-        """The keys of the pages that have been sealed since the last call."""
+        """The keys of what has joined the prefix cache since the last call."""
         sealed, self._sealed = self._sealed, []
         return sealed

@@ -49,6 +49,7 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
     keys_from: Count = 0
     keys: tuple[bytes, ...] = ()  # Prefix-cache hashes of committed pages, from page `keys_from` on.
     wants_feedback: bool = False  # The drafter wants the final hidden states of the rows that are accepted.
+    root: Count = 0  # The slot of the newest committed token that has been sent. Later rows descend from it.
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False):

@@ -1,4 +1,4 @@
-"""Writes tiny Llamas with random weights, for the simulator and for tests.
+"""Writes tiny models with random weights, for the simulator and for tests.
 
 The weights come from a hash, so they are the same on every machine and under every NumPy.
 """
@@ -13,11 +13,20 @@ from numpy.typing import NDArray
 from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models
 
-from relay.model.architectures.llama import LLAMA
+from relay.model.architectures import for_hugging_face
 from relay.model.hugging_face import read_config
 
 END_OF_TEXT = "<|endoftext|>"
 CHARACTERS = " \nabcdefghijklmnopqrstuvwxyz0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+HYBRID = {  # Qwen3.5, whose first three layers of four are recurrent.
+    "model_type": "qwen3_5_text",
+    "head_dim": 16,
+    "linear_num_key_heads": 1,
+    "linear_num_value_heads": 2,
+    "linear_key_head_dim": 16,
+    "linear_value_head_dim": 16,
+    "linear_conv_kernel_dim": 4,
+}
 
 
 def write_random_checkpoint(
@@ -27,6 +36,7 @@ def write_random_checkpoint(
     width: int = 32,
     vocabulary: int = 64,
     context: int = 2048,
+    hybrid: bool = False,
     **others: int,
 ) -> Path:
     """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character.
@@ -43,11 +53,13 @@ def write_random_checkpoint(
         "vocab_size": vocabulary,
         "max_position_embeddings": context,
         "eos_token_id": 0,
+        **(HYBRID if hybrid else {}),
         **others,
     }
-    shapes = {
-        LLAMA.hugging_face_name(name): shape for name, shape in read_config(fields, (0,)).shapes.items()
-    }
+    config, architecture = read_config(fields, (0,)), for_hugging_face(str(fields["model_type"]))
+    shapes = {architecture.hugging_face_name(name) or name: shape for name, shape in config.shapes.items()}
+    if hybrid:  # Attention's gates are stored with its queries.
+        shapes |= {name: (2 * shape[0], width) for name, shape in shapes.items() if "q_proj" in name}
     tokenizer_fields = {
         "eos_token": END_OF_TEXT,
         "chat_template": "{% for m in messages %}{{ m.content }}\n{% endfor %}",
@@ -65,7 +77,7 @@ def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]
     uniform = np.frombuffer(noise, "<i2").reshape(shape) / 2**15
     # Large enough that the next token depends on the whole path, so that a wrong slot shows.
     scaled = 1 + uniform / 4 if len(shape) == 1 else uniform * 3 / math.sqrt(shape[1])
-    return np.asarray(scaled, np.float32)
+    return np.asarray(scaled - 5 * name.endswith("A_log"), np.float32)  # So a state lasts for tens of rows.
 
 
 def _tokenizer(vocabulary: int) -> Tokenizer:

@@ -115,10 +115,8 @@ class Mirror:
     def _refresh(self, chain: KeyChain) -> Sequence[bytes]:
         """Make its pages the last to be evicted. Returns those to ask for."""
         layers = self._cache.layers
-        keys = chain.keys[: layers.context // PAGE_SLOTS]
-        handle, held_slots = layers.open(len(keys) * PAGE_SLOTS, keys)
-        layers.close(handle)
-        return keys[held_slots // PAGE_SLOTS :] if chain.may_ask else ()
+        lacking = layers.refresh(chain.keys[: layers.context // PAGE_SLOTS])
+        return lacking if chain.may_ask else ()
 
 
 def _queue(queue: dict[bytes, None], keys: Iterable[bytes]) -> None:

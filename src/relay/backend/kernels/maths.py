@@ -55,6 +55,16 @@ def log(x: Vector) -> Vector:
 
 
 @inline
+def sigmoid(x: Vector) -> Vector:
+    return 1.0 / (exp(minimum(EXP_RANGE, 0.0 - x)) + 1.0)
+
+
+@inline
+def softplus(x: Vector) -> Vector:
+    return maximum(0.0, x) + log(exp(minimum(x, 0.0 - x)) + 1.0)
+
+
+@inline
 def silu(x: Vector) -> Vector:
     return x / (exp(minimum(EXP_RANGE, 0.0 - x)) + 1.0)
 

@@ -70,12 +70,11 @@ def gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
 
 
 @inner
-def rotate_heads(x: Floats, row: int, heads: int, rotary: Floats, position: int) -> None:
-    """Apply RoPE to the row's first `heads` heads, pairing each one's first half with its second."""
-    half = rotary.shape[2]
-    cosines, sines = rotary[position, 0], rotary[position, 1]
+def rotate_heads(row: Floats, heads: int, head_width: int, turns: Floats) -> None:
+    """Apply RoPE to the start of each of the row's first heads, pairing its first half with its second."""
+    cosines, sines, half = turns[0], turns[1], turns.shape[1]
     for head in range(heads):
-        first, second = x[row, 2 * half * head :], x[row, 2 * half * head + half :]
+        first, second = row[head * head_width :], row[head * head_width + half :]
         for pair in range(half):
             a, b, cos, sin = first[pair], second[pair], cosines[pair], sines[pair]
             first[pair], second[pair] = a * cos - b * sin, b * cos + a * sin

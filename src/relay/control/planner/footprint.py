@@ -5,6 +5,7 @@ from typing import NamedTuple
 from relay.backend.footprint import (
     end_bytes,
     layer_bytes,
+    least_state_bytes,
     model_bytes,
     multiplied_weights,
     slot_bytes,
@@ -70,7 +71,9 @@ def footprint_of(
     # From one layer to three, since a page's count of heads is rounded up to an odd number.
     layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
     return Footprint(
-        layer_bytes=tuple(layer_bytes(checkpoint, layer) for layer in range(config.layers)),
+        layer_bytes=tuple(
+            layer_bytes(checkpoint, at) + least_state_bytes(config, at) for at in range(config.layers)
+        ),
         layer_slot_bytes=layer_slot_bytes,
         stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes,
         process_bytes=PROCESS_BYTES,

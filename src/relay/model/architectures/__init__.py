@@ -6,9 +6,10 @@ from relay.model.architectures.llama import LLAMA
 from relay.model.architectures.qwen2 import QWEN2
 from relay.model.architectures.qwen3 import QWEN3
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
+from relay.model.architectures.qwen35 import QWEN3_NEXT, QWEN35, QWEN35_MOE
 from relay.model.errors import unsupported
 
-ARCHITECTURES = (LLAMA, QWEN2, QWEN3, QWEN3_MOE, GEMMA3)
+ARCHITECTURES = (LLAMA, QWEN2, QWEN3, QWEN3_MOE, QWEN35, QWEN35_MOE, QWEN3_NEXT, GEMMA3)
 
 
 def for_gguf(name: str) -> Architecture:

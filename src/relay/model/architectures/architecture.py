@@ -39,13 +39,23 @@ class Architecture:
     from_hugging_face: Callable[[Config, Fields], Config]
     defaults: Fields = field(default_factory=dict)  # For what `config.json` may leave out.
     names: Mapping[str, str] = field(default_factory=dict)  # Tensor names that differ from those above.
+    gguf_roles: Mapping[str, str] = field(default_factory=dict)  # Ours, for those that GGUF names otherwise.
     gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
     gains_less_one: bool = False  # Its RMSNorm multiplies by `1 + weight`, as Gemma's does.
 
-    def hugging_face_name(self, name: str) -> str:
-        *block, role, suffix = name.split(".")
-        layer = f"model.layers.{block[1]}." if block else ""
-        return f"{layer}{self.names.get(role) or HUGGING_FACE_NAMES[role]}.{suffix}"
+    def hugging_face_name(self, name: str) -> str | None:
+        """None if it has no such tensor. Some of `names` are whole: they have no `.weight` to add."""
+        index, own = name.split(".", 2)[1:] if name.startswith("blk.") else (None, name)
+        role, _, suffix = own.partition(".")
+        stem = self.names.get(role) or HUGGING_FACE_NAMES.get(role)
+        theirs = self.names.get(own) or (stem and f"{stem}.{suffix}")
+        return theirs and (f"model.layers.{index}.{theirs}" if index else theirs)
+
+
+def rotary_share(fields: Fields) -> float:
+    """How much of each head is rotated."""
+    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
+    return float(rope.get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1)
 
 
 def read_rope(fields: Fields, layer_type: str = "full_attention") -> Rope:
@@ -53,8 +63,6 @@ def read_rope(fields: Fields, layer_type: str = "full_attention") -> Rope:
     rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
     rope = rope.get(layer_type) or rope
     theta = float(rope.get("rope_theta") or fields.get("rope_theta", 10_000))
-    if (rope.get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1) != 1:
-        raise unsupported("rotating only part of a head")
     match rope.get("rope_type") or rope.get("type", "default"):
         case "default":
             return Rope(theta)

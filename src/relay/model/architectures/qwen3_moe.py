@@ -29,6 +29,7 @@ QWEN3_MOE = Architecture(
         "ffn_gate_inp": "mlp.gate",
         "ffn_gate_exps": "mlp.experts.{expert}.gate_proj",
         "ffn_up_exps": "mlp.experts.{expert}.up_proj",
+        "ffn_gate_up_exps": "mlp.experts.{expert}.gate_up_proj",
         "ffn_down_exps": "mlp.experts.{expert}.down_proj",
     },
 )

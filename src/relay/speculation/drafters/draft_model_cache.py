@@ -74,6 +74,7 @@ class PathCache:
         asked = self._open_all(paths)
         for branches in sorted(asked, key=lambda each: len(each.text) - each.slots):
             self._catch_up(branches)
+            self._layers.settle(branches.handle, branches.in_place - 1)
         ends = {index: end for index, path in enumerate(paths) if (end := self._extend(path))}
         states = self._run_rows(list(ends.values()))
         for branches, keys in asked.items():
@@ -86,7 +87,8 @@ class PathCache:
         asked = {self._open(path): path.keys for path in fitting}
         pages = sum(branches.most_pages for branches in self._sequences.values())
         for name, branches in list(self._sequences.items()):
-            if pages <= self._layers.capacity_pages and self._passes - branches.last_pass < MAX_IDLE_PASSES:
+            fits = pages <= self._layers.capacity_pages and len(self._sequences) <= self._layers.max_sequences
+            if fits and self._passes - branches.last_pass < MAX_IDLE_PASSES:
                 break
             pages -= branches.most_pages
             self._layers.close(self._sequences.pop(name).handle)

@@ -15,11 +15,11 @@ from relay.testbed.random_model import write_random_checkpoint
 
 
 @functools.cache
-def tiny_checkpoint(context: int = 512) -> Checkpoint:
+def tiny_checkpoint(context: int = 512, hybrid: bool = False) -> Checkpoint:
     """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    return open_checkpoint(write_random_checkpoint(folder, context=context))
+    return open_checkpoint(write_random_checkpoint(folder, context=context, hybrid=hybrid))
 
 
 @functools.cache

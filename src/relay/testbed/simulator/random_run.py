@@ -42,10 +42,12 @@ class Coverage(NamedTuple):
 
 
 class RandomRun:
-    def __init__(self, seed: int, tell: Callable[[str], object] = lambda _: None) -> None:
+    def __init__(
+        self, seed: int, tell: Callable[[str], object] = lambda _: None, hybrid: bool = False
+    ) -> None:
         self._rng, self._tell = Random(seed), tell
-        self._on_toy = seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
-        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint()
+        self._on_toy = not hybrid and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
+        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(hybrid=hybrid)
         self._jobs = Jobs(self._rng, self._checkpoint)
         self._answers = Answers(
             self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])

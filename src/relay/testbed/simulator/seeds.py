@@ -19,16 +19,17 @@ class Clean(NamedTuple):
     digest: int  # Of every frame read, change in etcd and token streamed, with their times.
 
 
-def try_seed(seed: int) -> Clean | str:
+def try_seed(seed: int, hybrid: bool = False) -> Clean | str:
     """What the run saw, or else why it failed."""
     _settle()
     gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
     try:
-        run = RandomRun(seed)
+        run = RandomRun(seed, hybrid=hybrid)
         return Clean(run.play(), run.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
-        return f"{type(error).__name__} in {where}: {error}\n  replay: relay simulate --seed {seed}"
+        replay = f"relay simulate --seed {seed}" + " --hybrid" * hybrid
+        return f"{type(error).__name__} in {where}: {error}\n  replay: {replay}"
     finally:
         gc.enable()
         gc.collect()
@@ -40,8 +41,8 @@ def _settle() -> None:
     gc.freeze()  # Or each collection would walk Numba's heap.
 
 
-def try_seeds(seeds: range, processes: int | None) -> Iterator[Clean | str]:
+def try_seeds(seeds: range, processes: int | None, hybrid: bool = False) -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
     os.environ.update(NODE_ENVIRONMENT)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(try_seed, seeds)
+        yield from pool.map(functools.partial(try_seed, hybrid=hybrid), seeds)

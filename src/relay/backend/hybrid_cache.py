@@ -1,0 +1,217 @@
+"""The cache of a range with recurrent layers: pages, and the recurrent states that go with them.
+
+A page holds nothing of a recurrent layer. So at a fixed interval the working state is copied to a *snapshot*,
+which joins the prefix cache once its page is sealed, and a hit reaches only as far as a snapshot. A
+sequence's newest snapshot is its anchor: see `recurrent_plan`. Of the older ones that it made, it leaves in
+the cache those within `footprint.REWRITTEN_SLOTS` of its end, and the one where it parted from a cached text.
+
+A snapshot travels in *pieces* as large as a page, whose keys are its page's key and their number.
+
+What must always hold: a snapshot that has a page's key is the state after that page's last row.
+"""
+
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import count
+
+import numpy as np
+
+from relay.backend.footprint import kept_snapshots, snapshot_slots, state_capacity, state_sizes
+from relay.backend.formats import Bytes
+from relay.backend.interface import PAGE_SLOTS, Floats, Rows
+from relay.backend.kv_cache import IDLE_SHARE, PagedCache
+from relay.backend.memory import reserve
+from relay.backend.pages import PagePool
+from relay.backend.recurrent_plan import TARGET, Recurrence, RowTree
+from relay.model.config import Config
+
+PIECE_KEY = re.compile(rb"(.*)/piece ([0-9]{1,9})", re.DOTALL)
+
+
+@dataclass(slots=True)
+class _Sequence:
+    tree: RowTree
+    keys: list[bytes]  # Of its sealed pages.
+    found_pages: int  # How many of those it was opened with...
+    shared_pages: int  # ...and how many the cache held, down to a snapshot's place.
+    unsealed: dict[int, bytes] = field(default_factory=dict)  # Snapshots' stand-in keys, by slot.
+
+
+class HybridCache(PagedCache):
+    def __init__(
+        self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
+    ) -> None:
+        super().__init__(config, layers, for_drafter, capacity_slots, poison)
+        sizes = state_sizes(config)
+        recurrent, capacity = sum(map(config.is_recurrent, layers)), state_capacity(config, capacity_slots)
+        self._interval, self._kept = snapshot_slots(config) // PAGE_SLOTS, kept_snapshots(config)  # In pages.
+        self._states = reserve((capacity, recurrent, *sizes.state_shape), np.float32)
+        self._log = reserve((capacity * sizes.entries, recurrent, sizes.entry_floats), np.float32)
+        self._free_entries = list(reversed(range(len(self._log))))
+        self.states = PagePool(capacity, soft_limit=max(int(IDLE_SHARE * capacity), self._kept + 3))
+        self._empty = self.states.take()  # Zeros: the state before any row.
+        self._sequences: dict[int, _Sequence] = {}
+        self._awaited: dict[int, set[int]] = {}  # The pieces that a state being imported still lacks.
+        self._stand_ins = (b"unsealed %d" % number for number in count())
+        self._pieces = range(-(-self._states[0].nbytes // self.page_bytes))
+
+    def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
+        shared = self.pool.refresh(keys) // self._interval * self._interval
+        found = self._last_snapshot(keys[:shared])
+        sequence, held = super().open(limit_slots, keys[:found])
+        (anchor,) = self.states.hold_prefix(keys[found - 1 : found]) if found else (self._empty,)
+        tree = RowTree(anchor, held - 1, self._free_entries)
+        self._sequences[sequence] = _Sequence(tree, list(keys[:found]), found, shared)
+        return sequence, held
+
+    def close(self, sequence: int) -> None:
+        self._cut(record := self._sequences.pop(sequence), 0, ())
+        self._release(record.tree.working, record.tree.anchor)
+        for key in record.keys[self._interval - 1 :: self._interval][-self._kept :]:
+            self.states.refresh([key])
+        super().close(sequence)
+
+    def settle(self, sequence: int, slot: int) -> None:
+        self._sequences[sequence].tree.settled_slot = slot
+
+    def admit(self, rows: Rows, x: Floats) -> None:
+        """Record rows that are about to run. One that has no state, which only a liar sends, becomes NaN."""
+        for row, (sequence, slot, offset) in enumerate(np.transpose(rows).tolist()):
+            if not self._sequences[sequence].tree.add(slot, slot - offset, x[row]):
+                x[row] = np.nan
+
+    def lost(self, rows: Rows) -> tuple[Rows, list[Floats]]:
+        """The earlier rows that must be run again before these, and their inputs."""
+        columns, inputs = [], []
+        for sequence, slots in self._by_sequence(rows).items():
+            tree = self._sequences[sequence].tree
+            for slot in tree.lost(slots):
+                columns.append((sequence, slot, slot - tree.rows[slot].parent))
+                inputs.append(tree.rows[slot].input)
+        return Rows(*np.array(columns, np.int32).reshape(-1, 3).T), inputs
+
+    def plan(self, rows: Rows) -> Recurrence:
+        """For rows that lack no others. It must be run before anything else is asked of this cache."""
+        updates, starts, logged, snapshots = [], [0], [], []
+        by_sequence = self._by_sequence(rows)
+        for tree in (self._sequences[sequence].tree for sequence in by_sequence):
+            tree.working = self.states.take() if tree.working is None else tree.working
+        for sequence, indices in by_sequence.items():
+            tree = (record := self._sequences[sequence]).tree
+            for slot, source, target in tree.updates(indices, first_scratch=len(self._states)):
+                row = indices[slot] if slot in indices else len(rows.slots) + tree.entries[slot]
+                copy = target
+                is_due = (tree.rows[slot].position + 1) % (self._interval * PAGE_SLOTS) == 0
+                if is_due and target == tree.working and self.states.used < self.states.capacity:
+                    snapshots.append(copy := self._take_snapshot(record, slot))
+                updates.append((row, source, target, copy))
+            starts.append(len(updates))
+            logged += [(indices[slot], entry) for slot, entry in tree.log(indices)]
+        self.states.release(snapshots)
+        table = np.array(updates, np.int32).reshape(-1, 4)
+        scratch = max(int(table[:, TARGET].max(initial=0)) + 1 - len(self._states), 0)
+        lists = np.array(starts, np.int32), np.array(logged, np.int32).reshape(-1, 2)
+        return Recurrence(self._states, self._log, table, *lists, scratch)
+
+    def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
+        super().rewind(sequence, length, moved)
+        self._cut(self._sequences[sequence], length, moved)
+
+    def _cut(self, record: _Sequence, length: int, moved: Sequence[int]) -> None:
+        places = record.tree.rewind(length, moved)
+        for slot in record.unsealed.keys() - places.keys():
+            self.states.forget(record.unsealed[slot])
+        record.unsealed = {places[slot]: key for slot, key in record.unsealed.items() if slot in places}
+
+    def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
+        sealed, record = super().seal(sequence, first_page, keys), self._sequences[sequence]
+        record.keys[first_page:] = keys
+        for slot in sorted(slot for slot in record.unsealed if slot < len(record.keys) * PAGE_SLOTS):
+            stand_in, pages = record.unsealed.pop(slot), (slot + 1) // PAGE_SLOTS
+            if (row := record.tree.rows.get(slot)) is None or row.position != slot:
+                self.states.forget(stand_in)
+            elif held := self.states.hold_prefix([stand_in]):
+                self.states.forget(stand_in)
+                self.states.name(held[0], record.keys[pages - 1])
+                self._release(record.tree.anchor)
+                record.tree.move_anchor(held[0], slot)
+                sealed += self._piece_keys(record.keys[pages - 1])
+                if record.found_pages < (old := pages - self._kept * self._interval) != record.shared_pages:
+                    self.states.forget(record.keys[old - 1])
+        return sealed
+
+    def forget(self, keys: Sequence[bytes]) -> None:
+        super().forget(keys)
+        for key in keys:
+            self.states.forget(key)
+
+    def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
+        lacking, due = super().refresh(keys), len(keys) // self._interval * self._interval
+        if found := self._last_snapshot(keys[:due]):
+            self.states.refresh([keys[found - 1]])
+        return lacking if found == due else lacking + self._piece_keys(keys[due - 1])
+
+    def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
+        records = self._records(keys, contents)
+        pieces = [PIECE_KEY.fullmatch(key) for key in keys]
+        for piece, record in zip(pieces, records, strict=True):
+            if piece:
+                self._import_piece(piece[1], int(piece[2]), record)
+        pages = [index for index, piece in enumerate(pieces) if not piece]
+        super().import_pages([keys[index] for index in pages], records[pages].tobytes())
+
+    def _export(self, key: bytes) -> bytes | None:
+        if not (piece := PIECE_KEY.fullmatch(key)):
+            return super()._export(key)
+        if (state := self.states.find(piece[1])) is None:
+            return None
+        return self._piece(state, int(piece[2])).tobytes().ljust(self.page_bytes, b"\0")
+
+    def _import_piece(self, key: bytes, number: int, contents: Bytes) -> None:
+        """A snapshot waits under a stand-in key for its last piece, and may be evicted meanwhile."""
+        if self.states.find(key) is not None or self.states.used == self.states.capacity:
+            return
+        if not (held := self.states.hold_prefix([stand_in := b"importing " + key])):
+            self.states.name(state := self.states.take(), stand_in)
+            held, self._awaited[state] = [state], set(self._pieces)
+        piece = self._piece(held[0], number)
+        piece[:] = contents[: len(piece)]
+        self._awaited[held[0]].discard(number)
+        if not self._awaited[held[0]]:
+            self.states.forget(stand_in)
+            self.states.name(held[0], key)
+        self.states.release(held)
+
+    def _piece(self, state: int, number: int) -> Bytes:
+        whole: Bytes = self._states[state].reshape(-1).view(np.uint8)
+        return whole[number * self.page_bytes :][: self.page_bytes]
+
+    def _piece_keys(self, key: bytes) -> list[bytes]:
+        return [b"%s/piece %d" % (key, number) for number in self._pieces]
+
+    def _take_snapshot(self, record: _Sequence, slot: int) -> int:
+        self.states.forget(record.unsealed.get(slot, b""))
+        record.unsealed[slot] = next(self._stand_ins)
+        self.states.name(state := self.states.take(), record.unsealed[slot])
+        return state
+
+    def _last_snapshot(self, keys: Sequence[bytes]) -> int:
+        """How many of these pages lead up to the last snapshot among them."""
+        places = range(len(keys), 0, -self._interval)
+        return next((pages for pages in places if self.states.find(keys[pages - 1]) is not None), 0)
+
+    def _release(self, *states: int | None) -> None:
+        freed = self.states.release([each for each in states if each is not None and each != self._empty])
+        if self._poison:
+            self._states[freed] = np.nan
+
+    def _by_sequence(self, rows: Rows) -> dict[int, dict[int, int]]:
+        """For each sequence, the index of each slot's row. Rows that have no state are left out."""
+        found: dict[int, dict[int, int]] = {}
+        for row, (sequence, slot) in enumerate(
+            zip(rows.sequences.tolist(), rows.slots.tolist(), strict=True)
+        ):
+            if slot in self._sequences[sequence].tree.rows:
+                found.setdefault(sequence, {})[slot] = row
+        return found

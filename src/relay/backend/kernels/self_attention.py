@@ -1,0 +1,80 @@
+"""The attention mixer: what is done to a row's projections before and after `attention.attend`.
+
+A row's projections are its queries, keys, values and, if the model has them, gates.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.interface import Floats, Rows
+from relay.backend.kernels.attention import Attention, attend
+from relay.backend.kernels.jit import kernel
+from relay.backend.kernels.maths import sigmoid
+from relay.backend.kernels.rowwise import norm, rotate_heads, row_threads
+from relay.backend.kernels.simd import LANES, load, store
+from relay.backend.kernels.slots import Slots, locate, position_of, write_head
+from relay.backend.kernels.thread_pool import for_each
+
+
+class AttentionWeights(NamedTuple):
+    """Fields from `windowed` on have a row for each attention layer of the range."""
+
+    shape: Attention  # For the first of them, with no sliding window.
+    window: int
+    epsilon: float
+    gated: bool
+    rotary: Floats
+    window_rotary: Floats
+    windowed: NDArray[np.bool_]
+    bias: Floats
+    query_gains: Floats
+    key_gains: Floats
+
+
+@for_each
+def store_keys(
+    row: int, weights: AttentionWeights, layer: int, cache: Slots, rows: Rows, qkv: Floats
+) -> None:
+    """Bias, norm and rotate a row's queries and keys, and write its keys and values to its slot."""
+    how, own, bias = weights.shape, qkv[row], weights.bias[layer]
+    width, turned = how.head_width, how.heads + how.key_heads
+    for at in range(len(bias)):
+        own[at] += bias[at]
+    for head in range(turned if weights.query_gains.shape[1] else 0):
+        gains = weights.query_gains[layer] if head < how.heads else weights.key_gains[layer]
+        norm(qkv, row * len(own) + head * width, gains, weights.epsilon, qkv)
+    rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
+    rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
+    page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+    for head in range(how.key_heads):
+        keys, values = (how.heads + head) * width, (turned + head) * width
+        place = layer * how.key_heads + head
+        write_head(cache, page, offset, place, own[keys : keys + width], own[values : values + width])
+
+
+@for_each
+def _gate(row: int, projected: Floats, first_gate: int, out: Floats) -> None:
+    gates, mixed = projected[row, first_gate:], out[row]
+    for at in range(0, len(mixed), LANES):
+        store(mixed, at, load(mixed, at, LANES) * sigmoid(load(gates, at, LANES)))
+
+
+@kernel
+def self_attention(
+    weights: AttentionWeights,
+    layer: int,
+    cache: Slots,
+    rows: Rows,
+    projected: Floats,
+    out: Floats,
+    threads: int,
+) -> None:
+    """After `store_keys` has been run for all the rows."""
+    shape = weights.shape
+    window = weights.window if weights.windowed[layer] else shape.window
+    attend(Attention(*shape[:-2], window, layer * shape.key_heads), cache, rows, projected, out, threads)
+    if weights.gated:
+        first_gate = (shape.heads + 2 * shape.key_heads) * shape.head_width
+        _gate(row_threads(out, threads), len(out), (projected, first_gate, out))

@@ -1,0 +1,83 @@
+"""A model with recurrent layers keeps the promises through the simulator's faults."""
+
+from random import Random
+
+import pytest
+
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.models import tiny_checkpoint
+from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
+from relay.testbed.simulator.seeds import try_seed
+from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
+
+SEEDS, SEEDS_A_TEST = 40, 10
+PROMPT = [token % 61 for token in range(200)]
+
+
+@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
+def test_random_faults_break_no_promise(first):
+    outcomes = [try_seed(seed, hybrid=True) for seed in range(first, first + SEEDS_A_TEST)]
+    if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
+        pytest.fail("\n".join(failures))
+
+
+def cached_rows(sim: Simulation) -> int:
+    sim.run_for(2)  # For the next status.
+    return sum(status.tally.cached_rows for status in sim.statuses)
+
+
+def test_without_faults_no_stage_runs_a_row_twice_for_its_state():
+    answers, stages = Answers(Random(0), vocabulary=64, hit_rate=0.8), []
+
+    def with_drafter(layers, loaded):
+        stages.append(loaded.layers)
+        return loaded._replace(drafter=OracleDrafter(answers) if layers.start == 0 else None)
+
+    sim = Simulation(checkpoint=tiny_checkpoint(hybrid=True), after_loading=with_drafter)
+    job = sim.submit(PROMPT, 300).job
+    answers.by_seed[job.sampling.seed] = (*job.prompt, *sim.unsplit(job))
+
+    assert_exact_and_freed(sim)
+    assert sim.statuses[0].tally.accepted > 150 and sim.statuses[0].tally.rejects > 5
+    assert [layers.rerun_rows for layers in stages] == [0] * len(stages)
+
+
+def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
+    sim = Simulation(checkpoint=tiny_checkpoint(hybrid=True))
+    sim.submit(PROMPT, 20)
+    sim.finish()
+
+    sim.submit([*PROMPT[:150], 5, 5, 5], 20)
+
+    assert_exact_and_freed(sim)
+    assert cached_rows(sim) == 128 and sim.statuses[0].tally.rebuilds == 0
+
+
+def test_a_twin_takes_over_from_a_mirrored_state():
+    sim = Simulation(
+        checkpoint=tiny_checkpoint(hybrid=True), standby=True, speculation=SpeculationConfig("off")
+    )
+    sim.run_for(6)
+    streams = [sim.submit([first, *PROMPT], 40) for first in range(4)]
+    sim.run_until(lambda: all(len(stream.tokens) >= 15 for stream in streams))
+    moved = len(sim.gateways["gateway-0"].dispatcher.health.rings[0].placements)
+
+    sim.crash(sim.stage(2))
+
+    assert_unnoticed(sim, longest_gap_s=0.8)
+    assert moved and cached_rows(sim) == 192 * moved
+
+
+@pytest.mark.parametrize("speculation", ["off", "adaptive"])
+def test_streams_that_outgrow_the_cache_are_preempted_and_finish_exactly(speculation):
+    sim = Simulation(
+        checkpoint=tiny_checkpoint(hybrid=True),
+        speculation=SpeculationConfig.parse(speculation),
+        capacity_pages=48,
+    )
+    for first in range(5):
+        sim.submit([first, 1, 2], 300)
+
+    assert_exact_and_freed(sim)
+    assert sim.statuses[0].tally.preemptions > 0
