@@ -83,7 +83,7 @@ def main() -> None:
     parser.add_argument("--record", type=Path, help="Append each of Relay's requests and its tokens.")
     chosen = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        relay = [*RELAY, "serve", str(chosen.model), "--speculation", "off", "--state-dir", folder]
+        relay = [*RELAY, "serve", str(chosen.model), "--speculation", "off", "--state-dir", f"{folder}/state"]
         llama = [chosen.llama_server, "--model", str(chosen.model), *shlex.split(LLAMA_SETTINGS)]
         commands = {"Relay": relay}
         commands |= {f"llama.cpp {extra}": llama + shlex.split(extra) for extra in chosen.llama or [""]}
