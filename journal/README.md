@@ -146,6 +146,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   draft better.
 - [One caller must not stop the others](hostile-callers.md). Helper processes parse every request, and every byte that
   the gateway holds is counted to a tenant.
+- [One guard for each class of fault](one-guard-a-class.md). Why two audits missed fifteen faults, and the check that each
+  of their relatives must now pass.
 - [Text from tokens](text-from-tokens.md). Text is a function of the tokens, however they were grouped, so any gateway
   can resume a stream.
 

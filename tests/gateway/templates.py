@@ -35,6 +35,29 @@ LLAMA = """\
 {%- endfor %}
 {% endfor %}"""
 
+# Each has a habit of some real template's.
+CARELESS = {
+    "keeps the last system message": """{% set found = namespace(system='') %}
+{% for m in messages if m.role == 'system' %}{% set found.system = m.content %}{% endfor %}{{ found.system }}
+{% for m in messages if m.role != 'system' %}{{ m.role }}: {{ m.content }}{% endfor %}""",
+    "knows no system": "{% for m in messages if m.role != 'system' %}{{ m.content }}{% endfor %}",
+    "skips later system messages": QWEN.replace(
+        "in messages", "in messages if message.role != 'system' or message == messages[0]"
+    ),
+    "drops the text beside a call": LLAMA.replace(
+        "message.content", "'' if message.tool_calls else message.content"
+    ),
+    "shows one call": QWEN.replace("in message.tool_calls", "in (message.tool_calls or [])[:1]"),
+    "shows tools only after a system message": QWEN.replace(
+        "if tools", "if tools and messages[0].role == 'system'"
+    ),
+    "needs parameters": QWEN.replace(
+        "{{ tools | tojson }}",
+        "{% for tool in tools %}{{ tool.function.name }}({{ tool.function.parameters.properties | join }}) "
+        "{{ tool.function.description + '' }}{% endfor %}",
+    ),
+}
+
 
 def write_coder(folder: Path) -> Path:
     """The toy, with its last three tokens renamed to Qwen's marks for fill-in."""

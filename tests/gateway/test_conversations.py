@@ -2,13 +2,17 @@
 
 import json
 import random
+import tracemalloc
 
 import jsonschema_rs
 import pytest
 from transformers import AutoTokenizer
 
+from experiments.chat_templates import check
 from relay.backend.reference import decode, whole_model
+from relay.errors import UserError
 from relay.gateway.api.blocks import Blocks
+from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
 from relay.gateway.api.dialects.messages import MessagesBody, parse_message
@@ -17,7 +21,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint
-from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
+from tests.gateway.templates import CARELESS, LLAMA, QWEN, QWEN_CODER
 
 CHECKPOINT = open_checkpoint()
 FAMILIES = pytest.mark.parametrize("source", [QWEN, QWEN_CODER, LLAMA], ids=["qwen", "qwen-coder", "llama"])
@@ -166,11 +170,48 @@ def test_a_template_that_wants_turns_to_alternate_gets_them_merged(served):
     assert prompt(served(source), messages=messages) == "[system\n\nuser\n\nuser][assistant][system]"
 
 
-def test_a_template_may_mark_generations_and_ask_the_date(served):
-    model = served("{% generation %}{{ strftime_now('%d %b %Y') }}{% endgeneration %}")
+@pytest.mark.parametrize("source", CARELESS.values(), ids=CARELESS)
+def test_no_message_or_tool_is_lost_under_a_template_that_would_drop_it(served, source):
+    assert check(served(source)) == ([], [])
 
-    assert prompt(model) == "26 Jul 2024"
-    assert prompt(model, chat_template_kwargs={"now": "2027-01-04"}) == "04 Jan 2027"
+
+def test_a_conversation_that_no_wording_gets_into_the_prompt_is_refused(served):
+    model = served("{{ messages[-1].content }}")
+
+    with pytest.raises(ApiError, match="leaves out"):
+        prompt(model, messages=[*HELLO, {"role": "assistant", "content": "hi"}, *HELLO])
+
+
+def test_a_tool_without_parameters_keeps_the_format_of_a_template_that_needs_them(served):
+    model = served(CARELESS["needs parameters"])
+
+    assert prompt(model, tools=[{"function": {"name": "now"}}]).startswith("# tools: now() ")
+
+
+def test_a_templates_code_does_not_run_as_it_is_loaded():
+    tracemalloc.start()
+    ChatTemplate("{{ ('a' * 10**8) | length }}{% autoescape 'a' | center(10**8) %}{% endautoescape %}", {})
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+
+    assert peak_bytes < 10**7
+
+
+@pytest.mark.parametrize(
+    "source", ["{{ " + "(" * 9999, "{{ " + "9" * 9999 + " }}", "a" * 2**21], ids=range(3)
+)
+def test_a_template_that_is_too_deep_or_too_long_is_refused_as_it_is_loaded(source):
+    with pytest.raises(UserError):
+        ChatTemplate(source, {})
+
+
+def test_a_template_may_mark_generations_and_ask_the_date(served):
+    model = served(
+        "{% generation %}{{ strftime_now('%d %b %Y') }}{% endgeneration %} {{ messages[0].content }}"
+    )
+
+    assert prompt(model) == "26 Jul 2024 hi"
+    assert prompt(model, chat_template_kwargs={"now": "2027-01-04"}) == "04 Jan 2027 hi"
 
 
 def test_nothing_that_a_client_writes_becomes_a_special_token(served):

@@ -1,12 +1,14 @@
 """A chat template, rendered as `transformers` renders it.
 
-A template is a stranger's code, so it runs in a sandbox. Its clock stands still unless the request sets it:
-a stream resumed on another day must get the same prompt.
+A template is a stranger's code, so it runs in a sandbox. Compiling it evaluates its constants, so even that
+waits for the first request, whose helper process has limits. Its clock stands still unless the request sets
+it: a stream resumed on another day must get the same prompt.
 """
 
 import json
 from collections.abc import Mapping, Sequence
 from datetime import datetime
+from functools import cached_property
 from typing import Any, NoReturn
 
 import jinja2
@@ -20,6 +22,7 @@ from relay.gateway.api.tools.syntax import END_THINK, format_of
 from relay.gateway.errors import bad_field
 
 DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
+MAX_TEMPLATE_CHARS = 2**19  # Three times the longest that llama.cpp ships.
 
 Turn = dict[str, Any]  # A message, in the form that templates expect.
 
@@ -38,15 +41,26 @@ class ChatTemplate:
     def __init__(self, source: str, special_tokens: Mapping[str, str]) -> None:
         self.call_format = format_of(source)
         self.has_reasoning = END_THINK in source
-        sandbox = ImmutableSandboxedEnvironment(
+        self._special_tokens = special_tokens
+        self._sandbox = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
         )
-        sandbox.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
+        self._sandbox.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
         try:
-            self._template = sandbox.from_string(source, {"raise_exception": _refuse, **special_tokens})
+            if len(source) > MAX_TEMPLATE_CHARS:
+                raise ValueError(f"it has over {MAX_TEMPLATE_CHARS} characters")
+            self._parsed = self._sandbox.parse(source)
         except jinja2.TemplateSyntaxError as error:
             problem = f"Line {error.lineno} of the chat template is wrong: {error}"
             raise UserError(f"{problem} Give another with --chat-template.") from None
+        except (ValueError, RecursionError) as error:
+            raise UserError(
+                f"Cannot read the chat template: {error}. Give another with --chat-template."
+            ) from None
+
+    @cached_property
+    def _template(self) -> jinja2.Template:
+        return self._sandbox.from_string(self._parsed, {"raise_exception": _refuse, **self._special_tokens})
 
     def render(self, turns: Sequence[Turn], /, **variables: object) -> str:
         try:
@@ -55,7 +69,14 @@ class ChatTemplate:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
         try:
             return self._template.render({**variables, "messages": turns, "strftime_now": now.strftime})
-        except (jinja2.TemplateError, TypeError, ValueError, LookupError, ArithmeticError) as error:
+        except (
+            jinja2.TemplateError,
+            SyntaxError,
+            TypeError,
+            ValueError,
+            LookupError,
+            ArithmeticError,
+        ) as error:
             raise bad_field("messages", f"the model's chat template refuses them: {error}") from None
 
 

@@ -1,14 +1,16 @@
 """From messages and tools to a prompt, by way of the model's chat template.
 
 Agents send conversations that many templates were not written for: tools, several system messages, two user
-messages in a row. Those are reworded, as little as will do, and never dropped.
+messages in a row. Those are reworded, as little as will do, and never dropped. A template may drop them
+without a word, so each wording is first tried with a mark on every message, call and tool.
 """
 
 import json
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import groupby
-from typing import NamedTuple
+from itertools import count, groupby, product
+from typing import Literal, NamedTuple
 
 import pydantic_core
 
@@ -19,6 +21,7 @@ from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK, Cal
 from relay.gateway.errors import ApiError, bad_field
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
+_MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
 _NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
 _TOOLS_PROMPT = f"""\
 You can call these tools:
@@ -38,6 +41,19 @@ class Rendered(NamedTuple):
     call_format: CallFormat
 
 
+class _Wording(NamedTuple):
+    tools: Literal["as given", "filled in", "in plain words"]
+    system_turns: int | None  # How many may lead, with neighbours merged. None leaves the turns as they are.
+    calls_apart: bool  # Each call gets a turn with nothing else in it.
+
+
+# In order of preference.
+_WORDINGS = [
+    *map(_Wording._make, product(("as given", "filled in"), (None, 1, 0), (False, True))),
+    *(_Wording("in plain words", system_turns, False) for system_turns in (None, 1, 0)),
+]
+
+
 def render(chat: Conversation, model: ServedModel) -> Rendered:
     template = model.chat_template
     if template is None:
@@ -47,20 +63,18 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
         raise bad_field("messages", problem)
     turns = model.escape_special([_turn(message) for message in chat.messages])
     tools = model.escape_special([_described(tool.function) for tool in chat.tools])
-    if template.call_format is None:
-        turns, tools = _tools_in_plain_words(turns, tools), []
-    elif template.call_format is CallFormat.BARE_JSON:
-        turns = list(_one_call_a_turn(turns))
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
     variables = model.escape_special(_variables(chat))
-    text = _fit(template, turns, {**variables, **({"tools": tools} if tools else {})})
+    wording = _fit(template, turns, tools, variables)
+    text = _worded(wording, template, turns, tools, variables)
     if chat.continue_final_message:
         text = _cut(text)
     tokens = model.encode(text, add_special_tokens=chat.add_special_tokens)
     may_think = variables.get("enable_thinking", True) and not chat.continue_final_message
     reasoning = _reasoning(text, may_begin=template.has_reasoning and bool(may_think))
-    return Rendered(tokens, reasoning, template.call_format or CallFormat.TAGGED_JSON)
+    own_format = template.call_format if wording.tools != "in plain words" else None
+    return Rendered(tokens, reasoning, own_format or CallFormat.TAGGED_JSON)
 
 
 def _variables(chat: Conversation) -> JsonObject:
@@ -125,35 +139,93 @@ def _tools_in_plain_words(turns: list[Turn], tools: Sequence[JsonObject]) -> lis
 
 
 def _calls_in_plain_words(turn: Turn) -> Turn:
-    calls = (json.dumps(call["function"], ensure_ascii=False) for call in turn.pop("tool_calls", ()))
+    calls = (json.dumps(call["function"], ensure_ascii=False) for call in turn.get("tool_calls", ()))
     parts = [turn["content"], *(f"{CALL}\n{call}\n{END_CALL}" for call in calls)]
-    return {**turn, "content": "\n".join(filter(None, parts))}
+    return _without_calls(turn) | {"content": "\n".join(filter(None, parts))}
+
+
+def _without_calls(turn: Turn) -> Turn:
+    return {field: value for field, value in turn.items() if field != "tool_calls"}
 
 
 def _one_call_a_turn(turns: list[Turn]) -> Iterator[Turn]:
-    """Llama 3's templates refuse parallel calls. Each is shown as made just before its result."""
+    """Llama 3's templates refuse parallel calls, and drop text beside one. Each goes before its result."""
     unanswered: list[JsonObject] = []
     for turn in turns:
-        if turn["role"] == "tool" and unanswered:
+        if turn["role"] != "tool":
+            yield from map(_turn_of_call, unanswered)
+            unanswered = []
+        elif unanswered:
             call = next(
                 (each for each in unanswered if each["id"] == turn.get("tool_call_id")), unanswered[0]
             )
             unanswered.remove(call)
-            yield {"role": "assistant", "content": "", "tool_calls": [call]}
-        if len(turn.get("tool_calls", ())) > 1:
-            unanswered += turn["tool_calls"]
-        else:
-            yield turn
-    yield from ({"role": "assistant", "content": "", "tool_calls": [call]} for call in unanswered)
+            yield _turn_of_call(call)
+        unanswered += turn.get("tool_calls", ())
+        if turn["content"] or "tool_calls" not in turn:
+            yield _without_calls(turn)
+    yield from map(_turn_of_call, unanswered)
 
 
-def _fit(template: ChatTemplate, turns: list[Turn], variables: JsonObject) -> str:
-    """If the template refuses, try with a system message only at the start, and then with none."""
-    for system_turns in (None, 1):
-        with suppress(ApiError):
-            reworded = turns if system_turns is None else _alternating(turns, system_turns)
-            return template.render(reworded, **variables)
-    return template.render(_alternating(turns, 0), **variables)
+def _turn_of_call(call: JsonObject) -> Turn:
+    return {"role": "assistant", "content": "", "tool_calls": [call]}
+
+
+def _fit(
+    template: ChatTemplate, turns: list[Turn], tools: list[JsonObject], variables: JsonObject
+) -> _Wording:
+    """The first wording that the template accepts, and of which it leaves nothing out."""
+    marks = map(_MARK.format, numbers := count())
+    turns, tools = [_marked_turn(turn, marks) for turn in turns], [_marked(tool, marks) for tool in tools]
+    wanted = set(map(_MARK.format, range(next(numbers))))
+    refusal = bad_field("messages", "the model's chat template leaves out some of them, or a tool")
+    for wording in _WORDINGS:
+        if template.call_format or wording.tools == "in plain words":
+            try:
+                text = _worded(wording, template, turns, tools, variables)
+            except ApiError as error:
+                refusal = error
+                continue
+            if wanted <= set(re.findall(_MARK.format(r"\d+"), text)):
+                return wording
+    raise refusal
+
+
+def _marked_turn(turn: Turn, marks: Iterator[str]) -> Turn:
+    """The mark goes last, because templates cut past reasoning off the front of a reply."""
+    calls = (
+        {"tool_calls": [_marked(call, marks) for call in turn["tool_calls"]]} if "tool_calls" in turn else {}
+    )
+    return turn | calls | {"content": turn["content"] and turn["content"] + next(marks)}
+
+
+def _marked(tool_or_call: JsonObject, marks: Iterator[str]) -> JsonObject:
+    function = tool_or_call["function"]
+    return tool_or_call | {"function": function | {"name": function["name"] + next(marks)}}
+
+
+def _worded(
+    wording: _Wording,
+    template: ChatTemplate,
+    turns: list[Turn],
+    tools: list[JsonObject],
+    variables: JsonObject,
+) -> str:
+    if wording.tools == "in plain words":
+        turns, tools = _tools_in_plain_words(turns, tools), []
+    elif wording.tools == "filled in":
+        tools = [tool | {"function": _filled_in(tool["function"])} for tool in tools]
+    if wording.system_turns is not None:
+        turns = _alternating(turns, wording.system_turns)
+    if wording.calls_apart:
+        turns = list(_one_call_a_turn(turns))
+    return template.render(turns, **variables, **({"tools": tools} if tools else {}))
+
+
+def _filled_in(function: JsonObject) -> JsonObject:
+    """With the fields that a client may leave out, but that Hermes' templates need."""
+    parameters = {"type": "object", "properties": {}, **function.get("parameters", {})}
+    return function | {"description": function.get("description", ""), "parameters": parameters}
 
 
 def _alternating(turns: list[Turn], system_turns: int) -> list[Turn]:

@@ -1,0 +1,79 @@
+# One guard for each class of fault
+
+**The conclusion.** A second review from outside found fifteen faults that two audits had passed. Each was a relative of
+something already mended. So this time each class has one guard, at a place that every member of the class must pass, and a
+test that generates members instead of listing them.
+
+**Why two audits missed them.** They checked our code, with the inputs that we had thought of. These faults were in what
+we had trusted without asking: that llguidance's state depends only on its tokens and that its limits cover all its work,
+that a template which raises no error has used what it was given, and that a model's file is honest. Our grammars were
+schemas that we drew ourselves, and our templates were three that we wrote. And recovery was tested only against
+failures that had nothing to do with the requests being recovered.
+
+## A token is a function of the request and its tokens
+
+A Lark rule's `max_tokens` is counted differently when no mask is computed between two tokens, as in a replay. 5 streams
+of 12 differed after a kill.
+
+**The guard** is a list of the rule options that are allowed (`backend/grammar.py`). Any other, a token by number, and
+llguidance's own options get a 400. `tests/simulator/test_replay.py` resumes a stream at every position, under 18
+grammars and every field of `Sampling`, and fails if a field is added without a case. We could have computed every mask
+in a replay and kept `max_tokens`. But the lookahead below counts bytes, so it could not follow a rule that counts tokens.
+
+## A request's work on a stage is bounded, and what slips through is isolated
+
+Before a mask, llguidance spells out all the text that the grammar forces, in one call with no limit on its length. 120
+bytes of grammar forced 180 MB.
+
+| option | why not |
+|---|---|
+| Find the longest forced run from the grammar's text | It needs our own readers of Lark, regexes and JSON Schema, and with recursion the run grows with the output. |
+| Turn forcing off | Masks would allow other spellings of forced text, so tokens would change. Forced drafts would go too. |
+| Grammars in a process that can be killed | A round trip for each draft row, and every kill loses other streams' states. Not built. |
+| **A second parser that goes first, a byte at a time** | Chosen. It takes 3 µs a forced byte, and gives up at 8 KiB or 0.1 s. |
+
+It is not free. Over 6,602 random tokens of 150 schemas in SmolLM2's vocabulary, following one token took 58, 61 and
+66 µs before, and 84, 92 and 127 after (one core of a busy machine). Every mask was the same.
+
+A first stage used to answer a job that failed its checks by dropping the gateway's link, and with it every tenant's
+streams. It now refuses that job.
+
+For causes that we have not met, the gateway finds the request by experiment (`gateway/isolation.py`;
+[what users see](../docs/safety.md#requests-that-kill-a-stage)). Counting failures is not enough: a prompt that takes a
+minute meets all four failures of a rolling restart. So a suspect is guilty only if the ring works without it, and fails
+again with it. Three guesses were wrong, and the simulator or a second reading showed each:
+
+- **"Any token clears a request."** Drafts reach the fatal position early, so the harmful request gained a few tokens
+  between deaths (3, 5, 8, then 9), and was cleared three times. Now it takes eight.
+- **"Every generation that ends is a failure."** Replacing a deaf stage takes several generations that never work. All
+  streams became suspects, and three tests of gaps failed. Only a generation that had worked counts.
+- **"Other suspects can be tried while one is kept away."** Then two harmful requests clear each other for ever.
+
+In the simulator a harmful request killed at most five workers, or eight with a twin ring, before it is ended. A request
+that makes good progress between the failures that it causes, as through a leak, is not found.
+
+## Nothing is left out of a prompt in silence
+
+We reworded a conversation only if its template raised an error, but many templates just leave things out.
+
+**The guard** is to ask the template (`gateway/api/conversation.py`). Each wording is first rendered with a mark on every
+message, call and tool, and the first that keeps all the marks is used. Looking for the messages' own text would not do:
+templates trim and escape it, and two messages may be the same.
+
+    python -m experiments.chat_templates llama.cpp/models/templates
+
+| of llama.cpp's 82 templates, over 37 conversations | lose something in silence | refuse something |
+|---|---|---|
+| before | 18 | 9 |
+| now | 0 | 7 |
+
+The review had counted 13. We also found text beside a tool call dropped, under Llama 3 and Hermes. The seven that still
+refuse did so before: five are for speech or translation, one wants a variable of its own, and one wants each reply's
+reasoning.
+
+## A model's files are checked against bounded types
+
+Every number in `Config` has a type with bounds, checked whenever one is made, whichever reader made it.
+`tests/model/test_hostile_files.py` puts odd values in each field of `config.json`, and damages GGUF headers, and runs
+whatever is accepted. A chat template is only parsed as it is loaded. Jinja evaluates constants as it compiles, even with
+its optimizer off, so compiling waits for a helper process, which has limits.
