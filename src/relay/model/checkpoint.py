@@ -36,11 +36,18 @@ class Checkpoint:
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
                 raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
+        if not isinstance(self.chat_template, str | None):
+            raise CheckpointError(f"the chat template in {path} is not text")
         if digests is not None and digests.keys() != self.tensors.keys():
             raise CheckpointError(f"{path} has other tensors than the model that was expected")
 
     def tokenizer(self) -> Tokenizer:
-        return self._source.tokenizer()
+        try:
+            return self._source.tokenizer()
+        except CheckpointError:
+            raise
+        except Exception as error:  # `tokenizers` raises nothing more particular.
+            raise CheckpointError(f"cannot read the tokenizer in {self.path}: {error!r}") from error
 
     def extents(self, layers: range, *, ends: bool = False) -> list[Extent]:
         """With `header_extents`, all that a worker with these layers reads. See `Config.shapes_of`."""
@@ -87,7 +94,7 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
         return Checkpoint(path, _read(path), digests)
     except CheckpointError:
         raise
-    except (OSError, ValueError, LookupError, TypeError, ZeroDivisionError) as error:
+    except Exception as error:  # A field of the wrong type can raise almost anything.
         raise CheckpointError(f"cannot read the model at {path}: {error!r}") from error
 
 

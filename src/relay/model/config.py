@@ -4,62 +4,69 @@ Tensors go by their GGUF names, which say what a tensor does whatever the archit
 """
 
 import math
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+import msgspec
+from msgspec import Meta, Struct
 
-from relay.model.errors import unsupported
+from relay.fields import Tokens
+from relay.model.errors import CheckpointError, unsupported
 
 WIDTH_MULTIPLE = 16
 EMBEDDING, OUTPUT_NORM, OUTPUT = "token_embd.weight", "output_norm.weight", "output.weight"
 
 Shapes = dict[str, tuple[int, ...]]
 
+# Kernels check no index, and a model's files are a stranger's. So give every number below a bounded type.
+Size = Annotated[int, Meta(ge=1, le=2**24)]
+Few = Annotated[int, Meta(ge=1, le=2**12)]  # Of what is listed one by one, such as layers.
+Layer = Annotated[int, Meta(ge=0, lt=2**12)]
+Factor = Annotated[float, Meta(ge=1e-20, le=1e20)]
+
 
 class Llama3Scaling(Struct, frozen=True):
     """Llama 3's stretch of the slow rotary frequencies."""
 
-    factor: float
-    low_freq_factor: float
-    high_freq_factor: float
-    original_max_position_embeddings: int
+    factor: Factor
+    low_freq_factor: Factor
+    high_freq_factor: Factor
+    original_max_position_embeddings: Size
 
 
 class Rope(Struct, frozen=True):
-    theta: float = 10_000.0
-    scaling: Llama3Scaling | tuple[float, ...] | None = None  # Or divisors: one, or one for each frequency.
+    theta: Factor = 10_000.0
+    scaling: Llama3Scaling | tuple[Factor, ...] | None = None  # Or divisors: one, or one for each frequency.
 
 
 class SlidingWindow(Struct, frozen=True):
     """In these layers a row attends only to the last `positions`, its own included."""
 
-    positions: int
-    layers: tuple[int, ...]
+    positions: Size
+    layers: tuple[Layer, ...]
     rope: Rope
 
 
 class Experts(Struct, frozen=True, omit_defaults=True):
     """Each row goes through the `used` MLPs, of `count`, that a router scores highest."""
 
-    count: int
-    used: int
+    count: Few
+    used: Few
     normalised: bool  # Their shares sum to one.
-    shared_width: int = 0  # Of one more MLP, which every row goes through, with a share of its own.
+    shared_width: Annotated[int, Meta(ge=0, le=2**24)] = 0  # Of one more MLP, which every row goes through.
 
 
 class DeltaNet(Struct, frozen=True):
     """A recurrent mixer: see `backend.kernels.delta_net`. Widths are those of one head."""
 
-    key_heads: int
-    value_heads: int
-    key_width: int
-    value_width: int
-    taps: int  # How many rows its convolution spans.
+    key_heads: Few
+    value_heads: Few
+    key_width: Few
+    value_width: Few
+    taps: Few  # How many rows its convolution spans.
     tiled: bool = False  # Value heads take the key heads in turn, and not in runs. Qwen3.5's GGUF files do.
 
     def __post_init__(self) -> None:
-        sizes = self.key_heads, self.value_heads, self.key_width, self.value_width, self.taps
-        if min(sizes) < 1 or self.value_heads % self.key_heads:
+        if self.key_heads < 1 or self.value_heads % self.key_heads:
             raise unsupported(f"the recurrent layer {self}")
 
     @property
@@ -75,16 +82,16 @@ class DeltaNet(Struct, frozen=True):
 # An option for only some layers is a tuple of indices named `*_layers`, as `backend.probe` expects.
 # Defaults are left out of a checkpoint's digest, so a new option does not rename existing models.
 class Config(Struct, frozen=True, omit_defaults=True):
-    layers: int
-    width: int  # `hidden_size`, in Hugging Face's words.
-    mlp_width: int  # `intermediate_size`; of one expert, if there are several.
-    heads: int  # `num_attention_heads`.
-    key_heads: int  # `num_key_value_heads`.
-    head_width: int  # `head_dim`.
-    vocabulary: int  # `vocab_size`.
-    context: int  # `max_position_embeddings`.
-    end_of_text: tuple[int, ...]  # `eos_token_id`.
-    norm_epsilon: float = 1e-5
+    layers: Few
+    width: Size  # `hidden_size`, in Hugging Face's words.
+    mlp_width: Size  # `intermediate_size`; of one expert, if there are several.
+    heads: Few  # `num_attention_heads`.
+    key_heads: Few  # `num_key_value_heads`.
+    head_width: Few  # `head_dim`.
+    vocabulary: Size  # `vocab_size`.
+    context: Size  # `max_position_embeddings`.
+    end_of_text: Tokens  # `eos_token_id`.
+    norm_epsilon: Annotated[float, Meta(ge=0, le=1)] = 1e-5
     rope: Rope = Rope()
     tied: bool = True  # The embedding is the LM head too.
     qkv_bias: bool = False
@@ -92,25 +99,33 @@ class Config(Struct, frozen=True, omit_defaults=True):
     post_norms: bool = False  # What attention and the MLP add to a row is normed first.
     activation: Literal["silu", "gelu_tanh"] = "silu"
     scaled_embedding: bool = False  # By the square root of the width.
-    score_divisor_squared: float | None = None  # Gemma's `query_pre_attn_scalar`; by default `head_width`.
+    score_divisor_squared: Factor | None = None  # Gemma's `query_pre_attn_scalar`; by default `head_width`.
     window: SlidingWindow | None = None
     experts: Experts | None = None
-    rotary_width: int | None = None  # How much of each head is rotated, if not all.
+    rotary_width: Few | None = None  # How much of each head is rotated, if not all.
     gated_attention: bool = False  # Attention's output is multiplied by a sigmoid of another projection.
     delta_net: DeltaNet | None = None
-    recurrent_layers: tuple[int, ...] = ()  # These have `delta_net` in place of attention.
+    recurrent_layers: tuple[Layer, ...] = ()  # These have `delta_net` in place of attention.
 
     def __post_init__(self) -> None:
+        for field in msgspec.structs.fields(self):
+            try:
+                msgspec.convert(msgspec.to_builtins(getattr(self, field.name)), field.type)
+            except msgspec.ValidationError as error:
+                raise CheckpointError(f"the model's {field.name} is out of range: {error}") from None
         widths = [self.width, self.mlp_width, self.head_width if self.qk_norm or self.gated_attention else 0]
         widths += [self.delta_net.key_width, self.delta_net.value_width] if self.delta_net else []
         widths += [self.experts.shared_width] if self.experts else []
         if any(width % WIDTH_MULTIPLE for width in widths):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
-        if min(self.layers, self.key_heads, self.head_width) < 1 or self.heads % self.key_heads:
-            raise unsupported(f"{self.layers} layers of {self.heads} heads and {self.key_heads} key heads")
-        if self.rotary_width is not None and self.rotary_width not in range(2, self.head_width + 1, 2):
-            raise unsupported(f"rotating {self.rotary_width} of a head's {self.head_width} dimensions")
-        if self.experts and not 0 < self.experts.used <= self.experts.count:
+        if self.heads % self.key_heads:
+            raise unsupported(f"{self.heads} heads with {self.key_heads} key heads")
+        if (rotated := self.rotary_width or self.head_width) not in range(2, self.head_width + 1, 2):
+            raise unsupported(f"rotating {rotated} of a head's {self.head_width} dimensions")
+        for rope in (self.rope, self.window.rope) if self.window else (self.rope,):
+            if isinstance(rope.scaling, tuple) and len(rope.scaling) not in (1, rotated // 2):
+                raise unsupported(f"{len(rope.scaling)} rotary divisors for {rotated} dimensions")
+        if self.experts and self.experts.used > self.experts.count:
             raise unsupported(f"using {self.experts.used} experts of {self.experts.count}")
 
     @property

@@ -10,6 +10,7 @@ Fields = dict[str, Any]
 
 SPECIAL_TOKENS = {"bos_token": "bos", "eos_token": "eos", "pad_token": "padding", "unk_token": "unknown"}
 UNKNOWN, CONTROL, USER_DEFINED = 2, 3, 4  # Of `token_type`.
+MAX_PIECE_CHARS = 256  # Finding a longer piece's merges would take time as the square of its length.
 SPACE = "\u2581"  # SentencePiece's.
 # The file only names the way its text is split before merging. Llama 3's and Qwen2's differ in their digits.
 # Qwen3.5's also counts marks as letters.
@@ -75,7 +76,9 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
 def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     """It lists no merges: any two pieces that make a third may merge, the best-scored result first."""
     best_first = sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]])
-    halves = ((text[:cut], text[cut:]) for text in best_first for cut in range(1, len(text)))
+    halves = (
+        (text[:cut], text[cut:]) for text in best_first for cut in range(1, min(len(text), MAX_PIECE_CHARS))
+    )
     merges = [(left, right) for left, right in halves if left in vocabulary and right in vocabulary]
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
     prefixed = fields.get("add_space_prefix", True)

@@ -10,6 +10,8 @@ from tokenizers import Tokenizer
 from relay.model.config import Config
 from relay.model.errors import CheckpointError
 
+MAX_DIMENSIONS = 8
+
 
 class Block(NamedTuple):
     weights: int
@@ -68,6 +70,8 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
     """A tensor in one piece. Raises CheckpointError."""
     if kind not in KINDS:
         raise CheckpointError(f"{name} is of the type {kind}, which is not one of {', '.join(KINDS)}")
+    if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
+        raise CheckpointError(f"{name} in {file} has an impossible place or shape")
     block = KINDS[kind]
     if shape[-1] % block.weights:
         raise CheckpointError(f"the rows of {name} in {file} are not whole blocks of {kind}")
