@@ -2,18 +2,21 @@
 
 import asyncio
 import json
+import shutil
 
 import pytest
+from tokenizers import Tokenizer
 from transformers import AutoTokenizer
 
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.choice import make_choices
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
-from relay.gateway.api.dialects.completions import CompletionBody, parse_completion
+from relay.gateway.api.dialects.completions import CompletionBody, CompletionReply, parse_completion
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.predicted_outputs import count_accepted
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
+from relay.gateway.interface import Progress
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.templates import write_coder
 
@@ -145,3 +148,32 @@ def test_a_chat_template_that_escapes_or_objects_gives_a_refusal(source):
 )
 def test_a_prediction_finds_its_place_again_after_a_difference(output, accepted):
     assert asyncio.run(count_accepted(range(20), [output])) == accepted
+
+
+@pytest.mark.parametrize("cut", range(4))
+def test_an_echo_comes_once_wherever_a_stream_breaks_and_is_resumed(cut):
+    def stream(tokens: list[int], **fields: object) -> tuple[str, dict]:
+        """The text that is sent, after an empty chunk as on a stall, and an error's `committed`."""
+        request = parse(echo=True, seed=1, **fields)
+        (choice,) = choices = make_choices(request, MODEL)
+        choice.pass_over(Progress(request.resumed, (), ()))
+        text = "".join(choice.take(Progress(part, (), ())).text for part in ([], tokens))
+        committed = asyncio.run(CompletionReply(request, choices, MODEL).committed())["committed"]
+        return text, json.loads(bytes(committed))
+
+    tokens = MODEL.encode("x, y): return")
+    before, committed = stream(tokens[:cut])
+    after, _ = stream(tokens[cut:], resume=committed)
+
+    assert committed["text"] == before
+    assert before + after == "def f(x, y): return"
+
+
+def test_a_prediction_with_a_token_that_the_embedding_lacks_is_refused(tmp_path):
+    shutil.copytree(TOY, tmp_path, dirs_exist_ok=True)
+    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
+    tokenizer.add_special_tokens(["<image>"])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+
+    with pytest.raises(ApiError, match="prediction"):
+        parse(ServedModel(open_checkpoint(tmp_path)), prediction={"type": "content", "content": "<image>"})

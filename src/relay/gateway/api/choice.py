@@ -46,14 +46,18 @@ class Choice:
         self.cached_tokens = self.reasoning_tokens = 0
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self._call_salt = request.call_salt
-        self._echo_chars = len(prompt.echo)
-        # Sent before the first piece: the echoed prompt, or the start of a tool call that a resumed stream
-        # was in.
+        self._echo = prompt.echo
+        # The echoed prompt, or the start of a tool call that a resumed stream was in. It waits for a token,
+        # so that the tokens which a client has say whether it has this too.
         self.lead = [Delta("text", prompt.echo)] if prompt.echo and not request.resumed else []
 
     @property
     def finish_reason(self) -> FinishReason | None:
         return self.output.finish_reason or ("stop" if self._parser and self._parser.is_done else None)
+
+    @property
+    def committed_text(self) -> str:
+        return self._echo + self.output.text if self.output.tokens else ""
 
     @property
     def calls(self) -> int:
@@ -67,11 +71,13 @@ class Choice:
     def take(self, progress: Progress) -> Piece:
         """Detokenize and parse new tokens. Any past the choice's end are dropped."""
         offsets: list[int] = []
-        deltas, self.lead = self.lead, []
+        deltas: list[Delta] = []
+        if progress.tokens or self.finish_reason:
+            deltas, self.lead = self.lead, []
         for token in progress.tokens:
             if self.finish_reason is not None:
                 break
-            offsets.append(self._echo_chars + self.output.decoded_chars)
+            offsets.append(len(self._echo) + self.output.decoded_chars)
             deltas += self._parse(self.output.take_one(token))
         if progress.is_out_of_room:
             deltas += self._parse(self.output.cut_short())

@@ -41,6 +41,7 @@ def parse_generation(
         _check_grammar(dialect.constraint, resumed, model)
     seed = secrets.randbits(DRAWN_SEED_BITS) if body.seed is None else body.seed
     prediction = model.encode(flatten(body.prediction.content))[: model.context] if body.prediction else []
+    model.check_tokens("prediction", prediction)
     prompts: list[Prompt] = []
     for whole in dialect.prompts:
         tokens = _truncated(whole, body, dialect, model.context)

@@ -68,7 +68,7 @@ class Reply(ABC):
     async def committed(self) -> Json:
         """What an error carries, so that its stream can be resumed."""
         prefixes = [
-            msgspec.Raw(encode({"text": choice.output.text, "token_ids": choice.output.tokens}))
+            msgspec.Raw(encode({"text": choice.committed_text, "token_ids": choice.output.tokens}))
             async for choice in time_sliced(self._choices, self._request.tenant)
         ]
         fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
