@@ -48,6 +48,12 @@ def http(guarded):
         yield client
 
 
+@pytest.fixture
+def operator(guarded):
+    with connect(guarded.url, OPERATORS_KEY) as client:
+        yield client
+
+
 @pytest.mark.parametrize("key", [None, "wrong"])
 def test_keys_guard_every_route_but_health(guarded, http, key):
     described = http.get("/openapi.json").json()["paths"]
@@ -65,7 +71,7 @@ def test_keys_guard_every_route_but_health(guarded, http, key):
         next(client.complete(PROMPT))
 
 
-def test_every_option_is_exact_across_a_stage_kill(guarded, http):
+def test_every_option_is_exact_across_a_stage_kill(guarded, http, operator):
     stop = TOKENIZER.decode(reference(TOKENS)[-12:-8])
     options = [*SAMPLING_OPTIONS, HALF_CHARACTERS]
     requests = [*options, {"stop": stop}, {"logprobs": 2}]
@@ -73,8 +79,8 @@ def test_every_option_is_exact_across_a_stage_kill(guarded, http):
         {"max_tokens": TOKENS, "speculation": mode, **each} for mode in ("on", "off") for each in requests
     ]
     unbroken = [reading.until() for reading in start_together(http, requests)]
-    last_stage, recoveries = guarded.stage(3), metric(http, "relay:recoveries_total")
-    drafts = metric(http, "vllm:spec_decode_num_draft_tokens_total")
+    last_stage, recoveries = guarded.stage(3), metric(operator, "relay:recoveries_total")
+    drafts = metric(operator, "vllm:spec_decode_num_draft_tokens_total")
 
     readings = start_together(http, requests)
     guarded.kill(last_stage)
@@ -85,8 +91,8 @@ def test_every_option_is_exact_across_a_stage_kill(guarded, http):
     ]
     assert readings[-2].outcome[1:] == (TOKENIZER.decode(reference(TOKENS)).partition(stop)[0], "stop")
     assert logprobs(readings[-1]) == logprobs(unbroken[-1])
-    assert metric(http, "relay:recoveries_total") - recoveries >= len(requests) / 2
-    assert metric(http, "vllm:spec_decode_num_draft_tokens_total") >= drafts
+    assert metric(operator, "relay:recoveries_total") - recoveries >= len(requests) / 2
+    assert metric(operator, "vllm:spec_decode_num_draft_tokens_total") >= drafts
 
 
 def logprobs(reading):
@@ -184,9 +190,12 @@ def test_on_a_phone_the_live_page_fits_chats_and_kills_a_stage(guarded, capsys):
     assert capsys.readouterr().out
 
 
-def test_only_an_operators_key_reads_the_status_or_kills(guarded, http):
+def test_only_an_operators_key_reads_the_status_or_kills(guarded, http, operator):
     assert http.get("/status").status_code == 403
     assert http.post("/fault/kill", params={"node": guarded.stage(1)}).status_code == 403
     assert http.get("/v1/models", headers={"Authorization": "", "x-api-key": KEY}).status_code == 200
-    with connect(guarded.url, OPERATORS_KEY) as operator:
-        assert operator.get("/status").json()["ready"]
+    assert operator.get("/status").json()["ready"]
+
+
+def test_only_an_operators_key_reads_the_metrics(http, operator):
+    assert (http.get("/metrics").status_code, operator.get("/metrics").status_code) == (403, 200)

@@ -26,7 +26,7 @@ from relay.transport.tcp import is_loopback, is_own
 
 UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
 OPERATOR = "operator"
-OPERATORS_PATHS = ("/status", "/fault/kill")
+OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 
 Options = TypeVar("Options", bound=ApiOptions)
 

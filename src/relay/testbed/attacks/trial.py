@@ -16,6 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from relay.gateway.keys import own_headers
 from relay.testbed.attacks.attacker import carry_out
 from relay.testbed.attacks.catalogue import ATTACKS, KEY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
@@ -75,7 +76,8 @@ def run_trial(
         with start_traffic(gateways, Load(requests)) as traffic:
             statuses = uvloop.run(carry_out(attack, payloads, httpx.URL(cluster.url).port or 0, seconds))
             records = traffic.records()
-        lag_ms = _loop_lag_ms(httpx.get(f"{cluster.url}/metrics", headers=gateways.headers, timeout=60).text)
+        metrics = httpx.get(f"{cluster.url}/metrics", headers=own_headers(cluster.url), timeout=60)
+        lag_ms = _loop_lag_ms(metrics.raise_for_status().text)
     served = [record for record in records if record.token_ids]
     return Outcome(
         attack=name,
