@@ -16,6 +16,7 @@ from relay.gateway.cluster_health import ClusterHealth
 from relay.gateway.deadline import ADMISSION_LIMIT_S, Deadline
 from relay.gateway.hedging import hedges_from, moves
 from relay.gateway.interface import Reason
+from relay.gateway.isolation import Isolation
 from relay.gateway.placements import Effect, Placements, Send, Wake
 from relay.gateway.record import Placement, Purpose, Record
 from relay.gateway.recovery import Recovery
@@ -25,6 +26,7 @@ from relay.ring.messages import Admission, Commits, Job, ProtocolError, Queued, 
 RETRY_S = 0.5  # Before a recovering stream asks again, once every ring has been full.
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
+FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
 
 
 class Dispatcher:
@@ -35,7 +37,7 @@ class Dispatcher:
         self._rings = self.health.rings
         self._stall_s = stall_s
         self._versions: dict[int, int] = {}
-        self._router = Router()
+        self._router, self._isolation = Router(), Isolation()
         self._recovery = Recovery(self.health, self.placements, longest_wait_s=stall_s / 2)
         # By tenant. While a recovering stream waits for room, its tenant's new requests may not take it.
         self._crowded_until_s: dict[str, float] = {}
@@ -58,6 +60,7 @@ class Dispatcher:
         return record, self._place(record, now_s)
 
     def close(self, record: Record) -> list[Effect]:
+        self._isolation.forget(record)
         return self.placements.remove(record)
 
     def fail(self, record: Record, reason: Reason) -> list[Effect]:
@@ -78,19 +81,27 @@ class Dispatcher:
         if before and plan.stages and before.plan.generation == plan.generation:
             before.plan = plan
             return []
-        effects = self.placements.withdraw_from(before) if before else []
+        effects = self._lose(before, now_s) if before else []
         self.health.begin_generation(plan, now_s)
         if before and not (plan.stages and self._rings[plan.ring].holds_pages):
             for record in self.placements.waiting:
                 record.ring = before.plan.twin if record.ring == plan.ring else record.ring
         return effects
 
-    def on_link_lost(self, worker: Peer) -> list[Effect]:
+    def on_link_lost(self, worker: Peer, now_s: float) -> list[Effect]:
         """A first stage ends the sequences of a connection that it has lost."""
         if (ring := self.health.ring_led_by(worker)) is None:
             return []
         ring.on_link_lost()
-        return self.placements.withdraw_from(ring)
+        return self._lose(ring, now_s)
+
+    def _lose(self, ring: RingHealth, now_s: float) -> list[Effect]:
+        present = [placement.record for placement in ring.placements.values()]
+        if not (ring.status and ring.status.answered):
+            self._isolation.on_false_start(present)
+            return self.placements.withdraw_from(ring)
+        guilty = self._isolation.on_failure(ring.plan.ring, ring.plan.generation, present, now_s)
+        return self.placements.withdraw_from(ring) + [e for r in guilty for e in self.fail(r, Reason.HARMFUL)]
 
     def receive(self, worker: Peer, message: wire.Message, now_s: float) -> list[Effect]:
         """Raises ProtocolError. A ring is believed only about its own placements."""
@@ -127,7 +138,7 @@ class Dispatcher:
     def _hedge_on(self, ring: RingHealth, now_s: float) -> list[Effect]:
         """It has just answered, so it may take the streams that its twin has let stall."""
         twin = self.health.twin_of(ring)
-        stalled = list(hedges_from(twin, now_s)) if twin else []
+        stalled = [r for r in hedges_from(twin, now_s) if not self._isolation.is_suspect(r)] if twin else []
         if twin and stalled:
             twin.stalled_s = now_s  # So that load balancing does not send them straight back.
         return [e for record in stalled for e in self.placements.place(record, ring, "recover", now_s)]
@@ -146,8 +157,8 @@ class Dispatcher:
             return effects
         if admission.outcome == "spoiled":
             return effects + self._run_again(record, now_s)
-        if admission.outcome == "too_costly":
-            return effects + self.fail(record, Reason.GRAMMAR_TOO_COSTLY)
+        if reason := FINAL_OUTCOMES.get(admission.outcome):
+            return effects + self.fail(record, reason)
         record.full_rings.add(placement.ring)
         if self._rings[placement.ring].sequences:
             record.deadline.on_queued(RETRY_S + self._rings[placement.ring].patience_s, now_s)
@@ -168,7 +179,7 @@ class Dispatcher:
         effects: list[Effect] = [Send(worker, wire.Ping(now_s)) for worker in self.health.tick(now_s)]
         for ring in self._rings.values():
             if ring.given_up and self.ready:
-                effects += self.placements.withdraw_from(ring)
+                effects += self._lose(ring, now_s)
         for record, ring in moves(self.health, now_s):
             effects += self.placements.place(record, ring, "move", now_s)
         patiences_s = {number: ring.patience_s for number, ring in self._rings.items()}
@@ -202,6 +213,9 @@ class Dispatcher:
         ]
         if not usable:
             return self._refuse_or_wait(record, now_s)
+        if not self._isolation.may_place(record, any(ring.working for ring in usable), now_s):
+            record.deadline.on_queued(0, now_s)
+            return []
         least = min(ring.drawbacks(now_s) for ring in usable)
         best = [ring for ring in usable if ring.drawbacks(now_s) == least]
         if not record.admitted:

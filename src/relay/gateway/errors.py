@@ -31,11 +31,13 @@ _REASONS = {
     Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
     Reason.TOO_LARGE: (400, "The prompt is too long: it needs more KV cache than any ring has."),
+    Reason.INVALID_JOB: (400, "This request has a token or a setting that the model cannot run."),
     Reason.NON_FINITE: (
         500,
         "The model gave a non-finite value for this request, each time that it was run.",
     ),
     Reason.GRAMMAR_TOO_COSTLY: (400, "The schema or grammar became too costly to follow. Simplify it."),
+    Reason.HARMFUL: (400, "A stage failed each time that it ran this request. Do not send it again."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),
 }

@@ -13,8 +13,10 @@ class Reason(StrEnum):
     FULL = "full"  # Before admission: 429.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
     TOO_LARGE = "too_large"  # Before admission: 400. After it, the output ends with `length`.
+    INVALID_JOB = "invalid_job"  # Before admission: 400. A first stage found what the gateway had missed.
     NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
     GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
+    HARMFUL = "harmful"  # A ring failed again and again at one of its tokens, and worked without it.
     STALLED = "stalled"  # No ring took the stream up again before its deadline.
     SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 

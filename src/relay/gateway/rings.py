@@ -224,7 +224,7 @@ class Rings:
         self._perform(self._dispatcher.receive(worker, message, self._host.now_s()))
 
     def _on_link_lost(self, worker: Peer) -> None:
-        self._perform(self._dispatcher.on_link_lost(worker))
+        self._perform(self._dispatcher.on_link_lost(worker, self._host.now_s()))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:

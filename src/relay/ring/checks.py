@@ -15,6 +15,7 @@ def check_submit(submit: Submit, layers: Layers) -> None:
     job = submit.job
     _require(bool(job.prompt) and len(submit.committed) < job.max_tokens, "nothing to do")
     _require(len(job.prompt) + job.max_tokens <= layers.context, "longer than the context")
+    _require(len(job.prediction) <= layers.context, "a prediction longer than the context")
     _check_tokens(job.prompt + submit.committed + job.prediction, layers)
     _check_sampling(job.sampling, layers)
 
@@ -76,6 +77,7 @@ def _check_sampling(sampling: Sampling, layers: Layers) -> None:
         and (sampling.top_k is None or 0 < sampling.top_k < 2**63)
         and 0 < sampling.repetition_penalty < math.inf
         and math.isfinite(sampling.presence_penalty + sampling.frequency_penalty)
+        and max(len(sampling.logit_bias), len(sampling.stop_tokens)) <= layers.vocabulary
         and all(0 <= token < layers.vocabulary and math.isfinite(b) for token, b in sampling.logit_bias)
         and all(0 <= token < layers.vocabulary for token in sampling.stop_tokens)
         and all(0 <= (count or 0) <= MAX_LOGPROBS for count in (sampling.logprobs, sampling.prompt_logprobs)),

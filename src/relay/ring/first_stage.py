@@ -13,7 +13,7 @@ from relay.fields import MAX_SECONDS
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Reply, Step
 from relay.ring.load_meter import LoadMeter
-from relay.ring.messages import Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
 from relay.ring.model_runner import ModelRunner, StepResult
 from relay.ring.scheduler import Scheduler, StepPlan
 from relay.ring.stage_cache import StageCache, StepOutput
@@ -72,7 +72,10 @@ class FirstStage:
         return self._scheduler.budget.serial, self._scheduler.budget.answered
 
     def submit(self, gateway: GatewayId, submit: Submit, now_s: float) -> list[Effect]:
-        check_submit(submit, self._cache.layers)
+        try:
+            check_submit(submit, self._cache.layers)
+        except ProtocolError:  # A client wrote the job, so its gateway's link must not pay for it.
+            return [Reply(gateway, Admission(submit.ticket, "invalid"))]
         return [Reply(gateway, self._scheduler.admit(gateway, submit, now_s))]
 
     def cancel(self, gateway: GatewayId, ticket: int) -> None:

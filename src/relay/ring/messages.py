@@ -158,12 +158,13 @@ class Admission(Struct, frozen=True, tag=True):
     """A first stage's answer to `Submit`.
 
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
-    empty ring could not hold the request. Two outcomes may follow `admitted`, and end the sequence: `spoiled`
-    (it met a NaN or an infinity) and `too_costly` (its grammar passed a limit).
+    empty ring could not hold the request, and `invalid` that it fails `checks`. Two outcomes may follow
+    `admitted`, and end the sequence: `spoiled` (it met a NaN or an infinity) and `too_costly` (its grammar
+    passed a limit).
     """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale", "too_large", "spoiled", "too_costly"]
+    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
     cached_tokens: Count = 0  # How many of its tokens the first stage found in the prefix cache.
 
 

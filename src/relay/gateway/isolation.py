@@ -1,0 +1,103 @@
+"""Finds the request that keeps bringing a ring down, whatever the cause, and spares the others. No I/O.
+
+A request's work is a function of its tokens, so one that kills a stage does so at about the same token each
+time. One that is on a ring for two failures, with hardly a token between, is a *suspect*. A ring's suspects
+are placed again a few at a time, and then one by one, while other streams run. Progress clears them.
+
+A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely *accused*,
+and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty only if the
+ring works without it, and fails soon after it is back.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from relay.gateway.record import Record
+
+SUSPECT_AFTER = 2  # Failures.
+CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
+GROUPS = 8  # Suspects who met a failure together are split into this many groups.
+SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
+AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
+MIN_EXPOSURE_S = 0.5
+
+
+@dataclass(slots=True)
+class _Case:
+    """A request at its latest failure."""
+
+    failures: int
+    ring: int
+    generation: int
+    tokens: int
+    exposure_s: float  # How long it had been there without a token.
+    suspects: int  # Itself included.
+    back_s: float | None = None  # If it is accused, when it may be placed again.
+
+
+class Isolation:
+    def __init__(self) -> None:
+        self._cases: dict[Record, _Case] = {}
+        self._unproven: set[Record] = set()
+        # By the ring on which they met their latest failure.
+        self._on_trial: dict[int, list[Record]] = {}
+        self._accused: dict[int, Record] = {}
+
+    def is_suspect(self, record: Record) -> bool:
+        """A suspect must not be placed on two rings at once."""
+        return self._failures(record) >= SUSPECT_AFTER
+
+    def may_place(self, record: Record, has_working_ring: bool, now_s: float) -> bool:
+        """Ask when it has no placement, and a ring would take it. Its wait here is not a stall."""
+        if not has_working_ring and (record in self._unproven or self.is_suspect(record)):
+            return False
+        self._unproven.discard(record)
+        if not self.is_suspect(record):
+            return True
+        case = self._cases[record]
+        if accused := self._accused_on(case.ring):
+            case.back_s = case.back_s or now_s + AWAY * case.exposure_s
+            return record is accused and now_s >= case.back_s
+        group = [r for r in self._on_trial.get(case.ring, ()) if r.placements and self.is_suspect(r)]
+        if len(group) >= min(math.ceil(self._cases[each].suspects / GROUPS) for each in (record, *group)):
+            return False
+        self._on_trial[case.ring] = [*group, record]
+        return True
+
+    def on_false_start(self, present: Sequence[Record]) -> None:
+        """A generation has ended that was never seen to work. That proves nothing, so let the next one."""
+        self._unproven.update(present)
+
+    def on_failure(self, ring: int, generation: int, present: Sequence[Record], now_s: float) -> list[Record]:
+        """A generation that had worked has failed. Returns the guilty. It may be reported several times."""
+        away = self._accused_on(ring)
+        if away and not away.placements and self._cases[away].generation != generation:
+            self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
+        present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
+        suspects, guilty = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present), []
+        for record in present:
+            failures, exposure_s = self._failures(record), max(now_s - record.advanced_s, MIN_EXPOSURE_S)
+            if suspects == 1 and failures >= SUSPECT_AFTER:
+                before = self._cases[record]
+                if self._accused_on(before.ring) is record and exposure_s <= SOON * before.exposure_s:
+                    guilty.append(record)
+                self._accused[ring] = record
+            else:
+                self._accused = {each: r for each, r in self._accused.items() if r is not record}
+            self._cases[record] = _Case(
+                failures + 1, ring, generation, len(record.tokens), exposure_s, suspects
+            )
+        return guilty
+
+    def forget(self, record: Record) -> None:
+        self._cases.pop(record, None)
+        self._unproven.discard(record)
+
+    def _accused_on(self, ring: int) -> Record | None:
+        record = self._accused.get(ring)
+        return record if record and self.is_suspect(record) and self._cases[record].ring == ring else None
+
+    def _failures(self, record: Record) -> int:
+        case = self._cases.get(record)
+        return case.failures if case and len(record.tokens) < case.tokens + CLEARING_TOKENS else 0

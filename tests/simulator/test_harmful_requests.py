@@ -1,0 +1,134 @@
+"""A request that brings a stage down, for whatever cause, is ended alone. Bad luck ends nobody."""
+
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import Sampling
+from relay.gateway.interface import Reason
+from relay.ring.messages import Job
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.simulation import RESTART_S
+from relay.worker.loading import Loaded
+from tests.simulator.stories import assert_exact_and_freed
+
+FATAL_SEED, FATAL_POSITION = 666, 12
+
+
+class Fragile:
+    """Layers with a bug: their process dies, or hangs until it is ended, at one token of one request."""
+
+    def __init__(self, layers, die) -> None:
+        self._layers, self._die = layers, die
+
+    def __getattr__(self, name: str):
+        return getattr(self._layers, name)
+
+    def sample(self, states, draws):
+        if any((draw.sampling.seed, draw.position) == (FATAL_SEED, FATAL_POSITION) for draw in draws):
+            self._die()
+        return self._layers.sample(states, draws)
+
+
+def crash_and_restart(sim: Simulation, name: str, *, power_loss: bool = False) -> None:
+    if sim.node(name).process.alive:
+        sim.crash(name, power_loss=power_loss)
+        sim.clock.after(RESTART_S, partial(sim.restart, name))
+
+
+def fragile_cluster(*, hangs: bool = False, **layout) -> tuple[Simulation, set]:
+    """With the set of processes that the bug has killed."""
+    dead = set()
+
+    def die() -> None:
+        dead.add(process := sim.clock.current)
+        process.pause()
+        sim.clock.after(0, partial(crash_and_restart, sim, process.name, power_loss=hangs))
+
+    def make_fragile(_: range, loaded: Loaded) -> Loaded:
+        return loaded._replace(layers=Fragile(loaded.layers, die))
+
+    sim = Simulation(after_loading=make_fragile, **layout)
+    return sim, dead
+
+
+@pytest.mark.parametrize(
+    ("neighbours", "hangs", "layout"),
+    [(1, False, {}), (40, False, {}), (5, True, {}), (5, False, {"stages": 1}), (5, True, {"standby": True})],
+)
+def test_a_request_that_keeps_killing_a_stage_is_ended_and_its_neighbours_go_on(neighbours, hangs, layout):
+    sim, dead = fragile_cluster(hangs=hangs, **layout)
+    others = [sim.submit((1, 2, number), max_tokens=150) for number in range(neighbours)]
+    harmful = sim.submit_job(Job("mallory", (1, 2, 3), 50, Sampling(FATAL_SEED)))
+
+    sim.run_until(lambda: harmful.failures, limit_s=120)
+    harmful.cancel()
+    sim.finish()
+
+    assert [reason for _, reason in harmful.failures] == [Reason.HARMFUL]
+    assert harmful.tokens == sim.unsplit(harmful.job)[: len(harmful.tokens)]
+    assert len(dead) <= 5 * (1 + sim.standby), (
+        "until it is a suspect, it is hedged to the twin as any stream is"
+    )
+    assert [(each.tokens, each.failures) for each in others] == [
+        (sim.unsplit(each.job), []) for each in others
+    ]
+
+
+def test_harmful_requests_cannot_shield_each_other():
+    sim, _ = fragile_cluster()
+    other = sim.submit((1, 2, 3), max_tokens=150)
+    harmful = [sim.submit_job(Job("mallory", (1, 2, n), 50, Sampling(FATAL_SEED))) for n in range(3)]
+
+    while left := [each for each in harmful if not each.cancelled]:
+        sim.run_until(lambda: any(each.failures for each in left), limit_s=120)
+        next(each for each in left if each.failures).cancel()
+    sim.finish()
+
+    assert [reason for each in harmful for _, reason in each.failures] == [Reason.HARMFUL] * 3
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
+
+
+@pytest.mark.parametrize("streams", [1, 20])
+@pytest.mark.parametrize("gap_s", [0.05, 0.4, 2.0])
+def test_streams_that_live_through_failure_after_failure_are_never_blamed(streams, gap_s):
+    sim = Simulation(spares=2)
+    for number in range(streams):
+        sim.submit([number + 1] * 200, max_tokens=60)
+
+    for number in range(12):
+        sim.run_until(lambda: sim.is_whole)
+        sim.run_for(gap_s)
+        crash_and_restart(sim, sim.stage(number % 4))
+        sim.run_until(lambda: not sim.is_whole)
+
+    assert_exact_and_freed(sim)
+    assert not [reason for stream in sim.streams for _, reason in stream.failures if reason == Reason.HARMFUL]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"prediction": (2**20,)},
+        {"prediction": (1,) * 2**16},
+        {"prompt": ()},
+        {"max_tokens": 2**30},
+        {"sampling": Sampling(1, stop_tokens=(2**20,))},
+        {"sampling": Sampling(1, logit_bias=((1, 1.0),) * 2**16)},
+    ],
+    ids=range(6),
+)
+def test_a_job_that_a_stage_cannot_run_is_refused_alone_and_drops_no_link(changes):
+    sim = Simulation()
+    other = sim.submit((1, 2, 3), max_tokens=60)
+    sim.run_until(lambda: other.tokens)
+
+    bad = sim.submit_job(replace(other.job, **changes))
+    sim.run_until(lambda: bad.failures, limit_s=2)
+    bad.cancel()
+
+    assert bad.failures[0][1] == Reason.INVALID_JOB
+    assert sim.gateways["gateway-0"].dispatcher.recoveries == 0
+    sim.finish()
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
