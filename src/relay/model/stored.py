@@ -73,8 +73,8 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
     if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
     block = KINDS[kind]
-    if shape[-1] % block.weights:
-        raise CheckpointError(f"the rows of {name} in {file} are not whole blocks of {kind}")
+    if shape[-1] % block.weights or (len(shape) == 1 and block.weights > 1):
+        raise CheckpointError(f"the rows of {name} in {file} cannot be blocks of {kind}")
     stop = start + math.prod(shape) // block.weights * block.size_bytes
     if stop > file.stat().st_size:
         raise cut_short(file)
