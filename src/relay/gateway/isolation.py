@@ -4,9 +4,9 @@ A request's work is a function of its tokens, so one that kills a stage does so 
 time. One that is on a ring for two failures, with hardly a token between, is a *suspect*. A ring's suspects
 are placed again a few at a time, and then one by one, while other streams run. Progress clears them.
 
-A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely *accused*,
-and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty only if the
-ring works without it, and fails soon after it is back.
+A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely
+*accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
+only if the ring works without it, and fails soon after it is back.
 """
 
 import math
