@@ -63,16 +63,16 @@ def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> N
     if path.is_file() and path.read_bytes() == content:
         return
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.", delete=False) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    if keep_existing:
+    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
         with suppress(FileExistsError):
-            path.hardlink_to(file.name)
-        Path(file.name).unlink()
-    else:
-        Path(file.name).replace(path)
+            path.hardlink_to(name) if keep_existing else Path(name).replace(path)
+    finally:
+        Path(name).unlink(missing_ok=True)
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)

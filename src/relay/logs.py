@@ -1,16 +1,68 @@
 """How every node logs: one event a line on standard error, as JSON unless a person is watching.
 
 Libraries' records take the same form. Prompts and outputs are never logged, so tracebacks omit locals.
+A line that cannot be written is lost: logging never raises.
 """
 
+import io
 import logging
+import os
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TextIO
 
 import structlog
 from structlog.typing import EventDict, Processor
 
 # These log a line for every request that they make or serve.
 _CHATTY_LIBRARIES = ("httpx", "httpcore", "uvicorn", "numba")
+
+WATCHED, PULSE = "RELAY_WATCHED", b"next pulse within "
+MAX_LOG_BYTES = 16 * 2**20  # A longer log is set aside, in place of the one before it.
+MAX_WAITING_WRITES = 256
+
+
+class _Lossy(io.FileIO):
+    def write(self, data: Any) -> int:
+        with suppress(OSError):
+            super().write(data)
+        return len(data)
+
+
+def lossy(descriptor: int) -> TextIO:
+    """A stream that drops what a full disk, or a full or closed pipe, will not take."""
+    return io.TextIOWrapper(_Lossy(descriptor, "w", closefd=False), errors="replace", write_through=True)
+
+
+def pulse(next_within_s: float) -> None:
+    """Tell the agent, if there is one, to end this process unless it is heard from again in this time."""
+    if WATCHED in os.environ:
+        with suppress(OSError):
+            os.write(sys.stderr.fileno(), PULSE + b"%g\n" % next_within_s)
+
+
+class LogFile:
+    """Opened for each write, so anyone may move or delete it, and in a thread, so a disk may stall."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._thread, self._room = ThreadPoolExecutor(1), threading.Semaphore(MAX_WAITING_WRITES)
+
+    def append(self, lines: bytes) -> None:
+        if self._room.acquire(blocking=False):
+            self._thread.submit(self._write, lines)
+
+    def _write(self, lines: bytes) -> None:
+        self._room.release()
+        with suppress(OSError):
+            self.path.parent.mkdir(exist_ok=True)
+            if self.path.exists() and self.path.stat().st_size > MAX_LOG_BYTES:
+                self.path.replace(self.path.with_suffix(".old"))
+            with self.path.open("ab") as file:
+                file.write(lines)
 
 
 def configure(node_name: str) -> None:
@@ -20,6 +72,7 @@ def configure(node_name: str) -> None:
         event["node"] = node_name
         return event
 
+    stream = lossy(sys.stderr.fileno())
     stamps: list[Processor] = [
         structlog.processors.add_log_level,
         structlog.processors.TimeStamper(fmt="iso", utc=True),
@@ -29,10 +82,10 @@ def configure(node_name: str) -> None:
     structlog.configure(
         processors=[*stamps, _renderer()],
         wrapper_class=structlog.make_filtering_bound_logger(logging.INFO),
-        logger_factory=structlog.WriteLoggerFactory(sys.stderr),
+        logger_factory=structlog.WriteLoggerFactory(stream),
         cache_logger_on_first_use=True,
     )
-    handler = logging.StreamHandler(sys.stderr)
+    handler = logging.StreamHandler(stream)
     handler.setFormatter(structlog.stdlib.ProcessorFormatter(_renderer(), foreign_pre_chain=stamps))
     logging.basicConfig(handlers=[handler], level=logging.INFO, force=True)
     for library in _CHATTY_LIBRARIES:

@@ -119,8 +119,12 @@ class ComputeOptions:
         float | None,
         Option(min=0, help="Memory for weights and KV cache.", show_default=f"{MEMORY_SHARE:.0%} of all"),
     ] = None
-    layer_step_ms: Annotated[float, Option(min=0, help="The modelled cost of a layer, for a step.")] = 0
-    layer_row_us: Annotated[float, Option(min=0, help="The modelled cost of a layer, for a row.")] = 0
+    layer_step_ms: Annotated[
+        float, Option(min=0, max=1e4, help="The modelled cost of a layer, for a step.")
+    ] = 0
+    layer_row_us: Annotated[
+        float, Option(min=0, max=1e6, help="The modelled cost of a layer, for a row.")
+    ] = 0
 
 
 def listed(value: str | None) -> list[str]:

@@ -12,7 +12,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
@@ -68,13 +68,14 @@ class ProcessGroup:
         self._lock = threading.Lock()
         self.closed = threading.Event()
 
-    def spawn(self, command: Sequence[str], log: Path, env: Mapping[str, str] | None = None) -> Process:
-        """Start `command` with its output appended to `log`, and `env` added to our environment."""
+    def spawn(self, command: Sequence[str], log: Path | int, env: Mapping[str, str] | None = None) -> Process:
+        """Start `command` with its output appended to a file or a pipe, and `env` added to ours."""
         with self._lock:
             if self.closed.is_set():
                 raise GroupClosedError
-            log.parent.mkdir(parents=True, exist_ok=True)
-            with log.open("ab") as output:
+            if isinstance(log, Path):
+                log.parent.mkdir(parents=True, exist_ok=True)
+            with log.open("ab") if isinstance(log, Path) else nullcontext(log) as output:
                 child = subprocess.Popen(
                     command,
                     stdin=subprocess.DEVNULL,

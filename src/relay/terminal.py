@@ -18,6 +18,9 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
+from relay.logs import lossy
+
+STANDARD_OUTPUT = 1
 TICK_S = 0.1
 REMINDER_S = 1.5
 LONG_WAIT_S = 60.0
@@ -42,7 +45,7 @@ class Terminal:
     """Any thread may call any method."""
 
     def __init__(self) -> None:
-        self.console = Console(highlight=False)
+        self.console = Console(file=lossy(STANDARD_OUTPUT), highlight=False)
         self._began_s = self._said_s = time.monotonic()
         self._wait: _Wait | None = None
         self._live = Live(console=self.console, auto_refresh=False, transient=True)

@@ -16,12 +16,14 @@ from tests.gateway.readings import Reading, connect, reference
 
 def voters(machine: Machine) -> dict[str, int]:
     """Each voter's id by its name, as this machine's member of etcd knows them."""
-    url = f"{machine.folder.roster.gateways[machine.name].peer_url}/members"
     try:
+        commands = (each.cmdline() for each in psutil.Process(machine.process.pid).children())
+        (flag,) = [word for command in commands for word in command if word.startswith("--listen-peer-urls=")]
+        url = f"{flag.partition('=')[2]}/members"
         members: list[dict[str, Any]] = httpx.get(
             url, verify=machine.folder.registrar.client_context(), trust_env=False
         ).json()
-    except httpx.TransportError:
+    except (httpx.TransportError, psutil.Error, ValueError):
         return {}
     return {
         member["name"]: member["id"] for member in members if "name" in member and "isLearner" not in member

@@ -5,6 +5,7 @@ import base64
 import os
 import shutil
 import socket
+import ssl
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, reque
 
 pytestmark = pytest.mark.xdist_group("joining")
 
+TLS_HANDSHAKE = b"\x16"
 CERTIFICATE_LIFE_S = 45  # So that every test runs across renewals.
 
 
@@ -178,11 +180,21 @@ def test_a_workers_certificate_writes_its_own_record_and_nothing_else(joined: Cl
 
 
 def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> None:
-    url = f"{joined.first.folder.roster.gateways[joined.first.name].peer_url}/members"
+    peer_url = joined.first.folder.roster.gateways[joined.first.name].peer_url
 
-    assert httpx.get(url, verify=joined.first.folder.registrar.client_context(), trust_env=False).is_success
-    with pytest.raises(httpx.TransportError):
-        httpx.get(url, verify=joined.second.folder.worker.registrar_context(), trust_env=False)
+    def answer_to(context: ssl.SSLContext) -> bytes:
+        """To the greeting with which etcd's own TLS begins, inside Relay's."""
+        plain = socket.create_connection(split_address(peer_url.removeprefix("https://")), TIMEOUT_S)
+        inner, sent = joined.first.folder.registrar.client_context(), ssl.MemoryBIO()
+        with suppress(ssl.SSLWantReadError):
+            inner.wrap_bio(ssl.MemoryBIO(), sent).do_handshake()
+        with suppress(OSError), context.wrap_socket(plain) as link:
+            link.sendall(sent.read())
+            return link.recv(1)
+        return b""
+
+    assert answer_to(joined.first.folder.registrar.client_context()) == TLS_HANDSHAKE
+    assert answer_to(joined.second.folder.worker.registrar_context()) == b""
 
 
 def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -> None:

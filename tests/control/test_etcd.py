@@ -121,6 +121,17 @@ async def test_other_weights_are_refused(etcd, credentials):
         assert set(await gateway.membership.members()) == {"g"}
 
 
+async def test_an_odd_worker_that_reaches_an_empty_etcd_first_keeps_nobody_out(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        await start("a0", "weights=theirs")
+
+        await start("a1")
+        gateway = await start("g", plans=True)
+        await start("b1")
+
+        assert assigned(await gateway.sees(assigned)) == ["a1", "b1"]
+
+
 async def test_an_unreachable_etcd_is_one_line_of_advice(credentials):
     with closing(Ports()) as ports:
         member = Member(Peer("a1", 1, "a", "nowhere:1"), "worker", 0, "ours")

@@ -1,6 +1,7 @@
 """What an authority issues, and who can read its keys."""
 
 import stat
+from datetime import UTC, datetime
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -27,6 +28,13 @@ def test_keys_are_private_and_the_authoritys_is_in_no_nodes_folder(tmp_path: Pat
 
     modes = {str(path.relative_to(tmp_path)): stat.S_IMODE(path.stat().st_mode) for path in keys}
     assert modes == {"ca-key.pem": 0o600, "node/node-key.pem": 0o600}
+
+
+def test_what_a_fast_clock_issues_is_valid_by_the_true_time(tmp_path: Path) -> None:
+    node = issued(tmp_path, "node")
+    authority = x509.load_pem_x509_certificate((tmp_path / "ca.pem").read_bytes())
+
+    assert max(node.not_valid_before_utc, authority.not_valid_before_utc) < datetime(2000, 1, 1, tzinfo=UTC)
 
 
 def test_hosts_are_named_in_the_certificate(tmp_path: Path) -> None:

@@ -9,10 +9,10 @@ from contextlib import AsyncExitStack, closing, suppress
 import uvloop
 
 from relay.agent.child import Child
-from relay.agent.gateway_services import GatewayServices
+from relay.agent.gateway_services import Chore, GatewayServices
 from relay.agent.machine import Machine
 from relay.agent.model_files import ModelFiles
-from relay.agent.polling import NewsPoller
+from relay.agent.polling import RETRY_S, NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.errors import UserError
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
@@ -41,7 +41,7 @@ class Agent:
     def __init__(
         self, machine: Machine, model_files: ModelFiles, terminal: Terminal, group: ProcessGroup
     ) -> None:
-        self._machine, self._model_files = machine, model_files
+        self._machine, self._model_files, self._terminal = machine, model_files, terminal
         self._printer = StatusPrinter(terminal, _announcement(machine))
         self._poller = NewsPoller(machine, model_files, self._printer, terminal)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
@@ -61,11 +61,20 @@ class Agent:
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             chores = await self._services.begin(stack) if self._services else []
             on_listening()
-            chores += [self._poller.run(), self._keep_nodes(), self._drain_when_asked()]
-            chores += [credentials.keep_fresh() for credentials in self._machine.nodes_credentials]
+            chores += [self._poller.run, self._keep_nodes, self._drain_when_asked]
+            chores += [credentials.keep_fresh for credentials in self._machine.nodes_credentials]
             for chore in chores:
-                stack.callback(tasks.create_task(chore).cancel)
+                stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
+
+    async def _persist(self, chore: Chore) -> None:
+        """Whatever this machine runs out of, such as disk or descriptors, its nodes go on."""
+        while True:
+            try:
+                return await chore()
+            except* OSError as errors:
+                self._terminal.say(f"This machine goes on as it was, and will try again: {_first(errors)}")
+            await asyncio.sleep(RETRY_S)
 
     async def _keep_nodes(self) -> None:
         machine, printer = self._machine, self._printer

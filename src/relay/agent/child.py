@@ -1,20 +1,29 @@
-"""A child process of the agent, which restarts it when it ends and follows its state through its JSON log."""
+"""A child process of the agent, which restarts it when it ends, and ends it when it falls silent.
+
+It writes to a pipe, never to a disk. The agent follows its state there, and keeps its log as best it can.
+"""
 
 import asyncio
 import json
+import math
+import os
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from relay.processes import Process, ProcessGroup, describe_exit, last_line
+import psutil
+
+from relay.control.heartbeat import HeartbeatTimer
+from relay.logs import PULSE, WATCHED, LogFile
+from relay.processes import Process, ProcessGroup, describe_exit
 from relay.transport.backoff import Backoff
 
 POLL_S = 0.1
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.5, 15.0
 STEADY_AFTER_S = 20.0  # A process that lived this long was not failing to start.
-MAX_LOG_BYTES = 16 * 2**20  # At a start, a longer log is set aside.
+PIPE_BYTES = 2**16
 
 Event = dict[str, Any]
 
@@ -22,28 +31,30 @@ Event = dict[str, Any]
 class Child:
     def __init__(self, name: str, group: ProcessGroup, logs: Path, environment: Mapping[str, str]) -> None:
         self.name = name
-        self.log = logs / f"{name}.log"
         self.failure: str | None = None  # Why it last ended, until it starts again.
-        self._group, self._environment = group, environment
+        self._log = LogFile(logs / f"{name}.log")
+        self._group, self._environment = group, {**environment, WATCHED: "1"}
         self._process: Process | None = None
         self._is_wanted = True
 
     async def run(self, command: Sequence[str], on_event: Callable[[Event], None] = lambda _: None) -> None:
         """Run the command until it exits. Cancelling this kills it."""
-        if self.log.exists() and self.log.stat().st_size > MAX_LOG_BYTES:
-            self.log.replace(self.log.with_suffix(".old"))
-        read_bytes = self.log.stat().st_size if self.log.exists() else 0
-        process = self._process = self._group.spawn(command, self.log, self._environment)
-        self.failure = None
+        output, self.failure = _Output(self._log, on_event), None
         try:
-            while process.poll() is None:
-                await asyncio.sleep(POLL_S)
-                read_bytes = self._read_events(read_bytes, on_event)
+            process = self._process = self._group.spawn(command, output.pipe, self._environment)
+            try:
+                while process.poll() is None and not output.is_overdue(process):  # noqa: ASYNC110
+                    await asyncio.sleep(POLL_S)
+                was_silent = process.poll() is None
+            finally:
+                process.kill()
+            await asyncio.to_thread(process.wait)
         finally:
-            process.kill()
-            process.wait()
-        words = last_line(self.log)
-        reason = words.removeprefix("relay: ") if words.startswith("relay: ") else f"see {self.log}"
+            output.close()
+        words = output.last_words
+        reason = words.removeprefix("relay: ") if words.startswith("relay: ") else f"see {self._log.path}"
+        if was_silent:
+            reason = f"it had been silent for {output.promised_s:.0f} s"
         self.failure = f"the {self.name} {describe_exit(process.returncode)}: {reason}"
 
     async def keep(self, command: Sequence[str], on_event: Callable[[Event], None]) -> None:
@@ -67,12 +78,49 @@ class Child:
             while process.poll() is None and is_worth_waiting():  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)
 
-    def _read_events(self, read_bytes: int, on_event: Callable[[Event], None]) -> int:
-        with self.log.open("rb") as file:
-            file.seek(read_bytes)
-            lines = [line for line in file if line.endswith(b"\n")]
-        for line in lines:
-            with suppress(ValueError):
-                if isinstance(event := json.loads(line), dict):
-                    on_event(event)
-        return read_bytes + sum(map(len, lines))
+
+class _Output:
+    """What one life of a child writes. If the agent falls behind, lines are lost, and the child goes on."""
+
+    def __init__(self, log: LogFile, on_event: Callable[[Event], None]) -> None:
+        self.last_words, self.promised_s = "", math.inf
+        self._log, self._on_event, self._unfinished = log, on_event, b""
+        self._silence = HeartbeatTimer(time.monotonic())
+        self._our_end, self.pipe = os.pipe()
+        for end in (self._our_end, self.pipe):
+            os.set_blocking(end, False)
+        asyncio.get_running_loop().add_reader(self._our_end, self._read)
+        log.append(b"")
+
+    def is_overdue(self, process: Process) -> bool:
+        """Whether the pulse that it promised is late. One that somebody has stopped is theirs to resume."""
+        if self._silence.tick(time.monotonic()) > self.promised_s / 2:
+            with suppress(psutil.Error):
+                if psutil.Process(process.pid).status() == psutil.STATUS_STOPPED:
+                    self._silence.hear(time.monotonic())
+        return self._silence.seconds > self.promised_s
+
+    def close(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._our_end)
+        self._read()
+        os.close(self._our_end)
+        os.close(self.pipe)
+
+    def _read(self) -> None:
+        with suppress(BlockingIOError):
+            text = self._unfinished[-PIPE_BYTES:] + os.read(self._our_end, PIPE_BYTES)
+            *lines, self._unfinished = text.split(b"\n")
+            if kept := [line + b"\n" for line in lines if self._take(line)]:
+                self._log.append(b"".join(kept))
+                self.last_words = kept[-1].decode(errors="replace").strip()
+
+    def _take(self, line: bytes) -> bool:
+        """Returns whether it belongs in the log."""
+        with suppress(ValueError):
+            if line.startswith(PULSE):
+                self.promised_s = float(line.removeprefix(PULSE))
+                self._silence.hear(time.monotonic())
+                return False
+            if isinstance(event := json.loads(line), dict):
+                self._on_event(event)
+        return True

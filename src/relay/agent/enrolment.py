@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from typing import TypeVar
 
+from relay.agent.etcd_tunnel import inner_host
 from relay.agent.join_handler import certificate_life, name_for
 from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
@@ -85,7 +86,7 @@ def renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
     """A gateway's machine holds the certificate authorities, so it signs its own certificates."""
     nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
     life = certificate_life()
-    registrars.issue(folder.registrar, name, "gateway", life, [host])
+    registrars.issue(folder.registrar, name, "gateway", life, [inner_host(host)])
     nodes.issue(folder.gateway, name + GATEWAY_SUFFIX, "gateway", life)
     nodes.issue(folder.worker, name, "worker", life)
     for credentials in (folder.gateway, folder.worker):

@@ -17,12 +17,17 @@ from msgspec.structs import replace
 
 from relay.control import keys
 from relay.control.etcd.bodies import under
+from relay.control.joining.roster import machine_of, site_of
 from relay.control.membership import LEASE_S
 from relay.errors import UserError
 from relay.transport.tls import Holder
 
 LEASE_BITS = 32  # The rest of a lease's id says whose it is.
 MAX_RECORD_BYTES = 64 * 1024
+MAX_WORKERS_CALL_BYTES = 48 * 1024
+MAX_WORKERS_OPERATIONS = 4
+# etcd keeps ten minutes of history, so one worker can take 20 MB of its 2 GB, through each gateway.
+CALL_BYTES, BYTES_PER_S, BURST_S = 1024, 32 * 1024, 30.0
 
 
 class _Strict(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -70,6 +75,19 @@ class _Lease(_Strict, frozen=True, rename="upper"):
     ttl: int = 0
 
 
+class Allowances:
+    """A token bucket for each worker's calls."""
+
+    def __init__(self) -> None:
+        self._full_s: dict[str, float] = {}  # When each will be full again.
+
+    def spend(self, name: str, size_bytes: int, now_s: float) -> bool:
+        full_s = max(self._full_s.get(name, now_s), now_s) + (CALL_BYTES + size_bytes) / BYTES_PER_S
+        if is_allowed := full_s - now_s <= BURST_S:
+            self._full_s[name] = full_s
+        return is_allowed
+
+
 def permit(holder: Holder, path: str, body: bytes, secret: bytes) -> bytes:
     """What to send to etcd. Raises UserError, or msgspec's DecodeError."""
     owner = int.from_bytes(hmac.digest(secret, b"lease" + holder.name.encode(), "sha256")[:4]) >> 1
@@ -94,6 +112,8 @@ def permit(holder: Holder, path: str, body: bytes, secret: bytes) -> bytes:
 
 def _check_transaction(transaction: _Transaction, holder: Holder, owner: int) -> None:
     operations = [*transaction.success, *transaction.failure]
+    size = len(operations) + len(transaction.compare)
+    _require(holder.role == "gateway" or size <= MAX_WORKERS_OPERATIONS, "ask so much at once")
     for read in (*transaction.compare, *(each.request_range for each in operations if each.request_range)):
         _check_read(read)
     for write in (each.request_put for each in operations if each.request_put):
@@ -102,7 +122,9 @@ def _check_transaction(transaction: _Transaction, holder: Holder, owner: int) ->
         _require(write.key == keys.member_key(holder.name), "write that key")
         _require(write.lease >> LEASE_BITS == owner, "write without a lease of its own")
         record = keys.decode(write.value, keys.Registration)
-        _require(record and (record.member.peer.name, record.member.role) == holder, "register as another")
+        _require(record, "write a record that is malformed, or out of bounds")
+        claimed = record and (record.member.peer.name, record.member.role, record.member.peer.site)
+        _require(claimed == (*holder, site_of(machine_of(holder.name))), "register as another, or elsewhere")
 
 
 def _check_read(read: _Range) -> None:

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from relay.agent.child import Child
 from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_tunnel import inner_url
 from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
@@ -27,7 +28,6 @@ from relay.control.joining.messages import EtcdRejoin
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.stopwatch import Stopwatch
 from relay.disk import remove_digests
-from relay.transport.tcp import join_address, split_address
 
 TICK_S = 0.25
 ELECTION_S = 3.0  # If the others have had no quorum for this long, they are not merely electing a leader.
@@ -46,12 +46,12 @@ class EtcdMember:
         connection: EtcdConnection,
         child: Child,
         url: str,
-        bind: str,
+        listen_url: str,
     ) -> None:
         self._folder, self._gossiper, self._registrars = folder, gossiper, registrars
-        self._connection, self._child, self._url, self._bind = connection, child, url, bind
+        self._connection, self._child, self._url, self._listen_url = connection, child, url, listen_url
         self._name = gossiper.name
-        self._peer_url = gossiper.roster.gateways[self._name].peer_url
+        self._peer_url = inner_url(gossiper.roster.gateways[self._name].peer_url)
         self._no_quorum = Stopwatch[str]()  # Of "enough" gateways to make a majority with us, and of "all".
         self._learners = Stopwatch[str]()  # By id.
         self._readmitting = asyncio.Lock()
@@ -120,16 +120,13 @@ class EtcdMember:
         return self._command(peers, "existing")
 
     def _command(self, peers: list[str], state: State) -> list[str]:
-        _, port = split_address(self._peer_url.removeprefix("https://"))
         return member_command(
             *(self._name, self._disk, self._url, self._peer_url, peers, state, self._folder.registrar),
-            listen_peer_urls=f"https://{join_address(self._bind, port)}",
+            listen_peer_urls=self._listen_url,
             initial_cluster_token=self._token,
             # The check refuses a new member while any other is down, which is when one is wanted most.
             # What it guards against, a new voter that never starts, cannot happen to a learner.
             strict_reconfig_check="false",
-            # Behind a NAT a peer calls from another address than its certificate's. The authority is enough.
-            experimental_peer_skip_client_san_verification="true",
         )
 
     async def readmit(self, newcomer: EtcdRejoin) -> list[str]:

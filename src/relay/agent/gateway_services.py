@@ -3,8 +3,9 @@
 import asyncio
 import ssl
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from relay.agent import gossip
@@ -12,6 +13,7 @@ from relay.agent.child import Child
 from relay.agent.enrolment import note_gateways
 from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
+from relay.agent.etcd_tunnel import tunnel
 from relay.agent.gossip import Gossiper
 from relay.agent.machine import Api, Machine
 from relay.agent.model_files import ModelFiles
@@ -34,7 +36,7 @@ KEYS_MAY_BE_OLD = (
     "Start one; or, if all are gone for good, run `relay remove NODE` here for each."
 )
 
-Chore = Coroutine[None, None, None]
+Chore = Callable[[], Coroutine[None, None, None]]
 SETTLE_S = 0.5
 
 
@@ -49,7 +51,10 @@ class GatewayServices:
         self._registrars = Registrars(self._folder.gateway, gossip.TIMEOUT_S)
         self.gossiper = Gossiper(self._folder, self._name, self._registrars, model_files, self._on_roster)
         self._last_refusal = "", ""
-        self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT)
+        self._ports = Ports()
+        self._proxy_port = self._ports.reserve()
+        proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
+        self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._outside_etcd = model_files.replica.spec.layout.etcd
         self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self._etcd, self._outside_etcd)
 
@@ -71,28 +76,31 @@ class GatewayServices:
             self._terminal.say(f"Refused a machine at {caller}: {reason}")
 
     async def begin(self, stack: AsyncExitStack) -> list[Chore]:
-        """Start the registrar. Returns the coroutines that must then run for as long as `stack` is open."""
+        """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
         is_new = self._name not in self.gossiper.roster.gateways
         registrar_port = self._announce()
-        own_url = f"https://{LOOPBACK}:{stack.enter_context(closing(Ports())).reserve()}"
+        ports = stack.enter_context(closing(self._ports))
+        own_url, peer_port = f"https://{LOOPBACK}:{ports.reserve()}", ports.reserve()
         connection = EtcdConnection(self._outside_etcd or [own_url], self._etcd_context())
         stack.push_async_callback(connection.close)
         member = None
         if not self._outside_etcd:
-            member = EtcdMember(
-                folder, self.gossiper, self._registrars, connection, self._etcd, own_url, listeners.bind
+            urls = own_url, f"https://{LOOPBACK}:{peer_port}"
+            member = EtcdMember(folder, self.gossiper, self._registrars, connection, self._etcd, *urls)
+            await stack.enter_async_context(
+                tunnel(folder.registrar, self.gossiper, listeners.bind, peer_port, self._proxy_port)
             )
         registrar = Registrar(self, folder, self.gossiper, connection, member)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
         return [
-            self.gossiper.run(),
-            self._readiness.watch(connection),
-            share_keys(self._api.keys_to_share or folder.api_keys, folder, self.gossiper),
-            folder.registrar.keep_fresh(),
-            *([member.run(is_new=is_new)] if member else []),
+            self.gossiper.run,
+            partial(self._readiness.watch, connection),
+            partial(share_keys, self._api.keys_to_share or folder.api_keys, folder, self.gossiper),
+            folder.registrar.keep_fresh,
+            *([partial(member.run, is_new=is_new)] if member else []),
         ]
 
     async def catch_up_on_keys(self) -> None:

@@ -34,7 +34,7 @@ class Gossiper:
         on_change: Callable[[Roster, Roster], None],
     ) -> None:
         self.name = name
-        self.roster = folder.roster
+        self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
         self.has_quorum = False
         # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
@@ -64,13 +64,14 @@ class Gossiper:
         }
 
     def merge(self, roster: Roster, *, keys_are_on_disk: bool = False) -> None:
-        """It is on disk by the time this returns."""
-        before, merged = self.roster, self.roster.merge(roster)
-        if merged != before:
+        """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
+        if (merged := self.roster.merge(roster)) != self.roster:
+            self.roster, self._digest = merged, merged.digest()
+        if merged != (before := self._saved):
             if merged.api_keys != before.api_keys and not keys_are_on_disk:
                 write_whole(self._folder.api_keys, merged.api_keys.text.encode())
             self._folder.save_roster(merged)
-            self.roster, self._digest = merged, merged.digest()
+            self._saved = merged
             self._on_change(before, merged)
 
     async def spread(self) -> None:
@@ -101,6 +102,8 @@ class Gossiper:
         calls: dict[str, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
             while True:
+                with suppress(OSError):  # It is saved as soon as the disk has room again.
+                    self.merge(Roster())
                 self._is_caught_up |= self._heard.keys() >= set(self.others)
                 if not self.others:
                     self.has_compared.set()
@@ -110,7 +113,7 @@ class Gossiper:
                 await asyncio.sleep(EVERY_S)
 
     async def _exchange(self, address: str) -> None:
-        with suppress(NoAnswerError):
+        with suppress(NoAnswerError, OSError):
             ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
             theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
             self.merge(theirs.roster)

@@ -10,7 +10,7 @@ import psutil
 
 from relay.errors import UserError
 from relay.processes import LOOPBACK, POLL_S
-from relay.transport.tcp import is_loopback, join_address
+from relay.transport.tcp import is_loopback, join_address, listen_on
 
 MAX_PORTS_TRIED = 500
 RELEASE_S = 1.5  # After a quick restart, our own last processes may still be dying.
@@ -75,7 +75,3 @@ class Listeners:
                 trial.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0relay-port-{port}")
             listen_on(host, port).close()
             self._stack.push(trial.pop_all())
-
-
-def listen_on(host: str, port: int) -> socket.socket:
-    return socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)

@@ -8,6 +8,7 @@ import asyncio
 from contextlib import closing, suppress
 
 from relay.agent import enrolment
+from relay.agent.join_handler import certificate_life
 from relay.agent.machine import Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.status_printer import StatusPrinter
@@ -35,10 +36,10 @@ class NewsPoller:
             terminal,
         )
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
-        self._registrars = Registrars(self._credentials, TIMEOUT_S)
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
+        self._registrars = Registrars(self._credentials, TIMEOUT_S)
         with closing(self._registrars):
             while True:
                 try:
@@ -48,14 +49,14 @@ class NewsPoller:
                     self._printer.on_news(f"no gateway answers this machine ({error})")
                 except RefusedError:
                     raise
-                except (UserError, OSError) as error:
+                except UserError as error:
                     self._terminal.say(f"This machine goes on as it was, and will try again: {error}")
                     await asyncio.sleep(RETRY_S)
                 await asyncio.sleep(EVERY_S)
 
     def _ask(self) -> News:
         machine, addresses = self._machine, self._credentials.gateways()
-        if is_due(self._credentials):
+        if is_due(self._credentials, certificate_life()):
             if self._is_gateway:
                 enrolment.renew_as_gateway(machine.folder, machine.identity.name, machine.listeners.advertise)
             else:

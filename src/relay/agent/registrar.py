@@ -3,9 +3,8 @@
 A caller is identified by its certificate. Only the routes that lead to a certificate are open without one.
 """
 
-import asyncio
-import socket
 import ssl
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from typing import Protocol, cast
@@ -19,7 +18,6 @@ from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
-from relay.agent.network import listen_on
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd import EtcdError
 from relay.control.joining.client import REFUSED
@@ -28,13 +26,13 @@ from relay.control.joining.replica import Replica
 from relay.control.joining.roster import machine_of
 from relay.errors import UserError
 from relay.transport.certificates import Authority
-from relay.transport.tcp import allow_many_connections, ask_for_bbr
+from relay.transport.door import Door
+from relay.transport.tcp import listen_on
 from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
-HANDSHAKE_S = 5.0
-STRANGER_S = 12.0  # How long a connection with no certificate may last. An admission takes less.
+CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -59,6 +57,7 @@ class Registrar:
         member: EtcdMember | None,
     ) -> None:
         self._host, self._gossiper, self._connection, self._member = host, gossiper, connection, member
+        self._allowances = etcd_guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.at(folder.registrar_authority)
 
@@ -82,7 +81,9 @@ class Registrar:
         )
         await runner.setup()
         try:
-            with closing(await _accept(listen_on(host, port), context, cast(web.Server, runner.server))):
+            with closing(
+                Door(listen_on(host, port), context, cast(web.Server, runner.server), CONNECTIONS_PER_NODE)
+            ):
                 yield
         finally:
             await runner.cleanup()
@@ -126,6 +127,10 @@ class Registrar:
 
     async def _etcd(self, request: web.Request) -> web.StreamResponse:
         holder, call = self._caller(request), request.match_info["call"]
+        if holder.role != "gateway":
+            request = request.clone(client_max_size=etcd_guard.MAX_WORKERS_CALL_BYTES)
+            if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
+                raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
         if call != "watch":
             return web.Response(body=await self._connection.call(call, body))
@@ -151,26 +156,6 @@ class Registrar:
         return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))
 
 
-async def _accept(listener: socket.socket, context: ssl.SSLContext, server: web.Server) -> asyncio.Server:
-    """Serve on `listener`.
-
-    A connection with no certificate is soon dropped, so strangers cannot use up sockets.
-    """
-    loop = asyncio.get_running_loop()
-
-    def drop_stranger(connection: web.RequestHandler) -> None:
-        if connection.transport and not connection.transport.get_extra_info("peercert"):
-            connection.transport.abort()
-
-    def connect() -> web.RequestHandler:
-        loop.call_later(STRANGER_S, drop_stranger, connection := server())
-        return connection
-
-    allow_many_connections()
-    ask_for_bbr(listener)  # Every connection that it accepts has the same.
-    return await loop.create_server(connect, sock=listener, ssl=context, ssl_handshake_timeout=HANDSHAKE_S)
-
-
 @web.middleware
 async def _explain_failures(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
@@ -181,7 +166,7 @@ async def _explain_failures(request: web.Request, handler: Handler) -> web.Strea
         return web.Response(
             status=400, text=f"the request is malformed, or of another version of Relay: {error}"
         )
-    except (NotYetError, EtcdError) as error:
+    except (NotYetError, EtcdError, OSError) as error:
         return web.Response(status=503, text=str(error))
 
 

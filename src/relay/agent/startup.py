@@ -16,7 +16,7 @@ from relay.agent.agent import run_agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.machine import Api, Machine
 from relay.agent.model_files import ModelFiles, copy_files
-from relay.agent.network import Listeners, listen_on, own_host, own_site
+from relay.agent.network import Listeners, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import ClusterSpec, Layout
@@ -29,7 +29,7 @@ from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.terminal import Terminal
-from relay.transport.tcp import join_address, split_address
+from relay.transport.tcp import join_address, listen_on, split_address
 from relay.transport.tls import Credentials
 
 

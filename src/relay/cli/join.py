@@ -1,5 +1,7 @@
 """`relay join`, and the operator's commands that say who may: `relay token` and `relay remove`."""
 
+import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -44,6 +46,7 @@ def join(
         raise UserError("only a gateway has an API; add --gateway, or leave out the API's options")
     if no_worker and not gateway:
         raise UserError("with --no-worker and no --gateway, this machine would run nothing")
+    _hide(token)
     with open_terminal() as terminal:
         terminal.wait("Starting")
         from relay.agent import startup
@@ -54,6 +57,14 @@ def join(
         startup.join(
             parse_token(token), model, gateway, port, api, node, None if no_worker else compute, terminal
         )
+
+
+def _hide(token: str) -> None:
+    """Every user can read a command line. So start again, with the token in the environment instead."""
+    if token in sys.orig_argv:
+        command = [word for word in sys.orig_argv if word != token]
+        os.execve(sys.executable, command, os.environ | {"RELAY_TOKEN": token})
+    os.environ.pop("RELAY_TOKEN", None)  # Our nodes have no use for it.
 
 
 def token(

@@ -63,7 +63,7 @@ class RealHost:
         assert self._listen_at
         host, port = self._listen_at
         try:
-            return await listen(host, port, self.credentials, on_frame, on_close)
+            return await listen(host, port, self.credentials, on_frame, on_close, trusting=False)
         except OSError as error:
             raise UserError(
                 f"cannot listen on port {port} ({error.strerror}): choose another --listen"

@@ -48,7 +48,7 @@ def decode(value: bytes, kind: type[Record]) -> Record | None:
 def _decode(value: bytes, kind: type) -> object:
     try:
         return msgspec.json.decode(value, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError):
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
 
 

@@ -65,10 +65,15 @@ class Links:
         self._open: dict[Peer, _Open] = {}
         self._plans: dict[Peer, Plan | None] = {}
         self._warm: Container[Peer] = ()
+        self._trusted: set[Peer] = (
+            set()
+        )  # Only a gateway's first stages answer with more than beats and echoes.
 
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
         """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
         before, self._plans, self._warm = self._plans, wanted, warm
+        if self._me.role == "gateway":
+            self._trusted = {peer for peer, plan in wanted.items() if plan or peer in self._trusted}
         for peer in [peer for peer in self._dialers if peer not in wanted]:
             self._dialers.pop(peer).close()
             self._open.pop(peer, None)
@@ -111,6 +116,7 @@ class Links:
             return connection.abort()
         if peer.name in self._host.removed():
             return connection.abort()
+        connection.is_trusted = lambda: peer in self._trusted
         is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
         self._open[peer] = link
@@ -123,7 +129,8 @@ class Links:
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
         self._open[peer].timer.hear(self._host.now_s())
         try:
-            message = wire.decode(frame)
+            is_heeded = peer in self._trusted or wire.kind_of(frame) is wire.Ping
+            message = wire.decode(frame) if is_heeded else wire.Beat()
             if isinstance(message, wire.Ping):
                 self._open[peer].pad(self._host.now_s())
             self._on_message(peer, message)

@@ -113,8 +113,10 @@ class Membership:
         self._show(await self.etcd.read(self._prefix))
 
     async def _check_fingerprint(self, view: View) -> None:
+        """Only gateways have a say, or the first worker to reach an empty etcd could keep all others out."""
         ours = self.member
-        others = [member.fingerprint for name, member in view.members.items() if name != ours.peer.name]
+        gateways = (member for member in view.members.values() if member.role == "gateway")
+        others = [member.fingerprint for member in gateways if member.peer.name != ours.peer.name]
         if found := differences(ours.fingerprint, others):
             await self.etcd.close()
             raise UserError(

@@ -4,24 +4,29 @@ A plan is a fact once etcd has accepted it, so nodes may pass plans to each othe
 one with the higher version is the later.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
+from msgspec.structs import astuple
 
-from relay.fields import Count, Id, Seconds
+from relay.fields import MAX_STAGES, Count, Id, Name, Seconds, Text
 from relay.ring.messages import Cost
 
 MAX_VERSION = 2**53  # No cluster gets there honestly.
 _MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.
+MAX_LAYER_S = 1000.0  # So that whatever a planner makes of a member's costs is in range too.
+MAX_SITES = 256
+
+RoundTrips = Annotated[dict[Name, Annotated[float, Meta(ge=0, le=1e6)]], Meta(max_length=MAX_SITES)]
 
 
 class Peer(Struct, frozen=True):
     """One life of one process. Restarted under the same name, it is another peer."""
 
-    name: str
+    name: Name
     incarnation: Id  # Drawn at random at start-up.
-    site: str
-    address: str  # host:port
+    site: Name
+    address: Name  # host:port
 
 
 class Suspicion(Struct, frozen=True):
@@ -36,17 +41,21 @@ class Member(Struct, frozen=True):
 
     peer: Peer
     role: Literal["worker", "gateway"]
-    pid: int
-    fingerprint: str  # See `relay.control.fingerprint`.
+    pid: Count
+    fingerprint: Text  # See `relay.control.fingerprint`.
     layer_cost: Cost = field(default_factory=lambda: Cost(0, 0))  # Measured, for one layer.
     rated_layer_s: Seconds = 0  # A layer's time, estimated from its threads and CPU. The split follows this.
     memory_bytes: Id = 0  # What it may use for weights and KV cache.
-    round_trips_ms: dict[str, float] = field(default_factory=dict)  # Measured, by site.
-    suspicions: tuple[Suspicion, ...] = ()
+    round_trips_ms: RoundTrips = field(default_factory=dict)  # Measured, by site.
+    suspicions: Annotated[tuple[Suspicion, ...], Meta(max_length=MAX_STAGES)] = ()
     draining: bool = False
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has been fetching or loading layers for a while.
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
+
+    def __post_init__(self) -> None:
+        if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:
+            raise ValueError(f"no layer takes more than {MAX_LAYER_S:g} s")
 
 
 class StageSpec(Struct, frozen=True):
@@ -57,7 +66,7 @@ class StageSpec(Struct, frozen=True):
     stop_layer: Count
     cost: Cost  # What a step should take, until the stage has measured it.
     twin: Peer | None = None  # The same stage of the twin ring. The two mirror each other's pages.
-    home: str = ""  # The city that the ring was formed with, to which the stage returns when it can.
+    home: Name = ""  # The city that the ring was formed with, to which the stage returns when it can.
 
     @property
     def layers(self) -> range:
@@ -70,7 +79,7 @@ class Plan(Struct, frozen=True, tag=True):
     ring: Count
     version: Id  # Unique across all rings.
     generation: Id  # The version at which its workers or their layers last changed.
-    stages: tuple[StageSpec, ...]
+    stages: Annotated[tuple[StageSpec, ...], Meta(max_length=MAX_STAGES)]
     capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
 

@@ -1,6 +1,7 @@
 """Every message that crosses a link, and its wire format: one MessagePack value a frame."""
 
-from typing import Literal
+import re
+from typing import Literal, get_args
 
 import msgspec
 from msgspec import Struct
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from relay.control.plan import Peer, Plan
 from relay.control.row_compression import pack, unpack
-from relay.fields import Seconds
+from relay.fields import Seconds, Text
 from relay.ring.messages import (
     Admission,
     Batch,
@@ -28,7 +29,7 @@ class Hello(Struct, frozen=True, tag=True):
 
     peer: Peer
     role: Literal["worker", "gateway"]
-    fingerprint: str
+    fingerprint: Text
     to: Peer  # So that a restarted process at the same address does not answer for this peer.
 
 
@@ -49,12 +50,23 @@ ToGateway = Admission | Commits | Queued | RingStatus
 Message = Hello | Beat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_KINDS: dict[bytes, type] = {msgspec.msgpack.encode(kind.__name__): kind for kind in get_args(Message)}
+_HEAD = re.compile(
+    rb"(?:[\x80-\x8f]|\xde..)\xa4type(%s)" % b"|".join(_KINDS), re.DOTALL
+)  # A map's first entry.
 
 
 def encode(message: Message) -> bytes:
     if isinstance(message, Batch) and message.pack_by:
         message = replace(message, states=pack(message.states, message.pack_by))
     return msgspec.msgpack.encode(message)
+
+
+def kind_of(frame: bytes) -> type:
+    """What it would decode to, at no cost. Ask whether its sender may send that, before decoding it."""
+    if found := _HEAD.match(frame):
+        return _KINDS[found[1]]
+    raise ProtocolError("frame does not begin as a message does")
 
 
 def decode(frame: bytes) -> Message:

@@ -1,7 +1,7 @@
 """Which workers a gateway can hear, and how late their answers to its pings come. No I/O."""
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterable
 from statistics import median_low
 
@@ -16,7 +16,7 @@ _RECENT_ECHOES = 8
 class _Contact:
     def __init__(self, now_s: float) -> None:
         self.timer = HeartbeatTimer(now_s, FIRST_CONTACT_S)
-        self.pinged_s = -math.inf
+        self.pinged_s, self.least_s = -math.inf, math.inf
         self.awaits_echo = False
         self.echoes_s: deque[float] = deque(maxlen=_RECENT_ECHOES)  # How long each took.
 
@@ -25,7 +25,6 @@ class Reachability:
     def __init__(self, unheard_after_s: float) -> None:
         self._unheard_after_s = unheard_after_s
         self._contacts: dict[Peer, _Contact] = {}
-        self._least_s: dict[str, float] = {}  # The shortest round trip to each site.
 
     @property
     def workers(self) -> Iterable[Peer]:
@@ -40,23 +39,17 @@ class Reachability:
         return self._contacts[worker].timer
 
     def lateness_s(self, *, over_tcp: bool) -> dict[Peer, float]:
-        """How much longer each worker's echoes take than those of the quickest in its city.
+        """How much longer each worker's echoes take than its own quickest. Another's city is only a claim.
 
-        If it is alone there, it is held to the quickest that the city has ever given. Its second slowest
-        echo counts: one that is late may have met an outage, but a worker that keeps pausing has several.
-        Over TCP every lost packet makes one late, so there it takes most of them.
+        Its second slowest echo counts: one that is late may have met an outage, but a worker that keeps
+        pausing has several. Over TCP every lost packet makes one late, so there it takes most of them.
         """
-        by_site: dict[str, dict[Peer, float]] = defaultdict(dict)
-        for peer, contact in self._contacts.items():
-            if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S:
-                by_site[peer.site][peer] = (
-                    median_low(contact.echoes_s) if over_tcp else sorted(contact.echoes_s)[-2]
-                )
-        lateness_s: dict[Peer, float] = {}
-        for site, echoes_s in by_site.items():
-            usual_s = min(echoes_s.values()) if len(echoes_s) > 1 else self._least_s[site]
-            lateness_s |= {peer: echo_s - usual_s for peer, echo_s in echoes_s.items()}
-        return lateness_s
+        return {
+            peer: (median_low(contact.echoes_s) if over_tcp else sorted(contact.echoes_s)[-2])
+            - contact.least_s
+            for peer, contact in self._contacts.items()
+            if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S
+        }
 
     def watch(self, workers: Iterable[Peer], now_s: float) -> None:
         self._contacts = {peer: self._contacts.get(peer) or _Contact(now_s) for peer in workers}
@@ -69,7 +62,7 @@ class Reachability:
         if (contact := self._contacts.get(worker)) and sent_s == contact.pinged_s:
             round_trip_s, contact.awaits_echo = now_s - sent_s, False
             contact.echoes_s.append(round_trip_s)
-            self._least_s[worker.site] = min(round_trip_s, self._least_s.get(worker.site, math.inf))
+            contact.least_s = min(round_trip_s, contact.least_s)
 
     def tick(self, now_s: float) -> None:
         for contact in self._contacts.values():

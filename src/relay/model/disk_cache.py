@@ -31,16 +31,26 @@ def remembered(files: Iterable[Path], key: object, kind: type[Value], derive: Ca
     if sum(each.st_size for each in stats) < REMEMBERED_FROM_BYTES:
         return derive()
     kept = cache_folder("digests") / hashlib.sha256(repr((kind, key, stamps)).encode()).hexdigest()
-    with suppress(OSError, msgspec.DecodeError):
-        contents = kept.read_bytes()
-        checksum, encoded = contents[:_CHECKSUM_BYTES], contents[_CHECKSUM_BYTES:]
-        if hashlib.sha256(encoded).digest() == checksum:
-            return msgspec.msgpack.decode(encoded, type=kind)
-    value = derive()
-    encoded = msgspec.msgpack.encode(value)
-    with suppress(OSError), replacing(kept) as stream:
-        stream.write(hashlib.sha256(encoded).digest() + encoded)
+    with suppress(msgspec.DecodeError):
+        return msgspec.msgpack.decode(read_checked(kept) or b"", type=kind)
+    write_checked(kept, msgspec.msgpack.encode(value := derive()))
     return value
+
+
+def read_checked(file: Path) -> bytes | None:
+    """None if it is missing or damaged."""
+    with suppress(OSError):
+        contents = file.read_bytes()
+        if hashlib.sha256(contents[:-_CHECKSUM_BYTES]).digest() == contents[-_CHECKSUM_BYTES:]:
+            return contents[:-_CHECKSUM_BYTES]
+    return None
+
+
+def write_checked(file: Path, contents: bytes) -> None:
+    """Without room on disk, nothing is kept."""
+    with suppress(OSError), replacing(file) as stream:
+        os.fchmod(stream.fileno(), 0o644)  # One user may compile the kernels, and another serve.
+        stream.write(contents + hashlib.sha256(contents).digest())
 
 
 @contextmanager

@@ -22,7 +22,7 @@ from relay.transport.tls import Credentials, CredentialsError, Role
 
 AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.
 NODE_LIFE = timedelta(days=730)  # Of a certificate that nobody will renew.
-MAX_CLOCK_SKEW = timedelta(hours=1)
+VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)  # So that no clock, ours or a peer's, finds it too early.
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 Key = ec.EllipticCurvePrivateKey
@@ -113,11 +113,10 @@ def key_digest(key: PublicKey) -> str:
     return hashlib.sha256(der).hexdigest()
 
 
-def is_due(credentials: Credentials) -> bool:
+def is_due(credentials: Credentials, life: timedelta) -> bool:
     """Whether a third of the certificate's life has gone, which leaves time to try and try again."""
     certificate = x509.load_pem_x509_certificate(credentials.certificate.read_bytes())
-    issued = certificate.not_valid_before_utc + MAX_CLOCK_SKEW
-    return datetime.now(UTC) > issued + (certificate.not_valid_after_utc - issued) / 3
+    return certificate.not_valid_after_utc - datetime.now(UTC) < life * 2 / 3
 
 
 def new_key() -> Key:
@@ -150,7 +149,7 @@ def _draft(
         .issuer_name(issuer)
         .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - MAX_CLOCK_SKEW)
+        .not_valid_before(VALID_FROM)
         .not_valid_after(now + life)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
         .add_extension(signer, critical=False)

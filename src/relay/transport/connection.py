@@ -8,6 +8,7 @@ those get through. Otherwise they simply follow each other on the stream, and pr
 """
 
 import asyncio
+import socket
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from relay.transport.backoff import Backoff
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
+from relay.transport.door import Door
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
 from relay.transport.link_shell import HAS_DATAGRAMS, LinkShell, Port, Route
 from relay.transport.tls import Credentials, Holder, holder_of
@@ -30,6 +32,8 @@ __all__ = ["MAX_FRAME_BYTES", "MAX_UNSENT_BYTES", "Connection", "Dialer", "Prior
 MAX_UNSENT_BYTES = 4 * MAX_FRAME_BYTES  # Unsent, on an open connection.
 MAX_QUEUED_BYTES = MAX_FRAME_BYTES  # Waiting for a dialer to connect.
 MAX_QUEUED_FRAMES = 16384
+MAX_UNTRUSTED_BYTES = 2 << 20  # Of unfinished frames, from a peer that has no business sending large ones.
+LINKS_PER_NODE = 8
 CONNECT_TIMEOUT_S = 4.0
 CLOSE_TIMEOUT_S = 2.0
 MIN_BACKOFF_S = 0.02
@@ -56,6 +60,9 @@ class Connection(asyncio.Protocol):
         self._reader = FrameReader()
         self.is_open = False
         self.sent_bytes = 0
+        self.is_trusted: Callable[[], bool] = lambda: (
+            True
+        )  # Whether the peer may send large frames, just now.
 
     @property
     def unsent_bytes(self) -> int:
@@ -140,6 +147,7 @@ class Connection(asyncio.Protocol):
                     del frames[0]
             if self._shell:
                 self._shell.on_records(frames)
+                self._check_held()
             else:
                 self._deliver(frames)
         except FrameError as error:
@@ -149,6 +157,14 @@ class Connection(asyncio.Protocol):
         for frame in frames:
             if self.is_open:
                 self._on_frame(self, frame)
+        self._check_held()
+
+    def _check_held(self) -> None:
+        """After frames have been delivered, since they may be what makes the peer trusted."""
+        if self.is_open and not self.is_trusted():
+            held_bytes = self._reader.held_bytes + (self._shell.link.held_bytes if self._shell else 0)
+            if held_bytes > MAX_UNTRUSTED_BYTES:
+                self.refuse(FrameError("its frames are too large for its role"))
 
     def refuse(self, error: Exception) -> None:
         """The peer has broken the protocol."""
@@ -175,8 +191,8 @@ class Connection(asyncio.Protocol):
 class Listener:
     """A TCP port, and the UDP port of the same number."""
 
-    def __init__(self, server: asyncio.Server) -> None:
-        self.sockets, self._server = server.sockets, server
+    def __init__(self, sock: socket.socket, door: Door) -> None:
+        self.sockets, self._door = [sock], door
         self.route: Route | None = None
         try:
             if HAS_DATAGRAMS:
@@ -187,25 +203,29 @@ class Listener:
             _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
 
     def close(self) -> None:
-        self._server.close()
+        self._door.close()
         if self.route:
             self.route.port.socket.close()
 
 
 async def listen(
-    host: str, port: int, credentials: Credentials, on_frame: OnFrame, on_close: OnChange
+    host: str,
+    port: int,
+    credentials: Credentials,
+    on_frame: OnFrame,
+    on_close: OnChange,
+    *,
+    trusting: bool = True,
 ) -> Listener:
-    server = await asyncio.get_running_loop().create_server(
-        lambda: Connection(lambda _: None, on_frame, on_close, listener.route),
-        host,
-        port,
-        ssl=credentials.server_context(),
-        ssl_handshake_timeout=CONNECT_TIMEOUT_S,
-        ssl_shutdown_timeout=CLOSE_TIMEOUT_S,
-        start_serving=False,
-    )
-    listener: Listener = Listener(server)
-    await server.start_serving()
+    """Unless `trusting`, no caller is trusted until its connection's `is_trusted` has been set."""
+
+    def connect() -> Connection:
+        connection = Connection(lambda _: None, on_frame, on_close, listener.route)
+        connection.is_trusted = lambda: trusting
+        return connection
+
+    sock, context = tcp.listen_on(host, port), credentials.server_context()
+    listener: Listener = Listener(sock, Door(sock, context, connect, LINKS_PER_NODE, credentials.removed))
     return listener
 
 

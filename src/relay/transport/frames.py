@@ -26,6 +26,10 @@ class FrameReader:
     def __init__(self) -> None:
         self._buffer = bytearray()
 
+    @property
+    def held_bytes(self) -> int:
+        return len(self._buffer)
+
     def feed(self, data: bytes) -> list[bytes]:
         """The frames that `data` completes. Raises FrameError, after which the stream is useless."""
         self._buffer += data

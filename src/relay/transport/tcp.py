@@ -31,6 +31,11 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+def listen_on(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+
+
 def tune(sock: socket.socket) -> None:
     """Settings of this socket alone, so they need no root. A kernel that lacks one goes without."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -9,6 +9,7 @@ On a machine that has joined a cluster, the agent keeps the folder up to date wh
 
 import asyncio
 import ssl
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Literal, NamedTuple, Self
@@ -100,13 +101,13 @@ class Credentials:
         """For ever: have new connections show each new certificate, and warn if one is overdue."""
         shown, warn_after = b"", datetime.now(UTC)
         while True:
-            if (latest := self.certificate.read_bytes()) != shown:
-                shown, certificate = latest, x509.load_pem_x509_certificate(latest)
-                for context in list(self._contexts):
-                    context.load_cert_chain(self.certificate, self.key)
-                ends = certificate.not_valid_after_utc
-                warn_after = ends - (1 - WARN_AT_SHARE) * (ends - datetime.now(UTC))
-            if datetime.now(UTC) > warn_after:
+            with suppress(OSError):  # Out of descriptors, say.
+                if (latest := self.certificate.read_bytes()) != shown:
+                    for context in list(self._contexts):
+                        context.load_cert_chain(self.certificate, self.key)
+                    shown, ends = latest, x509.load_pem_x509_certificate(latest).not_valid_after_utc
+                    warn_after = ends - (1 - WARN_AT_SHARE) * (ends - datetime.now(UTC))
+            if shown and datetime.now(UTC) > warn_after:
                 log.warning("this node's certificate has not been renewed", expires=ends.isoformat())
                 warn_after = datetime.now(UTC) + WARN_EVERY
             await asyncio.sleep(LOOK_EVERY_S)

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import cast
 
 from relay.control import wire
 from relay.control.fingerprint import differences
@@ -10,8 +11,8 @@ from relay.control.heartbeat import HeartbeatTimer
 from relay.control.host import Host
 from relay.control.links import BEAT, is_dead
 from relay.control.plan import Member
-from relay.ring.messages import ProtocolError
-from relay.transport.connection import Connection
+from relay.ring.messages import Batch, Pages, ProtocolError, Submit
+from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 
 # A packet for each gateway at each step would cost a first stage more than its rows do. So with more
 # gateways than this, whatever can wait leaves with the next beat.
@@ -38,11 +39,13 @@ class Callers:
         self,
         host: Host,
         me: Member,
+        may_send: Callable[[wire.Hello, type], bool],
         on_message: Callable[[wire.Hello, int, wire.Message], None],
         on_lost: Callable[[int], None],
     ) -> None:
         """Each connection is known by a number, which the callbacks are given."""
         self._host, self._me, self._on_message, self._on_lost = host, me, on_message, on_lost
+        self._may_send = may_send
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
@@ -50,18 +53,20 @@ class Callers:
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
-            message = wire.decode(frame)
+            kind = wire.kind_of(frame)
             if caller := self._by_connection.get(connection):
                 caller.timer.hear(self._host.now_s())
+                # What it may not send may only be late, so it just shows that the caller is alive.
+                message = wire.decode(frame) if self._may_send(caller.hello, kind) else wire.Beat()
                 self._on_message(caller.hello, caller.number, message)
+            elif kind is wire.Hello:
+                self._greet(connection, cast(wire.Hello, wire.decode(frame)))
             else:
-                self._greet(connection, message)
+                raise ProtocolError("the first frame must say who is calling")
         except ProtocolError as error:
             connection.refuse(error)
 
-    def _greet(self, connection: Connection, hello: wire.Message) -> None:
-        if not isinstance(hello, wire.Hello):
-            raise ProtocolError("the first frame must say who is calling")
+    def _greet(self, connection: Connection, hello: wire.Hello) -> None:
         holder = connection.holder
         if (holder.name, holder.role) != (hello.peer.name, hello.role):
             raise ProtocolError(
@@ -74,6 +79,7 @@ class Callers:
         if hello.to != self._me.peer:
             connection.abort()  # Usual after a restart, until the plan changes.
             return
+        connection.is_trusted = lambda: any(self._may_send(hello, kind) for kind in (Submit, Batch, Pages))
         caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(self._host.now_s()))
         self._by_connection[connection] = self._by_number[caller.number] = caller
 
@@ -101,7 +107,12 @@ class Callers:
         self._has_many_gateways = gateways > FEW_GATEWAYS
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
-            if is_dead(caller.connection, silent_s) or caller.hello.peer.name in self._host.removed():
+            is_deaf = caller.hello.role == "worker" and caller.connection.unsent_bytes > MAX_UNTRUSTED_BYTES
+            if (
+                is_deaf
+                or is_dead(caller.connection, silent_s)
+                or caller.hello.peer.name in self._host.removed()
+            ):
                 caller.connection.abort()
             else:
                 caller.send(BEAT)

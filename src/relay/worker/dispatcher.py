@@ -64,32 +64,27 @@ class Dispatcher:
         self._keep_links()
 
     def on_message(self, hello: wire.Hello, caller: int, message: wire.Message, now_s: float) -> None:
-        """Raises ProtocolError. A message that its sender may not send is just dropped: it may be late."""
-        peer = hello.peer
-        self._assignments.detector.hear_caller(peer, now_s)
+        """Takes only what `may_send` allows. Raises ProtocolError."""
+        self._assignments.detector.hear_caller(hello.peer, now_s)
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
-                if self._may_send(hello, message):
-                    self._shell.engine.deliver(message, caller)
-            case Plan():
-                if self._may_send(hello, message):
-                    self._take_peers_plan(message, now_s)
+                self._shell.engine.deliver(message, caller)
+            case Plan() if hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring):
+                self._take_peers_plan(message, now_s)
             case wire.Ping():
                 self._shell.callers.send(caller, message)
-            case wire.Beat():
-                pass
-            case _:
-                raise ProtocolError(f"a worker takes no {type(message).__name__}")
 
-    def _may_send(self, hello: wire.Hello, message: wire.ToStage | Plan) -> bool:
-        match message:
-            case Batch() | Verdicts():
-                return self._assignments.sends_windows(hello.peer)
-            case Pages():
-                return hello.peer == self._assignments.twin
-            case Plan():
-                return hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring)
-        return hello.role == "gateway"
+    def may_send(self, hello: wire.Hello, kind: type) -> bool:
+        """Asked before a frame is decoded. Raises ProtocolError."""
+        if kind in (Batch, Verdicts):
+            return self._assignments.sends_windows(hello.peer)
+        if kind is Pages:
+            return hello.peer == self._assignments.twin
+        if kind in (Submit, Cancel):
+            return hello.role == "gateway"
+        if kind in (Plan, wire.Ping, wire.Beat):
+            return True
+        raise ProtocolError(f"a worker takes no {kind.__name__}")
 
     def _take_peers_plan(self, plan: Plan, now_s: float) -> None:
         """A peer may bring a plan sooner than etcd does."""

@@ -26,6 +26,7 @@ from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.planner.sizing import TYPICAL_STEP_ROWS
+from relay.logs import pulse
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.options import ServingOptions
 from relay.ring.messages import Cost
@@ -39,7 +40,7 @@ from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
 from relay.worker.stage_runner import StageRunner, TimeFloor
 from relay.worker.survey import survey
 from relay.worker.warm import warm
-from relay.worker.watchdog import UnfitError
+from relay.worker.watchdog import LOADING_LIMIT_S, MIN_HANG_S, UnfitError
 
 DRAIN_LIMIT_S = 600.0
 _LONG_LOAD_S = 1.0
@@ -69,6 +70,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
     credentials, serving = host.credentials, settings.serving
     speculation = SpeculationConfig.parse(serving.speculation)
+    pulse(LOADING_LIMIT_S)
     set_threads(settings.threads)
     checkpoint = (
         open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
@@ -96,11 +98,19 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
     worker = Worker(host, member, checkpoint.config, runner, serving.suspect_after_s)
+    pulsing = partial(_keep_pulsing, worker.engine, max(MIN_HANG_S, serving.suspect_after_s))
     try:
-        await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh)
+        await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh, pulsing)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
+
+
+async def _keep_pulsing(engine: Engine, limit_s: float) -> None:
+    """Kernels release the interpreter's lock, so no step is silence, however long. Loading may hold it."""
+    while True:
+        pulse(LOADING_LIMIT_S if (task := engine.task) and task.is_loading else limit_s)
+        await asyncio.sleep(BEAT_S)
 
 
 class Worker:
@@ -119,7 +129,7 @@ class Worker:
         self._survey_is_outdated = asyncio.Event()
         self._assignments = Assignments(me.peer, suspect_after_s)
         self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
-        self.callers = Callers(host, me, self._on_message, self._on_caller_lost)
+        self.callers = Callers(host, me, self._dispatcher.may_send, self._on_message, self._on_caller_lost)
         self.engine = make_engine(runner, self._dispatcher.perform, self.callers.reject)
         self.links = Links(host, me, self._on_callee_beat)
         self.membership = Membership(host, me, self._on_view)

@@ -4,12 +4,13 @@ import asyncio
 import random
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import islice
 
 from relay.control import wire
 from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer
+from relay.control.plan import MAX_SITES, Member, Peer
 from relay.transport.backoff import Backoff
 
 # Workers start together and keep each other busy, so where pings are quick we take the least of many.
@@ -35,7 +36,7 @@ async def survey(
         new = {peer.site: peer for peer in workers if peer.site not in (me.peer.site, *round_trips_ms)}
         found = await asyncio.gather(*(_round_trip_ms(membership.host, me, peer) for peer in new.values()))
         round_trips_ms |= {site: ms for site, ms in zip(new, found, strict=True) if ms is not None}
-        membership.publish(round_trips_ms=dict(round_trips_ms))
+        membership.publish(round_trips_ms=dict(islice(round_trips_ms.items(), MAX_SITES)))
         with suppress(TimeoutError):
             async with asyncio.timeout(backoff.draw_s()):
                 await outdated.wait()

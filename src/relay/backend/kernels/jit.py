@@ -14,6 +14,7 @@ from numba.core.types import unliteral
 
 from relay.backend.formats import BLOCK, PANEL
 from relay.backend.interface import PAGE_SLOTS
+from relay.model.disk_cache import read_checked, write_checked
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -29,20 +30,18 @@ def _digest(folder: Path) -> bytes:
 
 
 class _FileForEachKey(IndexDataCacheFile):
-    """Names each cached file for its key.
+    """Names each cached file for its key, and takes a damaged one for missing.
 
     Numba numbers a function's files in an index. Two processes that compile at once can take the same number
     for different code, and a third then runs the wrong code.
     """
 
     def save(self, key: Any, data: Any) -> None:
-        self._save_data(self._name(key), data)
+        write_checked(Path(self._data_path(self._name(key))), self._dump(data))
 
     def load(self, key: Any) -> Any:
-        try:
-            return self._load_data(self._name(key))
-        except OSError:
-            return None
+        name = self._name(key)  # Numba's own reader stops before the checksum.
+        return self._load_data(name) if read_checked(Path(self._data_path(name))) else None
 
     def _name(self, key: Any) -> str:
         digest = hashlib.sha256(repr((numba.__version__, key)).encode()).hexdigest()[:32]

@@ -81,5 +81,6 @@ class Registrars:
             if isinstance(identity, Credentials):
                 identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
             client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False)
+            client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
             self._clients.setdefault(certificate, client)
         return self._clients[certificate]

@@ -56,6 +56,10 @@ class Inbox:
     def __init__(self) -> None:
         self._begun = [bytearray() for _ in Priority]
 
+    @property
+    def held_bytes(self) -> int:
+        return sum(map(len, self._begun))
+
     def feed(self, block: bytes) -> list[bytes]:
         """The frames that the next block completes. Raises FrameError."""
         frames, start, view = [], 0, memoryview(block)

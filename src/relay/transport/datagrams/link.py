@@ -67,6 +67,10 @@ class Link:
         return self._outbox.waiting_bytes
 
     @property
+    def held_bytes(self) -> int:
+        return self._receiver.held_bytes
+
+    @property
     def packets_heard(self) -> int:
         """Rises only with an authentic packet that is newer than all before it."""
         return self._opener.next_number

@@ -28,6 +28,11 @@ class Receiver:
         """A later block is whole before the next one, so parity was not enough for that."""
         return bool(self._whole)
 
+    @property
+    def held_bytes(self) -> int:
+        partial_bytes = sum(each.block_bytes for each in self._partial.values())
+        return partial_bytes + sum(map(len, self._whole.values())) + self._inbox.held_bytes
+
     def missing(self) -> bytes:
         """How many more shards each block needs, from `next_block` to the last that has been seen."""
         stop = max((*self._whole, *self._partial), default=-1) + 1

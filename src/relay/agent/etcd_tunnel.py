@@ -1,0 +1,78 @@
+"""Carries etcd's peer traffic between gateways inside Relay's own TLS, so no part of etcd faces the network.
+
+etcd listens on loopback alone. It knows its peers by addresses in IPv6's discard prefix, which lead nowhere,
+and is told to dial through our proxy. That finds the true address in the roster, and the agent there lets in
+only another gateway. etcd's own TLS runs inside, and keeps out this machine's other users.
+"""
+
+import asyncio
+import hashlib
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+from ipaddress import IPv6Network
+
+from relay.agent.gossip import Gossiper
+from relay.processes import LOOPBACK
+from relay.transport import tcp
+from relay.transport.door import HANDSHAKE_S, Door
+from relay.transport.tls import Credentials
+
+NOWHERE = IPv6Network("100::/64")
+CONNECTIONS_PER_GATEWAY = 64
+CHUNK_BYTES = 2**16
+
+Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+def inner_host(host: str) -> str:
+    return str(NOWHERE[int.from_bytes(hashlib.sha256(host.encode()).digest()[:8])])
+
+
+def inner_url(peer_url: str) -> str:
+    """What etcd calls the member whose agent listens at this URL."""
+    host, port = tcp.split_address(peer_url.removeprefix("https://"))
+    return f"https://{tcp.join_address(inner_host(host), port)}"
+
+
+@asynccontextmanager
+async def tunnel(
+    credentials: Credentials, gossiper: Gossiper, bind: str, etcd_port: int, proxy_port: int
+) -> AsyncIterator[None]:
+    context = credentials.client_context()
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+
+    async def inward(*near: *Stream) -> None:
+        with closing(near[1]), suppress(OSError):
+            await _splice(near, await asyncio.open_connection(LOOPBACK, etcd_port))
+
+    async def outward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError, LookupError, asyncio.LimitOverrunError):
+            async with asyncio.timeout(HANDSHAKE_S):
+                target = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode("latin-1")
+                urls = {inner_url(g.peer_url): g.peer_url for g in gossiper.roster.current_gateways.values()}
+                stream = await tcp.connect(urls[f"https://{target}"].removeprefix("https://"), None)
+                far = await asyncio.open_connection(sock=stream.socket, ssl=context, server_hostname="")
+            writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            await _splice((reader, writer), far)
+
+    _, port = tcp.split_address(gossiper.roster.gateways[gossiper.name].peer_url)
+    door = Door(
+        tcp.listen_on(bind, port),
+        credentials.server_context(),
+        lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), inward),
+        CONNECTIONS_PER_GATEWAY,
+        lambda: gossiper.roster.removed,
+    )
+    with closing(door), closing(await asyncio.start_server(outward, LOOPBACK, proxy_port)):
+        yield
+
+
+async def _splice(near: Stream, far: Stream) -> None:
+    async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError):
+            while (chunk := await reader.read(CHUNK_BYTES)) and not writer.is_closing():
+                writer.write(chunk)
+                await writer.drain()
+
+    await asyncio.gather(carry(near[0], far[1]), carry(far[0], near[1]))
