@@ -32,6 +32,7 @@ from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference
 pytestmark = pytest.mark.xdist_group("hardships")
 
 WAIT_S = 90
+CHUNK_BYTES = 100_000
 # Stands in for a library that never returns, and never lets go of the interpreter's lock.
 STUCK_LIBRARY = """
 import ctypes, signal, sys
@@ -247,9 +248,12 @@ def test_a_gateway_decodes_nothing_large_from_a_spare(pair: Cluster) -> None:
             link = spare.folder.worker.server_context().wrap_socket(server.accept()[0], server_side=True)
             if (("title", "gateway"),) in link.getpeercert()["subject"]:
                 break
+        starts = range(0, len(frame), CHUNK_BYTES)
+        chunks = [(0, start == starts[-1], frame[start : start + CHUNK_BYTES]) for start in starts]
+        chunks += [(number % 3, False, bytes(CHUNK_BYTES)) for number in range(900)]  # They end no frame.
         with link, suppress(OSError):
-            for number, chunk in enumerate([frame, *[bytes(2**20)] * 100]):
-                block = struct.pack("!B?I", number % 3, number == 0, len(chunk)) + chunk
+            for number, (lane, is_last, chunk) in enumerate(chunks):
+                block = struct.pack("!B?I", lane, is_last, len(chunk)) + chunk
                 link.sendall(header(data := msgspec.msgpack.encode([0, number, block])) + data)
         pair.assert_serves()
 

@@ -48,7 +48,7 @@ class Child:
                 was_silent = process.poll() is None
             finally:
                 process.kill()
-            await asyncio.to_thread(process.wait)
+                process.wait()
         finally:
             output.close()
         words = output.last_words
