@@ -1,7 +1,7 @@
 """Which workers a gateway can hear, and how late their answers to its pings come. No I/O."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from statistics import median_low
 
@@ -39,17 +39,24 @@ class Reachability:
         return self._contacts[worker].timer
 
     def lateness_s(self, *, over_tcp: bool) -> dict[Peer, float]:
-        """How much longer each worker's echoes take than its own quickest. Another's city is only a claim.
+        """How much longer each worker's echoes take than its own quickest ever, and than its neighbours'.
 
-        Its second slowest echo counts: one that is late may have met an outage, but a worker that keeps
-        pausing has several. Over TCP every lost packet makes one late, so there it takes most of them.
+        A city is only a claim, so a neighbour can excuse a worker, but never accuse it. Its second slowest
+        echo counts: one that is late may have met an outage, but a worker that keeps pausing has several.
+        Over TCP every lost packet makes one late, so there it takes most of them.
         """
-        return {
-            peer: (median_low(contact.echoes_s) if over_tcp else sorted(contact.echoes_s)[-2])
-            - contact.least_s
-            for peer, contact in self._contacts.items()
-            if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S
-        }
+        by_site: dict[str, dict[Peer, float]] = defaultdict(dict)
+        for peer, contact in self._contacts.items():
+            if len(contact.echoes_s) > 1 and contact.timer.seconds < PING_LOST_S:
+                by_site[peer.site][peer] = (
+                    median_low(contact.echoes_s) if over_tcp else sorted(contact.echoes_s)[-2]
+                )
+        lateness_s: dict[Peer, float] = {}
+        for echoes_s in by_site.values():
+            usual_s = min(echoes_s.values()) if len(echoes_s) > 1 else 0
+            for peer, echo_s in echoes_s.items():
+                lateness_s[peer] = echo_s - max(usual_s, self._contacts[peer].least_s)
+        return lateness_s
 
     def watch(self, workers: Iterable[Peer], now_s: float) -> None:
         self._contacts = {peer: self._contacts.get(peer) or _Contact(now_s) for peer in workers}
