@@ -33,7 +33,8 @@ bytes of grammar forced 180 MB.
 | **A second parser that goes first, a byte at a time** | Chosen. It takes 3 µs a forced byte, and gives up at 8 KiB or 0.1 s. |
 
 It is not free. Over 6,602 random tokens of 150 schemas in SmolLM2's vocabulary, following one token took 58, 61 and
-66 µs before, and 84, 92 and 127 after (one core of a busy machine). Every mask was the same.
+66 µs before, and 84, 92 and 127 after (one core of a busy machine). Every mask was the same. Forty seconds of five kinds of hostile
+grammar then grew a worker from 300 MB to 500, with compiled grammars. Keeping 16 of those, not 64, left it at 390 to 420.
 
 A first stage used to answer a job that failed its checks by dropping the gateway's link, and with it every tenant's
 streams. It now refuses that job.

@@ -25,7 +25,7 @@ MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. A stage does the
 MAX_REPLAY_S = 2.0
 REPLAY_TOKENS = 32  # Taken at a time, when a resumed stream catches up.
 MAX_FORCED_TOKENS = 32
-_COMPILED_GRAMMARS = 64
+_COMPILED_GRAMMARS = 16  # Each keeps its lexers, which a hostile one fills with several megabytes.
 
 # Strings, regexes, special tokens by name, and comments: where anything may be written.
 _FREE_TEXT = re.compile(r'"(?:\\.|[^"\\])*"|(?:#|//)[^\n]*|/(?:\\.|[^/\\])+/|<(?!\[)[^<>\s]+>', re.DOTALL)
