@@ -10,7 +10,7 @@ class Played:
     """`Layers` that compute nothing."""
 
     count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
-    efficient_rows = 1
+    efficient_rows, max_sequences = 1, 4096
     capacity_pages, used_pages = 10**6, 0
 
     def __init__(self, traces: list[Trace]) -> None:
@@ -42,7 +42,7 @@ class Played:
     def close(self, *_):
         pass
 
-    rewind = seal = close
+    rewind = seal = settle = close
 
 
 class PlayedDrafter:
