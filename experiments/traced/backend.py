@@ -42,7 +42,10 @@ class Played:
     def close(self, *_):
         pass
 
-    rewind = seal = settle = close
+    def seal(self, *_):
+        return []
+
+    rewind = settle = close
 
 
 class PlayedDrafter:
