@@ -14,7 +14,7 @@ import gguf
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.token_bytes import token_bytes_of
 
-VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "gpt-2")
+VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2")
 SEPARATOR = "\n__ggml_vocab_test__\n"
 
 
@@ -24,6 +24,10 @@ def check(path: Path) -> bool:
         for name, field in gguf.GGUFReader(path).fields.items()
     }
     tokenizer = build_tokenizer(fields)
+    if (
+        fields.get("pre") == "qwen35"
+    ):  # Its expected tokens skip the NFC that `transformers` applies, as we do.
+        tokenizer.normalizer = None
     token_bytes = token_bytes_of(tokenizer, len(fields["tokens"]))
     texts = Path(f"{path}.inp").read_bytes().decode().split(SEPARATOR)[:-1]
     expected = [list(map(int, line.split())) for line in Path(f"{path}.out").read_text().splitlines()]

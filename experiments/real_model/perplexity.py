@@ -13,6 +13,7 @@ import tempfile
 from pathlib import Path
 from pydoc_data.topics import topics
 
+import gguf
 import numpy as np
 
 from relay.backend.interface import Rows
@@ -57,6 +58,18 @@ def theirs(chosen: argparse.Namespace) -> float:
     return float(re.findall(r"PPL = ([\d.]+)", ran.stdout + ran.stderr)[-1])
 
 
+def requantize(chosen: argparse.Namespace, kind: str, out: Path) -> str:
+    """Has llama.cpp give that type to every matrix whose width allows it. Says how many weights got it."""
+    quantize = [Path(chosen.llama).with_name("llama-quantize"), "--allow-requantize", "--pure"]
+    subprocess.run([*quantize, chosen.model, out, kind, str(chosen.threads)], capture_output=True, check=True)
+    tensors = gguf.GGUFReader(out).tensors
+    share = sum(t.n_elements for t in tensors if t.tensor_type.name == kind) / sum(
+        t.n_elements for t in tensors
+    )
+    assert share > 0.1, f"the file holds {share:.0%} of {kind}: the rest fell back to other types"
+    return f"{share:.0%} {kind}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model", type=Path)
@@ -64,10 +77,16 @@ def main() -> None:
     parser.add_argument("--context", type=int, default=2048)
     parser.add_argument("--chunks", type=int, default=12)
     parser.add_argument("--threads", type=int, default=3)
+    parser.add_argument("--quantize", metavar="TYPE", help="First have llama.cpp quantize it to this.")
     chosen = parser.parse_args()
     set_threads(chosen.threads)
-    relay, llama = ours(chosen), theirs(chosen)
-    print(f"{chosen.model.name}: Relay {relay:.4f}, llama.cpp {llama:.4f}, {relay / llama - 1:+.2%}")
+    name = chosen.model.name
+    with tempfile.TemporaryDirectory() as folder:
+        if chosen.quantize:
+            name += f" with {requantize(chosen, chosen.quantize, out := Path(folder, name))}"
+            chosen.model = out
+        relay, llama = ours(chosen), theirs(chosen)
+    print(f"{name}: Relay {relay:.4f}, llama.cpp {llama:.4f}, {relay / llama - 1:+.2%}")
     raise SystemExit(abs(relay / llama - 1) > 0.01)
 
 

@@ -46,7 +46,9 @@ def write_gguf(path, model, kinds=("F32",), parts=1):
 
 
 def _quantize(values, kind, name):
-    if kind.name.endswith("_K"):  # The library can only decode these, so draw them already quantized.
+    if kind.name.endswith("_K") or kind.name.startswith(
+        "IQ"
+    ):  # The library can only decode these, so draw them already quantized.
         return random_rows(kind.name, values.shape, name).reshape(*values.shape[:-1], -1)
     return np.ascontiguousarray(gguf.quantize(values, kind))
 

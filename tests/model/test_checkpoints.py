@@ -16,6 +16,7 @@ import transformers
 from safetensors.torch import save_file
 
 import relay
+from relay.agent.preflight import check_serving
 from relay.backend.interface import Rows
 from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
@@ -26,6 +27,7 @@ from relay.model.drafter import default_path, read_drafter
 from relay.model.errors import SUPPORTED
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
+from relay.options import ServingOptions
 from relay.testbed.random_model import write_random_checkpoint
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf
@@ -173,7 +175,20 @@ def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
     oracle = random_model("llama", 0.02, **WIDE)
     write_gguf(tmp_path / "wide.gguf", oracle, [kind])
 
-    assert relative_errors(tmp_path / "wide.gguf", oracle).max() < (0.04 if "Q" in kind else 0.01)
+    # Rounding the inputs costs about 0.02 a row with these types' random weights, and with Q6_K's.
+    limit = 0.05 if kind in ("Q3_K", "IQ3_S", "IQ4_XS") else 0.04 if "Q" in kind else 0.01
+    assert relative_errors(tmp_path / "wide.gguf", oracle).max() < limit
+
+
+@pytest.mark.parametrize("kind", ["MXFP4", "TQ2_0"])
+def test_a_type_with_no_kernel_is_widened_and_its_cost_is_told(kind, tmp_path):
+    oracle, told = random_model("llama", 0.02, **WIDE), []
+    write_gguf(tmp_path / "wide.gguf", oracle, [kind])
+
+    check_serving(open_checkpoint(tmp_path / "wide.gguf"), ServingOptions(), 1, told.append)
+
+    assert relative_errors(tmp_path / "wide.gguf", oracle).max() < 0.04
+    assert kind in told[0] and "GB more memory" in told[0]
 
 
 def test_a_multimodal_gemma_is_read_from_a_config_as_google_publishes_it(tmp_path):

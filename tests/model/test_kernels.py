@@ -13,7 +13,7 @@ from relay.backend.formats import FORMATS, to_floats
 from relay.backend.kernels.maths import float16_bits
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.matrix import Matrix
-from relay.backend.synthetic import RandomCheckpoint, random_rows
+from relay.backend.synthetic import QUANTIZED, RandomCheckpoint, random_rows
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.config import Experts
 from relay.model.stored import KINDS
@@ -60,8 +60,8 @@ def test_a_product_has_the_specified_bits_in_any_batch(kind, processor):
     stored, x = random_rows(kind, (75, 512), "seed"), awkward_inputs(103, 512)
     if kind in FORMATS:  # The largest levels, which would overflow a careless sum in 16 bits.
         fields = stored.reshape(75, -1, KINDS[kind].size_bytes)
-        fields[0, :, :192] |= np.uint8(255) * (np.arange(fields.shape[2])[:192] >= 4 * (kind != "Q6_K"))
-        fields[1, :, 4:192] = 127
+        free = np.delete(np.arange(fields.shape[2]), slice(QUANTIZED[kind][0], QUANTIZED[kind][0] + 4))
+        fields[0][:, free], fields[1][:, free] = 255, 127
     expected = specification.product(x, kind, stored)
     set_threads(3)
 

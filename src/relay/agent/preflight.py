@@ -10,6 +10,7 @@ from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model
 from relay.model.drafter import read_drafter
+from relay.model.stored import WIDENED_TO
 from relay.options import ApiOptions, ServingOptions
 from relay.speculation.config import SpeculationConfig
 from relay.terminal import Terminal
@@ -40,6 +41,10 @@ def check_serving(
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
+    if widened := [tensor for tensor in checkpoint.tensors.values() if tensor.widened_from]:
+        kinds = ", ".join(sorted({str(tensor.widened_from) for tensor in widened}))
+        more_gb = sum(tensor.loaded_bytes - tensor.size_bytes for tensor in widened) / 1e9
+        tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
     if serving.draft_model and serving.drafter:
         raise UserError("give --draft-model or --drafter, not both")
     if serving.draft_model:

@@ -118,7 +118,7 @@ def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:
 
 def end_bytes(checkpoint: Checkpoint) -> tuple[int, int]:
     """The sizes of the embedding, if all its rows come to be used, and of the LM head."""
-    return checkpoint.tensors[EMBEDDING].size_bytes, packed_bytes(checkpoint, checkpoint.config.output_name)
+    return checkpoint.tensors[EMBEDDING].loaded_bytes, packed_bytes(checkpoint, checkpoint.config.output_name)
 
 
 def model_bytes(checkpoint: Checkpoint) -> int:

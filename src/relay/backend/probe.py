@@ -19,6 +19,7 @@ from relay.backend.synthetic import RandomCheckpoint
 from relay.backend.weights import SEGMENT_POSITIONS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.config import Config, Experts
+from relay.model.stored import KINDS
 
 ROWS = 50
 SAMPLING = Sampling(seed=1, temperature=0.9, top_p=0.9, top_k=30, min_p=0.001, logprobs=2)
@@ -52,7 +53,7 @@ def probe_arithmetic(checkpoint: Checkpoint) -> str:
 
 def shrink(config: Config, kinds: list[str]) -> Config:
     """A tiny model with every option of this one, and a width that each of its types allows."""
-    width = 256 if is_16_bit(config) or any(kind.endswith("_K") for kind in kinds) else 32
+    width = 256 if is_16_bit(config) or any(KINDS[kind].weights == 256 for kind in kinds) else 32
     heads = width // math.gcd(width, config.head_width)
     experts, net = config.experts, config.delta_net
     # An option that lists layers might name neither of the two that are left, so it is given the first.

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from relay.backend.footprint import is_16_bit
-from relay.backend.formats import BLOCK, FORMATS, Bytes, scales, split, to_floats
+from relay.backend.formats import BLOCK, FORMATS, Bytes, terms, to_floats
 from relay.backend.interface import Floats
 from relay.backend.kernels import maths
 from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
@@ -88,19 +88,18 @@ def product(x: Floats, kind: str, stored: Bytes) -> Floats:
     """`x @ weights.T`"""
     if kind not in FORMATS:
         return chain(x.T[:, :, None], to_floats(kind, stored).T)
-    how, blocks = FORMATS[kind], split(kind, stored)
-    levels = blocks.levels.reshape(len(stored), -1, BLOCK).astype(np.int32) - how.offset
-    both = scales(blocks).reshape(*levels.shape[:2], -1)
+    parts, (levels, scales) = FORMATS[kind].parts, terms(kind, stored)
     total = np.zeros((len(x), len(stored)), F32)
     for block, inputs in enumerate(np.split(x, x.shape[1] // BLOCK, 1)):
         scale = np.maximum(abs(inputs).max(1, keepdims=True), F32(1e-30)) / F32(127)
         whole = np.rint(inputs * (1 / scale)).astype(np.int32)
-        first = BLOCK // 2 if how.has_halves else BLOCK
-        value = (whole[:, :first] @ levels[:, block, :first].T).astype(F32) * both[:, block, 0]
-        if how.has_halves:
-            value = fma(whole[:, first:] @ levels[:, block, first:].T, both[:, block, 1], value)
-        if how.has_minimum:
-            value = fma(whole.sum(1, keepdims=True), both[:, block, 1], value)
+        counts = []
+        for part, some in enumerate(np.split(whole, parts, 1), block * parts):
+            counts.append((some @ levels[:, part].T, scales[:, part, 0]))
+            counts += [(some.sum(1, keepdims=True), scales[:, part, 1])] if FORMATS[kind].has_minimum else []
+        value = counts[0][0].astype(F32) * counts[0][1]
+        for count, unit in counts[1:]:
+            value = fma(count, unit, value)
         total = fma(value, scale, total)
     return total
 

@@ -6,7 +6,7 @@ from decimal import Context, Decimal
 import numpy as np
 
 from relay.backend import weight_cache
-from relay.backend.formats import FORMATS, Bytes, to_floats
+from relay.backend.formats import FORMATS, Bytes, to_floats, widen
 from relay.backend.interface import Floats, Ints
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, OUTPUT_NORM
@@ -19,6 +19,8 @@ def read_rows(checkpoint: Checkpoint, name: str) -> Bytes:
     tensor = checkpoint.tensors[name]
     outputs = math.prod(tensor.shape[:-1]) if len(tensor.shape) > 1 else tensor.shape[0]
     rows = np.frombuffer(checkpoint.read(name), np.uint8).reshape(outputs, -1)
+    if tensor.widened_from:
+        rows = widen(tensor.widened_from, rows)
     if tensor.adjacent_pairs:  # Undo llama.cpp's permutation: our RoPE pairs a head's two halves.
         pairs = rows.reshape(-1, checkpoint.config.head_width // 2, 2, rows.shape[1])
         return pairs.swapaxes(1, 2).reshape(rows.shape)
@@ -61,10 +63,10 @@ class Table:
 
         def pieces() -> list[Bytes]:
             return np.array_split(
-                read_rows(checkpoint, name), 1 + tensor.size_bytes // weight_cache.CHUNK_BYTES
+                read_rows(checkpoint, name), 1 + tensor.loaded_bytes // weight_cache.CHUNK_BYTES
             )
 
-        stored = weight_cache.cached(key, tensor.size_bytes, pieces, resident=False)
+        stored = weight_cache.cached(key, tensor.loaded_bytes, pieces, resident=False)
         self._kind, self._scale, self._width = tensor.kind, scale or np.float32(1), tensor.shape[1]
         self._rows = stored.reshape(tensor.shape[0], -1)
         small = tensor.kind not in FORMATS and math.prod(tensor.shape) <= MAX_WIDENED_WEIGHTS

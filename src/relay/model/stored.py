@@ -27,10 +27,16 @@ KINDS = {
     "Q4_1": Block(32, 20),
     "Q5_0": Block(32, 22),
     "Q5_1": Block(32, 24),
+    "IQ4_NL": Block(32, 18),
+    "Q2_K": Block(256, 84),
+    "Q3_K": Block(256, 110),
     "Q4_K": Block(256, 144),
     "Q5_K": Block(256, 176),
     "Q6_K": Block(256, 210),
+    "IQ3_S": Block(256, 110),
+    "IQ4_XS": Block(256, 136),
 }
+WIDENED_TO = "Q8_0"  # What any other type becomes as it is read, if the `gguf` library can decode it.
 
 
 class Extent(NamedTuple):
@@ -60,25 +66,42 @@ class StoredTensor(NamedTuple):
     adjacent_pairs: bool = False
     less_one: bool = False  # Gemma's folders store a norm's gains less one.
     logarithm: bool = False  # Qwen3.5's folders store a rate of decay as the logarithm of its negative.
+    widened_from: str | None = None  # Its type in the file, if that is not `kind`.
 
     @property
     def size_bytes(self) -> int:
+        """In the file."""
         return sum(extent.stop - extent.start for extent in self.extents)
+
+    @property
+    def loaded_bytes(self) -> int:
+        return math.prod(self.shape) // KINDS[self.kind].weights * KINDS[self.kind].size_bytes
 
 
 def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: int) -> StoredTensor:
     """A tensor in one piece. Raises CheckpointError."""
-    if kind not in KINDS:
-        raise CheckpointError(f"{name} is of the type {kind}, which is not one of {', '.join(KINDS)}")
     if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
-    block = KINDS[kind]
+    block = KINDS.get(kind) or _decodable_block(name, kind)
     if shape[-1] % block.weights or (len(shape) == 1 and block.weights > 1):
         raise CheckpointError(f"the rows of {name} in {file} cannot be blocks of {kind}")
     stop = start + math.prod(shape) // block.weights * block.size_bytes
     if stop > file.stat().st_size:
         raise cut_short(file)
-    return StoredTensor(kind, shape, (Extent(file, start, stop),))
+    tensor = StoredTensor(kind, shape, (Extent(file, start, stop),))
+    return tensor if kind in KINDS else tensor._replace(kind=WIDENED_TO, widened_from=kind)
+
+
+def _decodable_block(name: str, kind: str) -> Block:
+    import gguf  # Slow to import, and most nodes never need it.
+    import numpy as np
+
+    try:
+        block = Block(*gguf.GGML_QUANT_SIZES[known := gguf.GGMLQuantizationType[kind]])
+        gguf.dequantize(np.zeros((1, block.size_bytes), np.uint8), known)
+    except (KeyError, NotImplementedError):
+        raise CheckpointError(f"{name} is of the type {kind}, which Relay cannot decode") from None
+    return block
 
 
 def cut_short(file: Path) -> CheckpointError:

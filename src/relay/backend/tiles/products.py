@@ -83,7 +83,7 @@ def _shape(kind: str, processor: Processor) -> _Shape:
     if processor.has("avx512vnni"):
         return _Shape(4, PANEL, VnniDot)
     if processor.has("avx2"):
-        return _Shape(4, 8 if kind == "Q8_0" else 16, Avx2Dot)
+        return _Shape(4, 8 if FORMATS[kind].level_bits == 8 else 16, Avx2Dot)
     return _Shape(2, 8)
 
 
@@ -148,42 +148,53 @@ def _block_values(
     floats = Vector(F32, shape.lanes)
     planes = code.step(code.step(block, how.factors_bytes), lane, WORD)
 
-    def scale(which: int) -> Value:
-        unit = code.read(code.step(units[min(which, len(units) - 1)], lane, 4), 0, floats)
+    def scale(term: int) -> Value:
+        unit = code.read(code.step(units[term % len(units)], lane, 4), 0, floats)
         if not how.factors_bytes:
             return unit
-        factors = code.read(code.step(block, lane), which * PANEL, Vector(I8, shape.lanes))
+        byte, nibble = divmod(term, 1 + how.pairs_factors)
+        factors = code.read(code.step(block, lane), byte * PANEL, Vector(I8, shape.lanes))
+        if how.pairs_factors:
+            factors = code.zext(factors, Vector(I32, shape.lanes))
+            factors = code.lshr(factors, factors.type(4)) if nibble else code.and_(factors, factors.type(15))
         return code.fmul(unit, code.sitofp(factors, floats))
 
-    def dots(words: range, starts: list[Value]) -> list[Value]:
-        sums = [shape.dot(code, code.splat(start, shape.lanes), sum(how.planes)) for start in starts]
-        for word in words:
+    def dots(part: int) -> list[Value]:
+        starts = [_start(code, how, x, part) for x in xs]
+        sums = [shape.dot(code, code.splat(start, shape.lanes), how.level_bits) for start in starts]
+        for word in range(part * BLOCK_WORDS // how.parts, (part + 1) * BLOCK_WORDS // how.parts):
             levels = _levels(code, how, planes, word, shape.lanes)
             for dot, x in zip(sums, xs, strict=True):
                 dot.add(levels, code.read(x, WORD * word, I32))
         return [code.sitofp(dot.sums(), floats) for dot in sums]
 
-    if how.has_halves:
-        assert how.offset == START_OFFSET
-        first = dots(range(BLOCK_WORDS // 2), [code.read(x, HALF_STARTS, I32) for x in xs])
-        first_scale = scale(0)
-        values = [code.fmul(dot, first_scale) for dot in first]
-        second = dots(range(BLOCK_WORDS // 2, BLOCK_WORDS), [code.read(x, HALF_STARTS + 4, I32) for x in xs])
-    else:
-        first = dots(range(BLOCK_WORDS), [_start(code, how, x) for x in xs])
-        first_scale = scale(0)
-        values = [code.fmul(dot, first_scale) for dot in first]
-        if not how.has_minimum:
-            return values
-        second = [code.splat(code.read(x, SUM, F32), shape.lanes) for x in xs]
-    second_scale = scale(1)
-    return [code.fused(term, second_scale, value) for term, value in zip(second, values, strict=True)]
+    values: list[Value] = []
+    for term in range(how.terms):
+        part, is_minimum = divmod(term, len(units))
+        counts = [code.splat(_sum(code, how, x, part), shape.lanes) for x in xs] if is_minimum else dots(part)
+        unit = scale(term)
+        if term:
+            values = [code.fused(count, unit, value) for count, value in zip(counts, values, strict=True)]
+        else:
+            values = [code.fmul(count, unit) for count in counts]
+    return values
 
 
-def _start(code: Code, how: Format, x: Value) -> Value:
+def _start(code: Code, how: Format, x: Value, part: int) -> Value:
     """Levels are `offset` too high, so their dot product starts as much too low."""
-    both = code.add(code.read(x, HALF_STARTS, I32), code.read(x, HALF_STARTS + 4, I32))
-    return code.ashr(code.mul(both, I32(how.offset)), I32(START_OFFSET.bit_length() - 1))
+    start = code.read(x, HALF_STARTS + 4 * part, I32)
+    if how.parts == 1:
+        start = code.add(start, code.read(x, HALF_STARTS + 4, I32))
+    if how.offset % START_OFFSET == 0:
+        return code.mul(start, I32(how.offset // START_OFFSET))
+    return code.ashr(start, I32((START_OFFSET // how.offset).bit_length() - 1))
+
+
+def _sum(code: Code, how: Format, x: Value, part: int) -> Value:
+    """Of the inputs of a block, or of one of its halves."""
+    if how.parts == 1:
+        return code.read(x, SUM, F32)
+    return code.fmul(code.sitofp(code.read(x, HALF_STARTS + 4 * part, I32), F32), F32(-1 / START_OFFSET))
 
 
 def _levels(code: Code, how: Format, planes: Value, word: int, lanes: int) -> Value:
@@ -196,4 +207,19 @@ def _levels(code: Code, how: Format, planes: Value, word: int, lanes: int) -> Va
         moved = code.lshr(stored, ints(down)) if down >= 0 else code.shl(stored, ints(-down))
         levels = code.or_(levels, code.and_(moved, ints(((2**bits - 1) << lowest) * 0x01010101)))
         lowest += bits
-    return levels
+    return _look_up(code, how.table, levels) if how.table else levels
+
+
+def _look_up(code: Code, table: tuple[int, ...], indices: Value) -> Value:
+    """For each byte of a vector, one of 16."""
+    count = 4 * indices.type.count
+    found = given = code.bitcast(indices, Vector(I8, count))
+    if code.processor.has("avx2"):
+        name, size = ("avx512.pshuf.b.512", 64) if code.processor.has("avx512vnni") else ("avx2.pshuf.b", 32)
+        found = code.x86(
+            name, Vector(I8, size), count // size, given.type(list(table) * (count // 16)), given
+        )
+    else:
+        for index, level in enumerate(table):
+            found = code.select(code.icmp_unsigned("==", given, given.type(index)), given.type(level), found)
+    return code.bitcast(found, indices.type)
