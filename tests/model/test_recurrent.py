@@ -1,4 +1,4 @@
-"""Recurrent layers keep every promise of `Layers`, and seldom run a row twice to do so."""
+"""Recurrent layers and sliding windows keep little of the past, and yet every promise of `Layers`."""
 
 import numpy as np
 import pytest
@@ -11,7 +11,7 @@ from relay.backend.interface import PAGE_SLOTS, Rows
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.reference import whole_model
 from relay.backend.synthetic import RandomCheckpoint
-from relay.model.config import DeltaNet
+from relay.model.config import DeltaNet, Rope, SlidingWindow
 from tests.model.shapes import PLAIN
 from tests.model.steps import alone, feed, rows_of, same_bits, some_tokens
 
@@ -27,6 +27,8 @@ SMALL = replace(
     delta_net=DeltaNet(2, 4, 16, 16, taps=4),
     recurrent_layers=(0, 2),
 )
+WINDOWED = {"delta_net": None, "recurrent_layers": (), "window": SlidingWindow(100, (0, 2), Rope())}
+either_kind = pytest.mark.parametrize("kind", [{}, WINDOWED], ids=["recurrent", "windowed"])
 
 
 def small(capacity_slots=16_384, **changes):
@@ -113,11 +115,14 @@ class Drafting:
         return same_bits(np.array([self.outputs[slot] for slot in path]), expected)
 
 
+@either_kind
 @settings(max_examples=30, deadline=None)
 @given(st.integers(0, 2**32), st.booleans(), st.sampled_from([512, 16_384]), st.integers(1, 3))
-def test_bits_do_not_change_with_trees_rollbacks_wrong_notices_or_a_full_log(seed, is_honest, slots, threads):
+def test_bits_do_not_change_with_trees_rollbacks_wrong_notices_or_a_full_log(
+    kind, seed, is_honest, slots, threads
+):
     set_threads(threads)
-    drafting = Drafting(small(slots, context=512), seed, is_honest)
+    drafting = Drafting(small(slots, context=512, **kind), seed, is_honest)
     while len(drafting.paths) < 400:
         drafting.draft(drafting.rng.integers(1, 40))
         assert drafting.is_exact()
@@ -154,10 +159,11 @@ def test_ten_thousand_rows_have_the_same_bits_alone_in_chunks_and_run_again():
     assert model.rerun_rows == 9_990
 
 
+@either_kind
 @pytest.mark.parametrize("rewritten", [0, 1, 700, REWRITTEN_SLOTS - 1, REWRITTEN_SLOTS])
 @pytest.mark.parametrize("length", [5_281, 5_759])
-def test_a_turn_that_rewrites_the_end_of_the_last_recomputes_at_most_512_rows(length, rewritten):
-    model, turn = small(), some_tokens(length)
+def test_a_turn_that_rewrites_the_end_of_the_last_recomputes_at_most_512_rows(kind, length, rewritten):
+    model, turn = small(**kind), some_tokens(length)
     read(model, turn)
     following = turn[: length - rewritten] + some_tokens(50, seed=1)
 
@@ -167,12 +173,23 @@ def test_a_turn_that_rewrites_the_end_of_the_last_recomputes_at_most_512_rows(le
     assert same_bits(output, straight(model, following)[-1:])
 
 
-def test_a_shared_opening_gets_a_snapshot_once_a_second_text_has_parted_from_it():
-    model, opening = small(32_768), some_tokens(1_000)
+@either_kind
+def test_a_shared_opening_is_kept_once_a_second_text_has_parted_from_it(kind):
+    model, opening = small(65_536, **kind), some_tokens(1_000)
 
     found = [read(model, opening + some_tokens(6_000, seed))[0] for seed in (1, 2, 3)]
 
-    assert found == [0, 0, 960]
+    assert found == [0, 0, 992 if kind else 960]
+
+
+def test_a_sliding_window_keeps_no_more_for_a_longer_text():
+    models = small(**WINDOWED), small(**WINDOWED)
+
+    for model, length in zip(models, (5_000, 11_000), strict=True):
+        read(model, some_tokens(length), step_rows=160)
+
+    shorter, longer = (model.cache.attachments.resident * PAGE_SLOTS for model in models)
+    assert shorter == longer < REWRITTEN_SLOTS + 400 and models[0].cache.slots.kv.shape[1] == 1
 
 
 def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
@@ -191,8 +208,9 @@ def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
     )
 
 
-def test_another_machine_resumes_from_exported_pages_only_once_it_has_every_piece_of_a_state():
-    (ours, theirs), tokens = (small(), small()), some_tokens(1_000)
+@either_kind
+def test_another_machine_resumes_from_exported_pages_only_once_it_has_every_piece(kind):
+    (ours, theirs), tokens = (small(**kind), small(**kind)), some_tokens(1_000)
     _, expected, sealed = read(ours, tokens)
     keys = keys_of(tokens[:-1])
 
@@ -207,11 +225,12 @@ def test_another_machine_resumes_from_exported_pages_only_once_it_has_every_piec
 
     assert theirs.refresh(keys) == []
     found, output, _ = read(theirs, tokens)
-    assert found == 960 and same_bits(output, expected)
+    assert found == (992 if kind else 960) and same_bits(output, expected)
 
 
-def test_a_forgotten_page_takes_its_state_with_it():
-    model, tokens = small(), some_tokens(500)
+@either_kind
+def test_a_forgotten_page_takes_its_attachment_with_it(kind):
+    model, tokens = small(**kind), some_tokens(500)
     _, _, sealed = read(model, tokens)
 
     model.forget(keys_of(tokens))

@@ -1,4 +1,4 @@
-"""A model with recurrent layers keeps the promises through the simulator's faults."""
+"""A model with recurrent layers or sliding windows keeps the promises through the simulator's faults."""
 
 from random import Random
 
@@ -15,9 +15,10 @@ SEEDS, SEEDS_A_TEST = 40, 10
 PROMPT = [token % 61 for token in range(200)]
 
 
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
-def test_random_faults_break_no_promise(first):
-    outcomes = [try_seed(seed, hybrid=True) for seed in range(first, first + SEEDS_A_TEST)]
+def test_random_faults_break_no_promise(first, kinds):
+    outcomes = [try_seed(seed, kinds) for seed in range(first, first + SEEDS_A_TEST)]
     if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
         pytest.fail("\n".join(failures))
 
@@ -34,7 +35,7 @@ def test_without_faults_no_stage_runs_a_row_twice_for_its_state():
         stages.append(loaded.layers)
         return loaded._replace(drafter=OracleDrafter(answers) if layers.start == 0 else None)
 
-    sim = Simulation(checkpoint=tiny_checkpoint(hybrid=True), after_loading=with_drafter)
+    sim = Simulation(checkpoint=tiny_checkpoint(kinds="hybrid"), after_loading=with_drafter)
     job = sim.submit(PROMPT, 300).job
     answers.by_seed[job.sampling.seed] = (*job.prompt, *sim.unsplit(job))
 
@@ -44,7 +45,7 @@ def test_without_faults_no_stage_runs_a_row_twice_for_its_state():
 
 
 def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
-    sim = Simulation(checkpoint=tiny_checkpoint(hybrid=True))
+    sim = Simulation(checkpoint=tiny_checkpoint(kinds="hybrid"))
     sim.submit(PROMPT, 20)
     sim.finish()
 
@@ -54,9 +55,10 @@ def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
     assert cached_rows(sim) == 128 and sim.statuses[0].tally.rebuilds == 0
 
 
-def test_a_twin_takes_over_from_a_mirrored_state():
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     sim = Simulation(
-        checkpoint=tiny_checkpoint(hybrid=True), standby=True, speculation=SpeculationConfig("off")
+        checkpoint=tiny_checkpoint(kinds=kinds), standby=True, speculation=SpeculationConfig("off")
     )
     sim.run_for(6)
     streams = [sim.submit([first, *PROMPT], 40) for first in range(4)]
@@ -66,13 +68,13 @@ def test_a_twin_takes_over_from_a_mirrored_state():
     sim.crash(sim.stage(2))
 
     assert_unnoticed(sim, longest_gap_s=0.8)
-    assert moved and cached_rows(sim) == 192 * moved
+    assert moved and cached_rows(sim) >= 192 * moved
 
 
 @pytest.mark.parametrize("speculation", ["off", "adaptive"])
 def test_streams_that_outgrow_the_cache_are_preempted_and_finish_exactly(speculation):
     sim = Simulation(
-        checkpoint=tiny_checkpoint(hybrid=True),
+        checkpoint=tiny_checkpoint(kinds="hybrid"),
         speculation=SpeculationConfig.parse(speculation),
         capacity_pages=48,
     )

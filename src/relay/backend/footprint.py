@@ -49,9 +49,15 @@ def page_heads(config: Config, layer_count: int) -> int:
 def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> int:
     """What one cached row takes in a range of layers: keys, values, its output and its place in the tree.
 
-    A recurrent layer is allowed what an attention layer would take, and spends it on states.
+    Each layer is allowed what full attention takes. A recurrent one spends that on states. One with a sliding
+    window needs it all only while sequences are short, and its pages have spare heads of their own.
     """
-    kv_bytes = page_heads(config, layer_count) * 2 * config.head_width * number_bytes(config)
+    kv_bytes = (
+        (page_heads(config, layer_count) + 2 * bool(config.window))
+        * 2
+        * config.head_width
+        * number_bytes(config)
+    )
     # Each sequence keeps its rows' inputs since its last snapshot.
     inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
     words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))

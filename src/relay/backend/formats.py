@@ -155,7 +155,7 @@ def _iq3_s(raw: Bytes) -> Blocks:
     """Nine bits name four odd magnitudes. Looking those up in a kernel would be slow, so it is done here."""
     from gguf.quants import IQ3_S
 
-    IQ3_S.init_grid()
+    IQ3_S.init_grid()  # type: ignore[no-untyped-call]
     grid = np.array(IQ3_S.grid, np.uint8).reshape(512, WORD) // 2 + 8
     ninth, signs = (np.unpackbits(raw[..., at], -1, bitorder="little") for at in np.s_[66:74, 74:106])
     positive = grid.view(np.uint32).take(raw[..., 2:66] + ninth * np.uint16(256)).view(np.uint8)

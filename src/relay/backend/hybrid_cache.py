@@ -1,32 +1,26 @@
 """The cache of a range with recurrent layers: pages, and the recurrent states that go with them.
 
 A page holds nothing of a recurrent layer. So at a fixed interval the working state is copied to a *snapshot*,
-which joins the prefix cache once its page is sealed, and a hit reaches only as far as a snapshot. A
+which is attached to its page once that is sealed, and a hit reaches only as far as a snapshot. A
 sequence's newest snapshot is its anchor: see `recurrent_plan`. Of the older ones that it made, it leaves in
 the cache those within `footprint.REWRITTEN_SLOTS` of its end, and the one where it parted from a cached text.
-
-A snapshot travels in *pieces* as large as a page, whose keys are its page's key and their number.
 
 What must always hold: a snapshot that has a page's key is the state after that page's last row.
 """
 
-import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import count
 
 import numpy as np
 
+from relay.backend.attachments import Attachments
 from relay.backend.footprint import kept_snapshots, snapshot_slots, state_capacity, state_sizes
-from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kv_cache import IDLE_SHARE, PagedCache
 from relay.backend.memory import reserve
-from relay.backend.pages import PagePool
 from relay.backend.recurrent_plan import TARGET, Recurrence, RowTree
 from relay.model.config import Config
-
-PIECE_KEY = re.compile(rb"(.*)/piece ([0-9]{1,9})", re.DOTALL)
 
 
 @dataclass(slots=True)
@@ -49,12 +43,11 @@ class HybridCache(PagedCache):
         self._states = reserve((capacity, recurrent, *sizes.state_shape), np.float32)
         self._log = reserve((capacity * sizes.entries, recurrent, sizes.entry_floats), np.float32)
         self._free_entries = list(reversed(range(len(self._log))))
-        self.states = PagePool(capacity, soft_limit=max(int(IDLE_SHARE * capacity), self._kept + 3))
+        soft_limit = max(int(IDLE_SHARE * capacity), self._kept + 3)
+        self.states = self.attachments = Attachments(self._states, soft_limit, self.page_bytes)
         self._empty = self.states.take()  # Zeros: the state before any row.
         self._sequences: dict[int, _Sequence] = {}
-        self._awaited: dict[int, set[int]] = {}  # The pieces that a state being imported still lacks.
         self._stand_ins = (b"unsealed %d" % number for number in count())
-        self._pieces = range(-(-self._states[0].nbytes // self.page_bytes))
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         shared = self.pool.refresh(keys) // self._interval * self._interval
@@ -136,59 +129,16 @@ class HybridCache(PagedCache):
                 self.states.name(held[0], record.keys[pages - 1])
                 self._release(record.tree.anchor)
                 record.tree.move_anchor(held[0], slot)
-                sealed += self._piece_keys(record.keys[pages - 1])
+                sealed += self.states.piece_keys(record.keys[pages - 1])
                 if record.found_pages < (old := pages - self._kept * self._interval) != record.shared_pages:
                     self.states.forget(record.keys[old - 1])
         return sealed
-
-    def forget(self, keys: Sequence[bytes]) -> None:
-        super().forget(keys)
-        for key in keys:
-            self.states.forget(key)
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         lacking, due = super().refresh(keys), len(keys) // self._interval * self._interval
         if found := self._last_snapshot(keys[:due]):
             self.states.refresh([keys[found - 1]])
-        return lacking if found == due else lacking + self._piece_keys(keys[due - 1])
-
-    def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
-        records = self._records(keys, contents)
-        pieces = [PIECE_KEY.fullmatch(key) for key in keys]
-        for piece, record in zip(pieces, records, strict=True):
-            if piece:
-                self._import_piece(piece[1], int(piece[2]), record)
-        pages = [index for index, piece in enumerate(pieces) if not piece]
-        super().import_pages([keys[index] for index in pages], records[pages].tobytes())
-
-    def _export(self, key: bytes) -> bytes | None:
-        if not (piece := PIECE_KEY.fullmatch(key)):
-            return super()._export(key)
-        if (state := self.states.find(piece[1])) is None:
-            return None
-        return self._piece(state, int(piece[2])).tobytes().ljust(self.page_bytes, b"\0")
-
-    def _import_piece(self, key: bytes, number: int, contents: Bytes) -> None:
-        """A snapshot waits under a stand-in key for its last piece, and may be evicted meanwhile."""
-        if self.states.find(key) is not None or self.states.used == self.states.capacity:
-            return
-        if not (held := self.states.hold_prefix([stand_in := b"importing " + key])):
-            self.states.name(state := self.states.take(), stand_in)
-            held, self._awaited[state] = [state], set(self._pieces)
-        piece = self._piece(held[0], number)
-        piece[:] = contents[: len(piece)]
-        self._awaited[held[0]].discard(number)
-        if not self._awaited[held[0]]:
-            self.states.forget(stand_in)
-            self.states.name(held[0], key)
-        self.states.release(held)
-
-    def _piece(self, state: int, number: int) -> Bytes:
-        whole: Bytes = self._states[state].reshape(-1).view(np.uint8)
-        return whole[number * self.page_bytes :][: self.page_bytes]
-
-    def _piece_keys(self, key: bytes) -> list[bytes]:
-        return [b"%s/piece %d" % (key, number) for number in self._pieces]
+        return lacking if found == due else lacking + self.states.piece_keys(keys[due - 1])
 
     def _take_snapshot(self, record: _Sequence, slot: int) -> int:
         self.states.forget(record.unsealed.get(slot, b""))

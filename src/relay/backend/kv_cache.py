@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend import wire_rows
+from relay.backend.attachments import Attachments
 from relay.backend.footprint import number_bytes, page_heads, row_bytes, slot_bytes
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
@@ -37,6 +38,8 @@ class _Sequence:
 
 
 class PagedCache:
+    attachments: Attachments | None = None  # Of the caches that extend this one.
+
     def __init__(
         self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
     ) -> None:
@@ -45,7 +48,9 @@ class PagedCache:
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
         part = PAGE_SLOTS * config.head_width
-        heads = page_heads(config, sum(not config.is_recurrent(layer) for layer in layers))
+        heads = page_heads(
+            config, sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in layers)
+        )
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
             kv=reserve((pages, heads, 2, part * number_bytes(config)), np.uint8),
@@ -56,6 +61,8 @@ class PagedCache:
             lags=reserve((pages, PAGE_SLOTS), np.int32),
             parent_offsets=reserve((pages, PAGE_SLOTS), np.int32),
             tables=np.zeros((1, 1), np.int32),
+            window_kv=np.empty((0, 0, 0, 0), np.uint8),
+            window_tables=np.zeros((1, 1), np.int32),
         )
         self.page_bytes = sum(part.shape[1] for part in self._contents)
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
@@ -133,6 +140,8 @@ class PagedCache:
     def forget(self, keys: Sequence[bytes]) -> None:
         for key in keys:
             self.pool.forget(key)
+            if self.attachments:
+                self.attachments.forget(key)
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return list(keys[self.pool.refresh(keys) :])
@@ -142,19 +151,19 @@ class PagedCache:
         return [key for key, _ in found], b"".join(contents for _, contents in found)
 
     def _export(self, key: bytes) -> bytes | None:
-        page = self.pool.find(key)
-        return None if page is None else b"".join(part[page].tobytes() for part in self._travelling)
-
-    def _records(self, keys: Sequence[bytes], contents: bytes) -> Bytes:
-        if len(contents) != len(keys) * self.page_bytes:
-            raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {self.page_bytes}")
-        return np.frombuffer(contents, np.uint8).reshape(-1, self.page_bytes)
+        if (page := self.pool.find(key)) is not None:
+            return b"".join(part[page].tobytes() for part in self._travelling)
+        return self.attachments.export_piece(key) if self.attachments else None
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
-        parts, records = self._contents, self._records(keys, contents)
+        if len(contents) != len(keys) * self.page_bytes:
+            raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {self.page_bytes}")
+        parts, records = self._contents, np.frombuffer(contents, np.uint8).reshape(-1, self.page_bytes)
         edges = np.cumsum([part.shape[1] for part in parts[:-1]])
         held, places, indices = [], [], []
         for index, key in enumerate(keys):
+            if self.attachments and self.attachments.import_piece(key, records[index]):
+                continue
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:
@@ -171,16 +180,19 @@ class PagedCache:
         record = self._open[sequence]
         assert slot < record.limit_slots, (slot, record.limit_slots)
         for index in range(len(record.pages), slot // PAGE_SLOTS + 1):
-            self.slots.tables[sequence, index] = page = self._take_page()
-            record.pages.append(page)
-            if self._poison:
-                self._poison_pages(page)
+            self._add_page(sequence, index)
         self._hold(sequence)
+
+    def _add_page(self, sequence: int, index: int) -> None:
+        self.slots.tables[sequence, index] = page = self._take_page()
+        self._open[sequence].pages.append(page)
+        if self._poison:
+            self._poison_pages(page)
 
     def _take_page(self) -> int:
         fresh_page = self.pool.resident
         if (page := self.pool.take()) == fresh_page:
-            prefault_after(page, [part for part in self.slots[:-1] if isinstance(part, np.ndarray)])
+            prefault_after(page, [*self._travelling, self.slots.lags, self.slots.parent_offsets])
         return page
 
     def _hold(self, sequence: int) -> None:
@@ -192,7 +204,11 @@ class PagedCache:
         if sequences > height or pages > length:
             more_sequences = (0, height if sequences > height else 0)
             more_pages = (0, max(pages - length, length) if pages > length else 0)
-            self.slots = self.slots._replace(tables=np.pad(self.slots.tables, (more_sequences, more_pages)))
+            tables, window_tables = (
+                np.pad(each, (more_sequences, more_pages))
+                for each in (self.slots.tables, self.slots.window_tables)
+            )
+            self.slots = self.slots._replace(tables=tables, window_tables=window_tables)
             self._held_slots = np.pad(self._held_slots, more_sequences)
 
     def _poison_pages(self, pages: int | list[int]) -> None:
@@ -202,10 +218,14 @@ class PagedCache:
     def _poison_from(self, sequence: int, slot: int) -> None:
         index, offset = divmod(slot, PAGE_SLOTS)
         for page in self._open[sequence].pages[index:]:
-            heads, size = self.slots.kv[page], self.slots.number_bytes
-            width = heads.shape[2] // (PAGE_SLOTS * size)
-            heads[:, VALUES, offset * width * size :] = POISON
-            heads[:, KEYS].reshape(len(heads), width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+            poison_heads(self.slots.kv[page], self.slots.number_bytes, offset)
             self.slots.drafter_keys[page, :, offset:] = self.slots.drafter_values[page, offset:] = np.nan
             self.slots.outputs[page, offset:] = POISON
             offset = 0
+
+
+def poison_heads(heads: Bytes, size: int, offset: int) -> None:
+    """One page's keys and values, whose numbers take `size` bytes, from the slot at `offset` on."""
+    width = heads.shape[2] // (PAGE_SLOTS * size)
+    heads[:, VALUES, offset * width * size :] = POISON
+    heads[:, KEYS].reshape(len(heads), width, PAGE_SLOTS * size)[..., offset * size :] = POISON

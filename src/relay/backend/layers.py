@@ -19,8 +19,9 @@ from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table, embedding_scale
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.backend.weights import load_weights
+from relay.backend.window_cache import WindowCache
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import EMBEDDING
+from relay.model.config import EMBEDDING, Config
 
 __all__ = ["LayerRange", "set_threads"]
 
@@ -51,7 +52,7 @@ class LayerRange:
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
         self.efficient_rows = efficient_rows(config)
         self.weights, self._matrices = load_weights(checkpoint, layers, processor)
-        cache = HybridCache if any(map(config.is_recurrent, layers)) else PagedCache
+        cache = _kind_of_cache(config, layers)
         self.cache = cache(config, layers, for_drafter, capacity_slots, poison)
         self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
@@ -161,6 +162,12 @@ class LayerRange:
 
     def sample(self, states: Floats, draws: Sequence[Draw]) -> tuple[list[int], list[Logprobs | None]]:
         return self.sampler.sample(states, draws)
+
+
+def _kind_of_cache(config: Config, layers: range) -> type[PagedCache]:
+    if any(map(config.is_recurrent, layers)):
+        return HybridCache
+    return WindowCache if any(map(config.is_windowed, layers)) else PagedCache
 
 
 def kernel_rows(rows: Rows) -> Rows:

@@ -12,7 +12,7 @@ class PagePool:
     def __init__(self, capacity: int, soft_limit: int) -> None:
         """Once `soft_limit` pages are resident, an idle page is evicted before a fresh one is taken."""
         self.capacity = capacity
-        self._soft_limit = soft_limit
+        self.soft_limit = soft_limit
         self._holders: list[int] = []  # The reference count of each page that is not fresh.
         self._free: list[int] = []
         self._idle: OrderedDict[int, None] = OrderedDict()  # The next to be evicted comes first.
@@ -35,7 +35,7 @@ class PagePool:
         """Allocate a page, with a reference count of one."""
         if self._free:
             page = self._free.pop()
-        elif self._idle and len(self._holders) >= min(self._soft_limit, self.capacity):
+        elif self._idle and len(self._holders) >= min(self.soft_limit, self.capacity):
             page, _ = self._idle.popitem(last=False)
             del self._pages[self._keys.pop(page)]
         else:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relay.backend import weight_cache
 from relay.backend.cores import cores
@@ -58,7 +59,7 @@ def load_weights(checkpoint: Checkpoint, layers: range, processor: Processor) ->
         projected_width=int(records["outputs"][:, :MIXER_OUT].sum(axis=1).max()),
         matrices=records,
         recurrent=np.array([layer in recurrent for layer in layers]),
-        places=np.array([(recurrent if at in recurrent else attending).index(at) for at in layers]),
+        places=_places([layer in recurrent for layer in layers]),
         mixer_gains=_vectors(checkpoint, layers, "attn_norm.weight"),
         post_mixer_gains=_vectors(checkpoint, layers, "post_attention_norm.weight"),
         mlp_gains=_vectors(checkpoint, layers, "ffn_norm.weight"),
@@ -74,6 +75,11 @@ def _roles(config: Config, layer: int) -> list[str]:
     return [*(DELTA_NET_ROLES if config.is_recurrent(layer) else ATTENTION_ROLES), *mlps, "ffn_gate_inp"]
 
 
+def _places(kinds: list[bool]) -> NDArray[np.int64]:
+    """Each layer's index among those of its kind."""
+    return np.array([kinds[:index].count(kind) for index, kind in enumerate(kinds)], np.int64)
+
+
 def _vectors(checkpoint: Checkpoint, layers: Sequence[int], *roles: str) -> Floats:
     """Joined, for each layer. Empty if this model has none."""
     names = [f"blk.{layer}.{role}" for layer in layers for role in roles]
@@ -83,6 +89,7 @@ def _vectors(checkpoint: Checkpoint, layers: Sequence[int], *roles: str) -> Floa
 
 def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Processor) -> AttentionWeights:
     config, window = checkpoint.config, checkpoint.config.window
+    windowed = [config.is_windowed(layer) for layer in layers]
     return AttentionWeights(
         shape=_attention(config, processor),
         window=window.positions if window else config.context,
@@ -90,7 +97,8 @@ def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Pro
         gated=config.gated_attention,
         rotary=rotary(config, config.rope).table,
         window_rotary=rotary(config, window.rope if window else config.rope).table,
-        windowed=np.array([bool(window and layer in window.layers) for layer in layers], bool),
+        windowed=np.array(windowed, bool),
+        first_heads=_places(windowed) * config.key_heads,
         bias=_vectors(checkpoint, layers, "attn_q.bias", "attn_k.bias", "attn_v.bias"),
         query_gains=_vectors(checkpoint, layers, "attn_q_norm.weight"),
         key_gains=_vectors(checkpoint, layers, "attn_k_norm.weight"),
@@ -140,5 +148,6 @@ def _attention(config: Config, processor: Processor) -> Attention:
         # A narrow model's attention is too little work to share out.
         segment=SEGMENT_POSITIONS if is_16_bit(config) else config.context,
         window=config.context,
+        windowed=False,
         first_head=0,
     )

@@ -2,12 +2,15 @@
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
 from relay import options
 from relay.errors import UserError
+
+if TYPE_CHECKING:
+    from relay.testbed.random_model import LayerKinds
 
 
 def simulate(
@@ -18,7 +21,10 @@ def simulate(
     digests: Annotated[
         bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
     ] = False,
-    hybrid: Annotated[bool, typer.Option(help="Run the faults on a model with recurrent layers.")] = False,
+    layers: Annotated[
+        Literal["attention", "hybrid", "windowed"],
+        typer.Option(help="The kind of model that meets the faults."),
+    ] = "attention",
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
@@ -33,15 +39,15 @@ def simulate(
     elif seed is not None:
         from relay.testbed.simulator.random_run import RandomRun
 
-        run = RandomRun(seed, tell=typer.echo, hybrid=hybrid)
+        run = RandomRun(seed, tell=typer.echo, kinds=layers)
         typer.echo(f"{run.play()}, digest {run.sim.clock.digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
-        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, hybrid)
+        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers)
     else:
         raise UserError(f"--seeds takes two numbers, such as 0:1000, not {seeds!r}")
 
 
-def _try_seeds(seeds: range, processes: int | None, digests: bool, hybrid: bool) -> None:
+def _try_seeds(seeds: range, processes: int | None, digests: bool, kinds: "LayerKinds") -> None:
     from collections import Counter
 
     from rich.console import Console
@@ -50,7 +56,7 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool, hybrid: bool)
     from relay.testbed.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
-    outcomes = track(try_seeds(seeds, processes, hybrid), "seeds", len(seeds), console=Console(stderr=True))
+    outcomes = track(try_seeds(seeds, processes, kinds), "seeds", len(seeds), console=Console(stderr=True))
     for seed, outcome in zip(seeds, outcomes, strict=True):
         if isinstance(outcome, str):
             typer.echo(outcome)

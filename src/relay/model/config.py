@@ -125,6 +125,8 @@ class Config(Struct, frozen=True, omit_defaults=True):
         for rope in (self.rope, self.window.rope) if self.window else (self.rope,):
             if isinstance(rope.scaling, tuple) and len(rope.scaling) not in (1, rotated // 2):
                 raise unsupported(f"{len(rope.scaling)} rotary divisors for {rotated} dimensions")
+        if self.window and self.recurrent_layers:
+            raise unsupported("a sliding window beside recurrent layers")
         if self.experts and self.experts.used > self.experts.count:
             raise unsupported(f"using {self.experts.used} experts of {self.experts.count}")
 
@@ -139,6 +141,9 @@ class Config(Struct, frozen=True, omit_defaults=True):
 
     def is_recurrent(self, layer: int) -> bool:
         return layer in self.recurrent_layers
+
+    def is_windowed(self, layer: int) -> bool:
+        return self.window is not None and layer in self.window.layers
 
     def layer_shapes(self, layer: int) -> Shapes:
         """One layer's tensors. A matrix is `(outputs, inputs)`."""

@@ -7,6 +7,7 @@ import hashlib
 import json
 import math
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +28,10 @@ HYBRID = {  # Qwen3.5, whose first three layers of four are recurrent.
     "linear_value_head_dim": 16,
     "linear_conv_kernel_dim": 4,
 }
+WINDOWED = {"model_type": "gemma3_text", "head_dim": 16, "sliding_window": 23, "sliding_window_pattern": 3}
+
+LayerKinds = Literal["attention", "hybrid", "windowed"]
+FIELDS: dict[LayerKinds, dict[str, object]] = {"attention": {}, "hybrid": HYBRID, "windowed": WINDOWED}
 
 
 def write_random_checkpoint(
@@ -36,7 +41,7 @@ def write_random_checkpoint(
     width: int = 32,
     vocabulary: int = 64,
     context: int = 2048,
-    hybrid: bool = False,
+    kinds: LayerKinds = "attention",
     **others: int,
 ) -> Path:
     """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character.
@@ -53,12 +58,12 @@ def write_random_checkpoint(
         "vocab_size": vocabulary,
         "max_position_embeddings": context,
         "eos_token_id": 0,
-        **(HYBRID if hybrid else {}),
+        **FIELDS[kinds],
         **others,
     }
     config, architecture = read_config(fields, (0,)), for_hugging_face(str(fields["model_type"]))
     shapes = {architecture.hugging_face_name(name) or name: shape for name, shape in config.shapes.items()}
-    if hybrid:  # Attention's gates are stored with its queries.
+    if config.gated_attention:  # Attention's gates are stored with its queries.
         shapes |= {name: (2 * shape[0], width) for name, shape in shapes.items() if "q_proj" in name}
     tokenizer_fields = {
         "eos_token": END_OF_TEXT,

@@ -42,6 +42,7 @@ class Attention(NamedTuple):
     scale: float
     segment: int  # How many positions a segment has.
     window: int  # How many positions a query sees at most.
+    windowed: bool  # Whether its keys and values are in `Slots.window_kv`.
     first_head: int  # Where this layer's key heads start in a page.
 
 
@@ -129,8 +130,9 @@ def _attend_task(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, scratch: Scratch, partials: Floats
 ) -> None:
     """Compute one task's partial results, in tiles of `QUERIES` queries."""
-    group, table = how.heads // how.key_heads, cache.tables[rows.sequences[task.first_row]]
-    head = address(cache.kv[0, how.first_head + task.key_head], 0), cache.kv.strides[0], address(table, 0)
+    kv, tables = (cache.window_kv, cache.window_tables) if how.windowed else (cache.kv, cache.tables)
+    group, table = how.heads // how.key_heads, tables[rows.sequences[task.first_row]]
+    head = address(kv[0, how.first_head + task.key_head], 0), kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
     for first in range(task.first_row * group, task.stop_row * group, QUERIES):
         tile = range(first, min(first + QUERIES, task.stop_row * group))

@@ -28,6 +28,7 @@ class AttentionWeights(NamedTuple):
     rotary: Floats
     window_rotary: Floats
     windowed: NDArray[np.bool_]
+    first_heads: NDArray[np.int64]
     bias: Floats
     query_gains: Floats
     key_gains: Floats
@@ -47,11 +48,14 @@ def store_keys(
         norm(qkv, row * len(own) + head * width, gains, weights.epsilon, qkv)
     rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
     rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
-    page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+    kv, tables = (
+        (cache.window_kv, cache.window_tables) if weights.windowed[layer] else (cache.kv, cache.tables)
+    )
+    page, offset = locate(tables, rows.sequences[row], rows.slots[row])
     for head in range(how.key_heads):
         keys, values = (how.heads + head) * width, (turned + head) * width
-        place = layer * how.key_heads + head
-        write_head(cache, page, offset, place, own[keys : keys + width], own[values : values + width])
+        place = kv[page, weights.first_heads[layer] + head]
+        write_head(place, offset, cache.number_bytes, own[keys : keys + width], own[values : values + width])
 
 
 @for_each
@@ -74,7 +78,8 @@ def self_attention(
     """After `store_keys` has been run for all the rows."""
     shape = weights.shape
     window = weights.window if weights.windowed[layer] else shape.window
-    attend(Attention(*shape[:-2], window, layer * shape.key_heads), cache, rows, projected, out, threads)
+    how = Attention(*shape[:-3], window, weights.windowed[layer], weights.first_heads[layer])
+    attend(how, cache, rows, projected, out, threads)
     if weights.gated:
         first_gate = (shape.heads + 2 * shape.key_heads) * shape.head_width
         _gate(row_threads(out, threads), len(out), (projected, first_gate, out))

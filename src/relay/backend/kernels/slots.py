@@ -26,6 +26,8 @@ class Slots(NamedTuple):
     lags: Ints  # [page, slot]: the slot minus its position. Zero when the row is in place.
     parent_offsets: Ints  # [page, slot]
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
+    window_kv: Bytes  # As `kv` and `tables`, for the layers that have a sliding window. Empty if none has.
+    window_tables: Ints
 
 
 @inline
@@ -54,9 +56,10 @@ def position_of(cache: Slots, rows: Rows, row: int) -> int:
 
 
 @inner
-def write_head(cache: Slots, page: int, offset: int, head: int, keys: Floats, values: Floats) -> None:
-    to_keys, to_values, width = cache.kv[page, head, KEYS], cache.kv[page, head, VALUES], len(keys)
-    if cache.number_bytes == 2:
+def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats) -> None:
+    """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
+    to_keys, to_values, width = head[KEYS], head[VALUES], len(keys)
+    if size == 2:
         for at in range(width):
             store(to_keys, 2 * (at * PAGE_SLOTS + offset), float16_bits(keys[at]))
         for at in range(width):
@@ -78,18 +81,23 @@ def write_output(cache: Slots, page: int, offset: int, row: Floats) -> None:
 
 
 @inner
-def _move_head(old: Bytes, old_offset: int, new: Bytes, offset: int, size: int) -> None:
-    """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
-    width = new.shape[1] // (PAGE_SLOTS * size)
-    for at in range(width):
-        old_key, key = size * (at * PAGE_SLOTS + old_offset), size * (at * PAGE_SLOTS + offset)
-        old_value, value = size * (old_offset * width + at), size * (offset * width + at)
-        if size == 2:
-            store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint16))
-            store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint16))
-        else:
-            store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint32))
-            store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint32))
+def _move_heads(kv: Bytes, tables: Ints, sequence: int, old_slot: int, slot: int, size: int) -> None:
+    (old_page, old_offset), (page, offset) = (
+        locate(tables, sequence, old_slot),
+        locate(tables, sequence, slot),
+    )
+    width = kv.shape[3] // (PAGE_SLOTS * size)
+    for head in range(kv.shape[1]):
+        old, new = kv[old_page, head], kv[page, head]
+        for at in range(width):
+            old_key, key = size * (at * PAGE_SLOTS + old_offset), size * (at * PAGE_SLOTS + offset)
+            old_value, value = size * (old_offset * width + at), size * (offset * width + at)
+            if size == 2:
+                store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint16))
+                store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint16))
+            else:
+                store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint32))
+                store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint32))
 
 
 @kernel
@@ -98,8 +106,9 @@ def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
     for index in range(len(moved)):
         page, offset = locate(cache.tables, sequence, start + index)
         old_page, old_offset = locate(cache.tables, sequence, moved[index])
-        for head in range(cache.kv.shape[1]):
-            _move_head(cache.kv[old_page, head], old_offset, cache.kv[page, head], offset, cache.number_bytes)
+        move = sequence, moved[index], start + index, cache.number_bytes
+        _move_heads(cache.kv, cache.tables, *move)
+        _move_heads(cache.window_kv, cache.window_tables, *move)
         for at in range(cache.drafter_keys.shape[1]):
             cache.drafter_keys[page, at, offset] = cache.drafter_keys[old_page, at, old_offset]
         for at in range(cache.drafter_values.shape[2]):

@@ -11,15 +11,15 @@ from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
-from relay.testbed.random_model import write_random_checkpoint
+from relay.testbed.random_model import LayerKinds, write_random_checkpoint
 
 
 @functools.cache
-def tiny_checkpoint(context: int = 512, hybrid: bool = False) -> Checkpoint:
+def tiny_checkpoint(context: int = 512, kinds: LayerKinds = "attention") -> Checkpoint:
     """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    return open_checkpoint(write_random_checkpoint(folder, context=context, hybrid=hybrid))
+    return open_checkpoint(write_random_checkpoint(folder, context=context, kinds=kinds))
 
 
 @functools.cache

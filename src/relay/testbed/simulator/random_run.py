@@ -12,6 +12,7 @@ from typing import NamedTuple
 from relay.gateway.interface import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
+from relay.testbed.random_model import LayerKinds
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal
 from relay.testbed.simulator.jobs import Jobs
@@ -43,11 +44,11 @@ class Coverage(NamedTuple):
 
 class RandomRun:
     def __init__(
-        self, seed: int, tell: Callable[[str], object] = lambda _: None, hybrid: bool = False
+        self, seed: int, tell: Callable[[str], object] = lambda _: None, kinds: LayerKinds = "attention"
     ) -> None:
         self._rng, self._tell = Random(seed), tell
-        self._on_toy = not hybrid and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
-        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(hybrid=hybrid)
+        self._on_toy = kinds == "attention" and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
+        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(kinds=kinds)
         self._jobs = Jobs(self._rng, self._checkpoint)
         self._answers = Answers(
             self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])

@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from relay.processes import NODE_ENVIRONMENT
+from relay.testbed.random_model import LayerKinds
 from relay.testbed.simulator.random_run import Coverage, RandomRun
 from relay.worker.warm import warm
 
@@ -19,16 +20,16 @@ class Clean(NamedTuple):
     digest: int  # Of every frame read, change in etcd and token streamed, with their times.
 
 
-def try_seed(seed: int, hybrid: bool = False) -> Clean | str:
+def try_seed(seed: int, kinds: LayerKinds = "attention") -> Clean | str:
     """What the run saw, or else why it failed."""
     _settle()
     gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
     try:
-        run = RandomRun(seed, hybrid=hybrid)
+        run = RandomRun(seed, kinds=kinds)
         return Clean(run.play(), run.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
-        replay = f"relay simulate --seed {seed}" + " --hybrid" * hybrid
+        replay = f"relay simulate --seed {seed}" + f" --layers {kinds}" * (kinds != "attention")
         return f"{type(error).__name__} in {where}: {error}\n  replay: {replay}"
     finally:
         gc.enable()
@@ -41,8 +42,8 @@ def _settle() -> None:
     gc.freeze()  # Or each collection would walk Numba's heap.
 
 
-def try_seeds(seeds: range, processes: int | None, hybrid: bool = False) -> Iterator[Clean | str]:
+def try_seeds(seeds: range, processes: int | None, kinds: LayerKinds = "attention") -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
     os.environ.update(NODE_ENVIRONMENT)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(functools.partial(try_seed, hybrid=hybrid), seeds)
+        yield from pool.map(functools.partial(try_seed, kinds=kinds), seeds)
