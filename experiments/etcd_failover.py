@@ -14,13 +14,13 @@ from pathlib import Path
 
 import structlog
 
+from experiments.own_etcd import Etcd, running_etcd
 from relay.control.election import Candidacy, run_planner
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
 from relay.control.planner import Observation, Planner, Settings
 from relay.processes import LOOPBACK, Ports
-from relay.testbed.cluster.etcd import Etcd, running_etcd
 from relay.testbed.emulator.network import Host, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import CITIES, load_profile

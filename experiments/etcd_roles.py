@@ -12,7 +12,7 @@ from typing import Any
 
 import httpx
 
-from relay.testbed.cluster.etcd import running_etcd
+from experiments.own_etcd import running_etcd
 from relay.transport.certificates import issue
 
 

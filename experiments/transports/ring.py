@@ -41,7 +41,7 @@ def generations(cluster) -> list[int]:
 
 def report_replacements(cluster, before: list[int]) -> None:
     if generations(cluster) != before:
-        print("A HEALTHY STAGE WAS REPLACED:", cluster.log("gateway-1").read_text()[-3000:])
+        print("A HEALTHY STAGE WAS REPLACED:", cluster.log(cluster.gateway()).read_text()[-3000:])
 
 
 def lengthen(wan: Wan) -> None:

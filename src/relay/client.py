@@ -5,11 +5,12 @@
             print(chunk.text, end="")
 
 Output is a function of the request and its seed, so the tokens received so far are a complete
-checkpoint. When a stream breaks, the client sends them to the next gateway, which goes on from there.
+checkpoint. When a stream breaks, the client sends them to another gateway, which goes on from there.
 """
 
 import itertools
 import json
+import random
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -56,6 +57,8 @@ class Client:
         With `trust_env`, proxies that the environment names are used, as in httpx.
         """
         self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
+        # After the first, each client has its own order, so a lost gateway's clients spread over the rest.
+        self._urls[1:] = random.sample(self._urls[1:], len(self._urls[1:]))
         if not self._urls:
             raise ValueError("a client needs at least one gateway's URL")
         self._patience_s = patience_s

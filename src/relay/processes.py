@@ -21,6 +21,7 @@ MAX_LOG_TAIL_BYTES = 4096
 POLL_S = 0.1
 # Below those that the kernel hands out, so a worker finds the UDP port of the same number free too.
 _PORTS = range(24000, 32000)
+PORT_BLOCKS = range(12000, 24000, 100)  # The machines of a cluster on one host take their ports from one.
 
 # The kernels have threads of their own. A library's idle pool would only spin against them.
 NODE_ENVIRONMENT = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"], "1")

@@ -8,7 +8,7 @@ from typing import Any
 import httpx
 import psutil
 
-from relay.testbed.cluster.etcd import running_etcd
+from experiments.own_etcd import running_etcd
 from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport.tls import Credentials
 from tests.gateway.readings import Reading, connect, reference

@@ -16,10 +16,10 @@ import httpx
 import psutil
 import pytest
 
+from experiments.own_etcd import running_etcd
 from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
-from relay.testbed.cluster.etcd import running_etcd
 from relay.testbed.cluster.machines import Machines
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials, trusting

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
 from relay.control.election import Candidacy, commit, run_planner
 from relay.control.etcd import EtcdError
@@ -17,7 +18,6 @@ from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Observation, Planner, Settings
 from relay.errors import UserError
 from relay.processes import LOOPBACK, Ports
-from relay.testbed.cluster.etcd import Etcd, running_etcd
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
 

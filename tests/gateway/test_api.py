@@ -278,8 +278,8 @@ def test_metrics_count_requests_and_drafts_under_vllms_names(cluster, http):
 def test_logs_have_the_requests_id_and_not_its_prompt(cluster, http):
     reply = complete(http, prompt="password = 'swordfish'")
 
-    cluster.wait_until(lambda: reply["id"] in cluster.log("gateway-1").read_text())
-    assert not any("swordfish" in log.read_text() for log in cluster.log("gateway-1").parent.iterdir())
+    cluster.wait_until(lambda: reply["id"] in cluster.log(cluster.gateway()).read_text())
+    assert not any("swordfish" in log.read_text() for log in cluster.log(cluster.gateway()).parent.iterdir())
 
 
 def test_relay_status_lists_every_process(cluster):

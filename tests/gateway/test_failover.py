@@ -104,20 +104,20 @@ def test_the_client_resumes_by_itself_when_its_gateway_dies(guarded):
         stream = client.complete(PROMPT, max_tokens=TOKENS, speculation="off", stop="é!", **HALF_CHARACTERS)
         chunks = [next(stream) for _ in range(5)]
 
-        guarded.kill("gateway-1")
+        guarded.kill(guarded.gateway())
         chunks += stream
 
     expected = reference(TOKENS, seed=chunks[0].seed, **HALF_CHARACTERS)
     assert [token for chunk in chunks for token in chunk.token_ids] == expected
     assert "".join(chunk.text for chunk in chunks) == TOKENIZER.decode(expected)
-    guarded.wait_until(lambda: '"tenant": "ali baba"' in guarded.log("gateway-2").read_text())
+    guarded.wait_until(lambda: '"tenant": "ali baba"' in guarded.log(guarded.gateway(1)).read_text())
 
 
 def test_sigterm_refuses_new_requests_and_finishes_the_open_ones(guarded, http):
     reading = Reading(http, max_tokens=TOKENS, speculation="off").until(1)
     before = guarded.nodes()
 
-    guarded.drain("gateway-1")
+    guarded.drain(guarded.gateway())
     guarded.wait_until(lambda: http.get("/health").status_code == 503)
     refusal = http.post("/v1/completions", json={"prompt": PROMPT})
 

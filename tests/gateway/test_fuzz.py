@@ -18,7 +18,7 @@ def nothing_crashes(cluster):
     with connect(cluster.url) as http:
         assert Reading(http, max_tokens=4).until().tokens == reference(4)
     assert cluster.nodes() == nodes
-    assert "Traceback" not in cluster.log("gateway-1").read_text()
+    assert "Traceback" not in cluster.log(cluster.gateway()).read_text()
 
 
 @pytest.mark.parametrize("path", ROUTES)

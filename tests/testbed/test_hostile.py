@@ -1,6 +1,7 @@
 """A peer with a good certificate can lie, but cannot crash a node. One with other weights stays out."""
 
 import asyncio
+import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -26,7 +27,7 @@ from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request
-from relay.transport.certificates import issue
+from relay.transport.certificates import NODE_LIFE, Authority
 from relay.transport.connection import Connection, listen
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
@@ -35,7 +36,7 @@ SEED = 0
 BURSTS = 40
 BURST_FRAMES = 25
 PING = wire.encode(wire.Ping(1.0))
-STRANGER = Peer("gateway-1", 1, "sydney", "127.0.0.1:1")  # The name in the stolen certificate.
+STRANGER = Peer("sydney-1-gateway", 1, "sydney", "127.0.0.1:1")  # The name in the stolen certificate.
 
 
 @contextmanager
@@ -58,11 +59,11 @@ def pids(cluster: LocalCluster, kind: str) -> list[int | None]:
 
 
 def endpoints(cluster: LocalCluster) -> list[str]:
-    return [node.url for node in cluster.nodes() if node.kind == "etcd" and node.url]
+    return stolen(cluster).registrar_urls()
 
 
 def stolen(cluster: LocalCluster, name: str = STRANGER.name) -> Credentials:
-    return Credentials.load(cluster.state_dir / "tls" / name)
+    return cluster.folder(name).gateway if name == STRANGER.name else cluster.folder(name).worker
 
 
 async def read_view(cluster: LocalCluster) -> View:
@@ -203,12 +204,13 @@ def test_fuzzed_frames_crash_no_gateway(tmp_path: Path) -> None:
 
 
 def test_a_worker_with_other_weights_is_refused_in_one_line(cluster: LocalCluster, tmp_path: Path) -> None:
+    credentials = Credentials(shutil.copytree(stolen(cluster, "perth-1").directory, tmp_path / "tls"))
+    Authority.at(cluster.folder("sydney-1").node_authority).issue(credentials, "perth-9", "worker", NODE_LIFE)
     arguments = flags(
-        name="stranger",
+        name="perth-9",
         site="perth",
         listen="127.0.0.1:0",
-        etcd=",".join(endpoints(cluster)),
-        tls_dir=issue(cluster.state_dir / "tls", "stranger").directory,
+        tls_dir=credentials.directory,
         model=write_random_checkpoint(tmp_path),
     )
     worker = subprocess.run(
@@ -218,7 +220,7 @@ def test_a_worker_with_other_weights_is_refused_in_one_line(cluster: LocalCluste
     assert worker.returncode == 1
     assert "differs from the cluster in its weights" in worker.stderr.splitlines()[-1]
     assert "Traceback" not in worker.stderr
-    assert "stranger" not in [node["name"] for node in cluster.status()]
+    assert "perth-9" not in [node["name"] for node in cluster.status()]
 
 
 def test_a_caller_with_other_weights_gets_no_answer(cluster: LocalCluster) -> None:

@@ -15,12 +15,15 @@ from rich.console import Console
 
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
+from relay.client import Client
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import LOOPBACK, RELAY, Ports, wait_until
+from relay.testbed.chaos.targets import Targets
 from relay.testbed.cluster import demo, probes
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
+from relay.testbed.traffic.gateways import Gateways
 
 WAIT_S = 120
 PROMPT = [5, 6, 7, 5, 6, 7]
@@ -34,7 +37,7 @@ def expected() -> list[int]:
 
 @pytest.fixture(scope="module")
 def breakable() -> Iterator[LocalCluster]:
-    with local_cluster(Options(profile="lan", stages=2, gateways=2)) as cluster:
+    with local_cluster(Options(profile="lan", stages=2, gateways=3)) as cluster:
         yield cluster
 
 
@@ -146,34 +149,62 @@ class TestFaults:
     def test_a_stopped_gateway_returns_to_its_port_when_resumed_through_another(
         self, breakable: LocalCluster, expected: list[int]
     ) -> None:
-        first, second = breakable.gateway_urls
+        first, second, _ = breakable.gateway_urls
 
-        breakable.stop("gateway-1")
+        breakable.stop("sydney-1-gateway")
         assert complete(second) == expected
-        assert pid_of(breakable, "gateway-1") is None
+        assert pid_of(breakable, "sydney-1-gateway") is None
 
-        FaultClient(second).resume("gateway-1")
+        FaultClient(second).resume("sydney-1-gateway")
         breakable.wait_until(breakable.is_whole)
         assert complete(first) == expected
+
+    def test_clients_that_share_a_list_spread_over_it_when_its_first_is_lost(
+        self, breakable: LocalCluster
+    ) -> None:
+        urls = [f"http://{LOOPBACK}:1", *breakable.gateway_urls[1:]]
+
+        for _ in range(30):
+            with Client(urls, trust_env=False) as client:
+                assert list(client.complete(PROMPT, max_tokens=1, user="spread"))
+
+        logs = [breakable.log(breakable.gateway(number)) for number in (1, 2)]
+        breakable.wait_until(lambda: sum(log.read_text().count('"spread"') for log in logs) == 30)
+        assert all('"spread"' in log.read_text() for log in logs)
 
     def test_a_wiped_etcd_member_counts_towards_the_quorum_again(
         self, breakable: LocalCluster, expected: list[int]
     ) -> None:
-        breakable.wipe("etcd-2")
-        breakable.wait_until(lambda: any(breakable.state_dir.glob("etcd-2/member/wal/*.wal")))
-        breakable.wait_until(breakable.is_whole)
+        has_three_voters = Targets(breakable, Gateways((breakable.url,))).etcd_is_whole
+        breakable.wait_until(has_three_voters)
+        breakable.wipe("sydney-2-etcd")
+        breakable.wait_until(lambda: any(breakable.state_dir.glob("sydney-2/etcd/*/member/wal/*.wal")))
+        breakable.wait_until(lambda: breakable.is_whole() and has_three_voters())
 
-        # A new life registers, and its ring is mended, only if etcd can still commit without etcd-1.
-        breakable.stop("etcd-1")
+        # A new life registers, and its ring is mended, only if etcd can still commit without the first.
+        breakable.stop("sydney-1-etcd")
         breakable.kill(breakable.stage(0))
-        breakable.wait_until(lambda: is_whole_but_for(breakable, "etcd-1"))
+        breakable.wait_until(lambda: is_whole_but_for(breakable, "sydney-1-etcd"))
         assert complete(breakable.url) == expected
-        breakable.resume("etcd-1")
+        breakable.resume("sydney-1-etcd")
 
     def test_the_cluster_outlives_its_emulator(self, breakable: LocalCluster, expected: list[int]) -> None:
         breakable.kill("emulator")
         breakable.wait_until(breakable.is_whole)
         assert complete(breakable.url) == expected
+
+
+def test_its_nodes_reach_etcd_only_through_the_guard(cluster: LocalCluster) -> None:
+    worker, call = cluster.folder("perth-1").worker, {"key": "cmVsYXkvcGxhbm5lcg=="}
+    (etcd,) = [node.url for node in cluster.nodes() if node.kind == "etcd"]
+
+    with httpx.Client(verify=worker.registrar_context(), trust_env=False) as http:
+        assert http.post(f"{worker.registrar_urls()[0]}/v3/kv/range", json=call).status_code == 200
+        assert http.post(f"{worker.registrar_urls()[0]}/v3/kv/put", json=call).status_code == 403
+        with pytest.raises(httpx.TransportError):
+            http.post(f"{etcd}/v3/kv/range", json=call)
+    with pytest.raises(httpx.TransportError):
+        httpx.post(f"{etcd}/v3/kv/range", json=call, verify=False, trust_env=False)
 
 
 def is_whole_but_for(cluster: LocalCluster, name: str) -> bool:
@@ -233,7 +264,7 @@ def test_the_demonstration_shows_the_same_tokens_twice(cluster: LocalCluster) ->
 
 @pytest.mark.parametrize("addresses", ["--listen=[::]:7000", "--listen=here:70000", "--advertise=no-port"])
 def test_a_worker_that_nobody_could_dial_gets_one_line_of_advice(addresses: str) -> None:
-    assert "--advertise" in complaint("worker", "--name=w", "--site=s", "--etcd=e", "--tls-dir=t", addresses)
+    assert "--advertise" in complaint("worker", "--name=w", "--site=s", "--tls-dir=t", addresses)
 
 
 def test_a_fault_meant_for_another_machine_does_not_strike_this_one(cluster: LocalCluster) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
 
 import uvloop
 
@@ -22,47 +22,66 @@ DRAIN_LIMIT_S = 600.0
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
 
-def run_agent(
-    machine: Machine,
-    model_files: ModelFiles,
-    terminal: Terminal,
-    on_listening: Callable[[], None] = lambda: None,
-) -> None:
+def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]]) -> None:
     """Returns after SIGINT at once, and after SIGTERM once the nodes have drained. Raises UserError."""
-    return_freed_memory()
+
+    async def run(agent: Agent) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGINT, agent.stop)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, agent.drain)
+        await agent.run()
+
     try:
-        with closing(ProcessGroup()) as group:
-            uvloop.run(Agent(machine, model_files, terminal, group).run(on_listening))
+        with closing(ProcessGroup()) as group, set_up(group) as agent:
+            return_freed_memory()
+            uvloop.run(run(agent))
     except* UserError as errors:
-        raise _first(errors) from None
+        raise first_of(errors) from None
 
 
 class Agent:
     def __init__(
-        self, machine: Machine, model_files: ModelFiles, terminal: Terminal, group: ProcessGroup
+        self,
+        machine: Machine,
+        model_files: ModelFiles,
+        terminal: Terminal,
+        group: ProcessGroup,
+        invite: Callable[[], None] = lambda: None,
     ) -> None:
-        self._machine, self._model_files, self._terminal = machine, model_files, terminal
+        self.machine, self._model_files, self._terminal = machine, model_files, terminal
         self._printer = StatusPrinter(terminal, _announcement(machine))
         self._poller = NewsPoller(machine, model_files, self._printer, terminal)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT)
-        self._services = (
+        self.services = (
             GatewayServices(machine, machine.api, model_files, terminal, group) if machine.api else None
         )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._invite = invite
 
-    async def run(self, on_listening: Callable[[], None]) -> None:
-        loop = asyncio.get_running_loop()
-        loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
-        loop.add_signal_handler(signal.SIGINT, self._stop.set)
-        loop.add_signal_handler(
-            signal.SIGTERM, lambda: (self._stop if self._drain.is_set() else self._drain).set()
-        )
+    @property
+    def children(self) -> dict[str, Child]:
+        gateways = {"gateway": self._gateway, "etcd": self.services.etcd} if self.services else {}
+        return ({"worker": self._worker} if self.machine.compute else {}) | gateways
+
+    def stop(self) -> None:
+        """Any thread may call this."""
+        if self._loop and not self._loop.is_closed():
+            self._loop.call_soon_threadsafe(self._stop.set)
+
+    def drain(self) -> None:
+        """The second time, stop."""
+        (self._stop if self._drain.is_set() else self._drain).set()
+
+    async def run(self, on_listening: Callable[[], None] = lambda: None) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
-            chores = await self._services.begin(stack) if self._services else []
+            chores = await self.services.begin(stack) if self.services else []
+            self._invite()
             on_listening()
             chores += [self._poller.run, self._keep_nodes, self._drain_when_asked]
-            chores += [credentials.keep_fresh for credentials in self._machine.nodes_credentials]
+            chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
@@ -73,11 +92,11 @@ class Agent:
             try:
                 return await chore()
             except* OSError as errors:
-                self._terminal.say(f"This machine goes on as it was, and will try again: {_first(errors)}")
+                self._terminal.say(f"This machine goes on as it was, and will try again: {first_of(errors)}")
             await asyncio.sleep(RETRY_S)
 
     async def _keep_nodes(self) -> None:
-        machine, printer = self._machine, self._printer
+        machine, printer = self.machine, self._printer
         while True:
             self._model_files.changed.clear()
             replica = self._model_files.replica
@@ -85,8 +104,8 @@ class Agent:
             if machine.compute:
                 command = machine.worker_command(replica, machine.compute)
                 kept.append(self._worker.keep(command, printer.on_worker_event))
-            if machine.api and self._services:
-                kept.append(self._keep_gateway(self._services, machine.gateway_command(replica, machine.api)))
+            if machine.api and self.services:
+                kept.append(self._keep_gateway(self.services, machine.gateway_command(replica, machine.api)))
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(each) for each in kept]
                 await self._model_files.changed.wait()
@@ -109,7 +128,7 @@ class Agent:
 
     def _is_any_gateway_left(self) -> bool:
         """Whether any gateway is left to give our stage to another machine."""
-        return bool(self._services.gossiper.answering) if self._services else not self._poller.is_cut_off
+        return bool(self.services.gossiper.answering) if self.services else not self._poller.is_cut_off
 
 
 def _announcement(machine: Machine) -> str:
@@ -119,5 +138,5 @@ def _announcement(machine: Machine) -> str:
     return f"Serving at {url} (a live page at /, the OpenAI API at /v1). Ctrl-C stops it."
 
 
-def _first(errors: BaseException) -> BaseException:
-    return _first(errors.exceptions[0]) if isinstance(errors, BaseExceptionGroup) else errors
+def first_of(errors: BaseException) -> BaseException:
+    return first_of(errors.exceptions[0]) if isinstance(errors, BaseExceptionGroup) else errors

@@ -7,6 +7,7 @@ import asyncio
 import json
 import math
 import os
+import signal
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -32,30 +33,41 @@ class Child:
     def __init__(self, name: str, group: ProcessGroup, logs: Path, environment: Mapping[str, str]) -> None:
         self.name = name
         self.failure: str | None = None  # Why it last ended, until it starts again.
-        self._log = LogFile(logs / f"{name}.log")
+        self.log = LogFile(logs / f"{name}.log")
+        self.process: Process | None = None
+        # `relay up` sets these two: more for its command line, and whether it is to be kept down for now.
+        self.arguments: list[str] = []
+        self.is_held = False
         self._group, self._environment = group, {**environment, WATCHED: "1"}
-        self._process: Process | None = None
         self._is_wanted = True
 
     async def run(self, command: Sequence[str], on_event: Callable[[Event], None] = lambda _: None) -> None:
         """Run the command until it exits. Cancelling this kills it."""
-        output, self.failure = _Output(self._log, on_event), None
+        await self._until_released()
+        output, self.failure = _Output(self.log, on_event), None
         try:
-            process = self._process = self._group.spawn(command, output.pipe, self._environment)
+            process = self.process = self._group.spawn(
+                [*command, *self.arguments], output.pipe, self._environment
+            )
             try:
-                while process.poll() is None and not output.is_overdue(process):  # noqa: ASYNC110
+                while process.poll() is None and not self.is_held and not output.is_overdue(process):  # noqa: ASYNC110
                     await asyncio.sleep(POLL_S)
-                was_silent = process.poll() is None
+                was_silent = process.poll() is None and not self.is_held
             finally:
                 process.kill()
                 process.wait()
         finally:
             output.close()
         words = output.last_words
-        reason = words.removeprefix("relay: ") if words.startswith("relay: ") else f"see {self._log.path}"
+        reason = words.removeprefix("relay: ") if words.startswith("relay: ") else f"see {self.log.path}"
         if was_silent:
             reason = f"it had been silent for {output.promised_s:.0f} s"
         self.failure = f"the {self.name} {describe_exit(process.returncode)}: {reason}"
+        await self._until_released()
+
+    async def _until_released(self) -> None:
+        while self.is_held:  # noqa: ASYNC110
+            await asyncio.sleep(POLL_S)
 
     async def keep(self, command: Sequence[str], on_event: Callable[[Event], None]) -> None:
         """Start it again whenever it ends, until it is drained. Each start and end is an event too."""
@@ -66,14 +78,15 @@ class Child:
             await self.run(command, on_event)
             if self._is_wanted:
                 on_event({"event": "ended", "reason": self.failure})
-            if time.monotonic() - began_s > STEADY_AFTER_S:
+            was_told_to_end = self.process and self.process.returncode in (0, -signal.SIGKILL)
+            if was_told_to_end or time.monotonic() - began_s > STEADY_AFTER_S:
                 backoff.reset()
             await backoff.wait()
 
     async def drain(self, is_worth_waiting: Callable[[], bool]) -> None:
         """Ask it to hand over its work and end, for good."""
         self._is_wanted = False
-        if process := self._process:
+        if process := self.process:
             process.terminate()
             while process.poll() is None and is_worth_waiting():  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)

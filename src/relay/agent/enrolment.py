@@ -35,11 +35,12 @@ Result = TypeVar("Result")
 def found_cluster(folder: StateFolder, site: str) -> Identity:
     """The first machine admits itself."""
     nodes, registrars = Authority.at(folder.node_authority), Authority.at(folder.registrar_authority)
-    key = certificates.new_key()
+    key = _own_key(folder)
     digest = certificates.key_digest(key.public_key())
-    identity = Identity(name_for(site, digest, nodes.secret), pin_of(registrars.pem), is_gateway=True)
+    name = folder.roster.name_of(digest) or name_for(site, digest, nodes.secret)
+    identity = Identity(name, pin_of(registrars.pem), is_gateway=True)
     certificates.write_key(folder.worker.key, key)
-    folder.save_roster(Roster(machines={identity.name: digest}))
+    folder.save_roster(folder.roster.merge(Roster(machines={name: digest})))
     folder.save_identity(identity)
     return identity
 
@@ -48,7 +49,7 @@ def enrol(
     folder: StateFolder, token: Token, site: str | None, address: str, terminal: Terminal, *, gateway: bool
 ) -> Identity:
     """We must be listening at `address`. Raises UserError."""
-    key = certificates.read_key(folder.worker.key) if folder.identity else certificates.new_key()
+    key = _own_key(folder)
     authority, reached = _patiently(lambda: _find_cluster(token), terminal)
     join_request = JoinRequest(
         certificates.signing_request(key), str(token), gateway, site, own_site(), address, PROTOCOL_VERSION
@@ -97,6 +98,10 @@ def note_gateways(credentials: Credentials, addresses: Sequence[str]) -> None:
     if addresses:
         write_whole(credentials.gateways_file, "\n".join(addresses).encode())
         credentials.gateways.look_again()
+
+
+def _own_key(folder: StateFolder) -> certificates.Key:
+    return certificates.read_key(folder.worker.key) if folder.worker.key.exists() else certificates.new_key()
 
 
 def _find_cluster(token: Token) -> tuple[bytes, str]:

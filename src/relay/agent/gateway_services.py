@@ -52,11 +52,11 @@ class GatewayServices:
         self.gossiper = Gossiper(self._folder, self._name, self._registrars, model_files, self._on_roster)
         self._last_refusal = "", ""
         self._ports = Ports()
-        self._proxy_port = self._ports.reserve()
+        self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
-        self._etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
+        self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._outside_etcd = model_files.replica.spec.layout.etcd
-        self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self._etcd, self._outside_etcd)
+        self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self.etcd, self._outside_etcd)
 
     @property
     def replica(self) -> Replica:
@@ -81,14 +81,13 @@ class GatewayServices:
         stack.enter_context(closing(self._registrars))
         is_new = self._name not in self.gossiper.roster.gateways
         registrar_port = self._announce()
-        ports = stack.enter_context(closing(self._ports))
-        own_url, peer_port = f"https://{LOOPBACK}:{ports.reserve()}", ports.reserve()
-        connection = EtcdConnection(self._outside_etcd or [own_url], self._etcd_context())
+        peer_port = stack.enter_context(closing(self._ports)).reserve()
+        connection = EtcdConnection(self._outside_etcd or [self.etcd_url], self._etcd_context())
         stack.push_async_callback(connection.close)
         member = None
         if not self._outside_etcd:
-            urls = own_url, f"https://{LOOPBACK}:{peer_port}"
-            member = EtcdMember(folder, self.gossiper, self._registrars, connection, self._etcd, *urls)
+            urls = self.etcd_url, f"https://{LOOPBACK}:{peer_port}"
+            member = EtcdMember(folder, self.gossiper, self._registrars, connection, self.etcd, *urls)
             await stack.enter_async_context(
                 tunnel(folder.registrar, self.gossiper, listeners.bind, peer_port, self._proxy_port)
             )

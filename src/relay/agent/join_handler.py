@@ -67,8 +67,7 @@ class JoinHandler:
             self._check_token(join_request.token, gateway=join_request.gateway)
             await _call_back(join_request.address)
         roster = self._gossiper.roster
-        name = next((name for name, known in roster.machines.items() if known == digest), None)
-        if name is None:
+        if (name := roster.name_of(digest)) is None:
             if join_request.token is None:
                 raise NotYetError("this machine is not on the roster here")
             name = self._enter(

@@ -20,7 +20,12 @@ from relay.terminal import Terminal
 
 class ModelFiles:
     def __init__(
-        self, folder: StateFolder, replica: Replica, *, is_origin: bool, own_copy: Path | None = None
+        self,
+        folder: StateFolder,
+        replica: Replica,
+        *,
+        is_origin: bool,
+        own_copy: Path | Replica | None = None,
     ) -> None:
         """The origin is the machine of `relay serve`, whose replica is the operator's own files."""
         self._folder, self._is_origin, self._own_copy = folder, is_origin, own_copy
@@ -50,9 +55,11 @@ class ModelFiles:
 
 
 async def copy_files(
-    folder: StateFolder, spec: ClusterSpec, own_copy: Path | None, terminal: Terminal
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> Replica:
     """Fetch a spec's files. A worker's tensors wait until it has a stage. Raises UserError."""
+    if isinstance(own_copy, Replica):  # Another agent's, on this host.
+        return Replica(spec, own_copy.paths, is_whole=True)
     replica = _place(folder, spec, own_copy)
     what = (
         f"Checking {own_copy}"

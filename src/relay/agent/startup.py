@@ -6,13 +6,14 @@ before anything is started or written.
 
 import asyncio
 import time
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
-from relay.agent.agent import run_agent
+from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.machine import Api, Machine
 from relay.agent.model_files import ModelFiles, copy_files
@@ -28,11 +29,13 @@ from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
+from relay.processes import ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.tcp import join_address, listen_on, split_address
 from relay.transport.tls import Credentials
 
 
+@contextmanager
 def serve(
     checkpoint: Checkpoint,
     layout: Layout,
@@ -42,10 +45,11 @@ def serve(
     compute: ComputeOptions | None,
     etcd_credentials: Credentials | None,
     terminal: Terminal,
-) -> None:
+    group: ProcessGroup,
+) -> Iterator[Agent]:
     with ExitStack() as stack:
         listeners = Listeners(node.advertise or own_host(), stack)
-        _hold_api_port(listeners, api.host, layout.port)
+        hold_api_port(listeners, api.host, layout.port)
         folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
         identity = folder.identity
         if identity and not identity.is_gateway:
@@ -68,23 +72,25 @@ def serve(
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
         wanted = layout.stages * (2 if serving.standby else 1) - (1 if compute else 0)
         invite = partial(_invite, folder, wanted, terminal)
-        run_agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, invite)
+        yield Agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, group, invite)
 
 
+@contextmanager
 def join(
     token: Token,
-    own_copy: Path | None,
+    own_copy: Path | Replica | None,
     gateway: bool,
     port: int | None,
     api: ApiOptions,
     node: NodeOptions,
     compute: ComputeOptions | None,
     terminal: Terminal,
-) -> None:
+    group: ProcessGroup,
+) -> Iterator[Agent]:
     with ExitStack() as stack:
         listeners = Listeners(node.advertise or own_host(split_address(token.addresses[0])[0]), stack)
         if port:
-            _hold_api_port(listeners, api.host, port)
+            hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
@@ -98,7 +104,7 @@ def join(
             port = port or listeners.claim(spec.layout.port, api.host)
             own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
-        run_agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal)
+        yield Agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal, group)
 
 
 def _get_admitted(
@@ -128,7 +134,7 @@ def _get_admitted(
     return identity
 
 
-def _hold_api_port(listeners: Listeners, host: str, port: int) -> None:
+def hold_api_port(listeners: Listeners, host: str, port: int) -> None:
     try:
         listeners.hold(port, host)
     except OSError as error:

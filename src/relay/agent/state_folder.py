@@ -50,6 +50,12 @@ class StateFolder:
     def save_identity(self, identity: Identity) -> None:
         write_whole(self.path / "identity.json", msgspec.json.encode(identity))
 
+    def forget_cluster(self) -> None:
+        """Whatever the machine has computed stays."""
+        ours = "identity.json", "roster.json", "replica.json", "api-keys", "port-from-*", "secrets/*/ca*.pem"
+        for file in (file for pattern in ours for file in self.path.glob(pattern)):
+            file.unlink()
+
     def last_port(self, node_port: int) -> int | None:
         """The port that the worker had last time. Reusing it avoids taking that of a restarting neighbour."""
         file = self.path / f"port-from-{node_port}"

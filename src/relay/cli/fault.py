@@ -17,7 +17,7 @@ Names = Annotated[list[str], Argument(help="As `relay fault nodes` lists them.")
 def nodes(url: Url = DEFAULT_URL) -> None:
     """List every process, etcd's members included."""
     for node in FaultClient(url).nodes():
-        typer.echo(f"{node.name:<14}{node.kind:<10}{node.site:<12}{node.pid or 'down':<9}{node.url or ''}")
+        typer.echo(f"{node.name:<19} {node.kind:<10}{node.site:<12}{node.pid or 'down':<9}{node.url or ''}")
 
 
 @fault.command()

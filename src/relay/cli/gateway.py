@@ -17,7 +17,6 @@ def gateway(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
-    etcd: node.Etcd = "",
     port: Annotated[int, Option(min=1, max=65535)] = 8000,
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
@@ -64,7 +63,5 @@ def gateway(
     ) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
         served = ServedModel(checkpoint, options.listed(serving.served_model_name), serving.chat_template)
-        host = RealHost(
-            Credentials.load(tls_dir, name), options.listed(etcd), proxy, datagrams=not serving.tcp_only
-        )
+        host = RealHost(Credentials.load(tls_dir, name), [], proxy, datagrams=not serving.tcp_only)
         uvloop.run(serve(listener, host, settings, checkpoint, served, keys, api, drain_s))

@@ -2,6 +2,7 @@
 
 import os
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -50,13 +51,13 @@ def join(
     with open_terminal() as terminal:
         terminal.wait("Starting")
         from relay.agent import startup
+        from relay.agent.agent import run_agent
         from relay.agent.preflight import check_api
         from relay.control.joining.token import parse_token
 
         check_api(api)
-        startup.join(
-            parse_token(token), model, gateway, port, api, node, None if no_worker else compute, terminal
-        )
+        work = None if no_worker else compute
+        run_agent(partial(startup.join, parse_token(token), model, gateway, port, api, node, work, terminal))
 
 
 def _hide(token: str) -> None:

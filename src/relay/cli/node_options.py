@@ -7,7 +7,6 @@ from typer import Option
 
 Name = Annotated[str, Option(help="This node's name, unique in the cluster.")]
 Site = Annotated[str, Option(help="The city or data centre that it is in.")]
-Etcd = Annotated[str, Option(help="etcd's URLs, separated by commas.", show_default="the registrars")]
 TlsDir = Annotated[Path, Option(help="This node's certificate.")]
 Advertise = Annotated[str | None, Option(help="Where others reach it, if not where it listens.")]
 Replica = Annotated[Path | None, Option(help="The agent's record of the model's files, in place of --model.")]

@@ -1,6 +1,7 @@
 """`relay serve`: start a cluster on this machine, for others to join."""
 
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -34,6 +35,7 @@ def serve(
     with open_terminal() as terminal:
         terminal.wait(f"Opening {model}")
         from relay.agent import startup
+        from relay.agent.agent import run_agent
         from relay.agent.preflight import check_api, check_serving, find_model
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
@@ -45,6 +47,5 @@ def serve(
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
-        startup.serve(
-            checkpoint, layout, serving, api, node, None if no_worker else compute, credentials, terminal
-        )
+        work = None if no_worker else compute
+        run_agent(partial(startup.serve, checkpoint, layout, serving, api, node, work, credentials, terminal))

@@ -1,6 +1,5 @@
 """`relay up`: a whole cluster on this machine, in the foreground."""
 
-import signal
 from typing import Annotated
 
 from typer import Option
@@ -22,10 +21,9 @@ def up(
         from relay.testbed.cluster.supervisor import supervise
 
         with supervise(options, terminal) as cluster:
-            terminal.say(f"Healthy. Logs are in {cluster.state_dir / 'logs'}")
+            terminal.say(f"Healthy. Logs are in {cluster.logs}")
             if demo:
-                show(terminal.console, cluster.url, cluster.layout.options.api_keys)
-            urls = " and ".join(cluster.layout.url(gateway) for gateway in cluster.layout.gateways)
+                show(terminal.console, cluster.urls[0], cluster.options.api_keys)
+            urls = " and ".join(cluster.urls)
             terminal.say(f"Serving at {urls} (a live page at /, the OpenAI API at /v1). Ctrl-C stops it.")
-            while True:
-                signal.pause()
+            cluster.watch(terminal)

@@ -17,7 +17,6 @@ def worker(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
-    etcd: node.Etcd = "",
     listen: Annotated[str, Option(help="HOST:PORT for other nodes' links.")] = "127.0.0.1:7000",
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
@@ -40,7 +39,7 @@ def worker(
     listen_at = _check_addresses(listen, advertise)
     host = RealHost(
         Credentials.load(tls_dir, name),
-        options.listed(etcd),
+        [],
         proxy,
         datagrams=not serving.tcp_only,
         listen_at=listen_at,

@@ -50,6 +50,9 @@ class Roster(Struct, frozen=True):
     def digest(self) -> bytes:
         return hashlib.sha256(msgspec.json.encode(self, order="sorted")).digest()
 
+    def name_of(self, key_digest: str) -> str | None:
+        return next((name for name, known in self.machines.items() if known == key_digest), None)
+
     @property
     def current_gateways(self) -> dict[str, Gateway]:
         """Not those removed, nor one whose address another has since taken, as after a lost disk."""

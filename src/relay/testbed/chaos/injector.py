@@ -150,7 +150,8 @@ class Injector:
         return over.set
 
     def _keep_old_disk(self, name: str) -> Undo:
-        disk, backup = self._cluster.state_dir / name, self._cluster.state_dir / f"{name}-backup"
+        disk = self._cluster.folder(name).etcd
+        backup = disk.with_name("etcd-backup")
         self._cluster.pause(name)
         shutil.copytree(disk, backup)
         self._cluster.resume(name)

@@ -62,10 +62,15 @@ class Chaos:
     def _play(
         self, options: Options, script: Iterable[Step], after_started: int
     ) -> tuple[Findings, list[Record]]:
+        script = list(script)
+        if any(target.role.startswith("etcd") for step in script for target in step.targets):
+            options = replace(options, gateways=max(options.gateways, 3))  # Each has a member of etcd.
         with local_cluster(options) as cluster:
             gateways = Gateways(tuple(cluster.gateway_urls))
             assigned = _assigned(cluster)
-            injector = Injector(cluster, Targets(cluster, gateways), script, self.load.seed)
+            targets = Targets(cluster, gateways)
+            cluster.wait_until(targets.etcd_is_whole)
+            injector = Injector(cluster, targets, script, self.load.seed)
             with start_traffic(gateways, self.load) as traffic:
                 while traffic.running and traffic.started < after_started:
                     time.sleep(POLL_S)

@@ -11,7 +11,6 @@ from relay.control.keys import PLANNER
 from relay.testbed.chaos.script import Target
 from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways
-from relay.transport.tls import Credentials
 
 
 class Targets:
@@ -19,7 +18,7 @@ class Targets:
         self._gateways = gateways
         self._members = {node.name: node.url for node in cluster.nodes() if node.kind == "etcd"}
         self._sites = {node.name: node.site for node in cluster.nodes() if node.kind == "worker"}
-        self._tls = Credentials.load(cluster.state_dir / "tls" / "etcd").client_context()
+        self._tls = cluster.folder(cluster.gateway()).registrar.client_context()
 
     def nodes(self, target: Target) -> list[str]:
         match target.role:

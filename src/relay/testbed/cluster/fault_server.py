@@ -6,22 +6,60 @@ import socketserver
 import threading
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from relay.agent.child import Child
+from relay.disk import remove_digests
 from relay.errors import UserError
-from relay.testbed.cluster.etcd import Etcd
-from relay.testbed.cluster.service import Service
-from relay.testbed.fault_commands import MAX_LINE_BYTES, Action, Command, Reply, send, socket_path, to_line
+from relay.testbed.fault_commands import (
+    MAX_LINE_BYTES,
+    Action,
+    Command,
+    NodeState,
+    Reply,
+    send,
+    socket_path,
+    to_line,
+)
 
 SHUTDOWN_POLL_S = 0.05
 
 
+@dataclass(frozen=True)
+class Service:
+    """One process that an agent keeps running."""
+
+    node: NodeState
+    child: Child
+    disks: Path | None = None
+
+    @property
+    def state(self) -> NodeState:
+        process = self.child.process
+        return replace(self.node, pid=process.pid if process and process.poll() is None else None)
+
+    def signal(self, number: signal.Signals) -> None:
+        if process := self.child.process:
+            process.send_signal(number)
+            if number == signal.SIGKILL:
+                process.wait()
+
+    def stop(self) -> None:
+        self.child.is_held = True
+        self.signal(signal.SIGKILL)
+
+    def resume(self) -> None:
+        self.child.is_held = False
+        self.signal(signal.SIGCONT)
+
+
 class FaultServer:
-    def __init__(self, services: Mapping[str, Service], etcd: Etcd, emulator_socket: Path) -> None:
+    def __init__(self, services: Mapping[str, Service], emulator_socket: Path) -> None:
         self._services = services
-        self._members = {member.name: member for member in etcd.members}
         self._emulator_socket = emulator_socket
 
     def execute(self, command: Command) -> Reply:
@@ -36,14 +74,14 @@ class FaultServer:
             return Reply(error=str(error))
         except OSError:
             return Reply(error="the link emulator is not running yet; try again in a moment")
-        return Reply(nodes=tuple(service.state for service in self._services.values()))
+        return Reply(nodes=tuple(service.state for service in list(self._services.values())))
 
     def _check(self, command: Command) -> None:
         for name in command.names:
             if name not in self._services:
                 raise UserError(f"there is no node {name!r}; the nodes are {', '.join(self._services)}")
-            if command.action == "wipe" and name not in self._members:
-                raise UserError(f"{name} has no disk to lose; only {', '.join(self._members)} do")
+            if command.action == "wipe" and self._services[name].node.kind != "etcd":
+                raise UserError(f"{name} has no disk to lose; only etcd's members do")
         if command.action in ("cut", "heal", "reset") and "emulator" not in self._services:
             raise UserError(f"with --wan the links are not emulated, so there are none to {command.action}")
         if command.action in ("cut", "heal") and len(command.names) > 2:
@@ -52,7 +90,7 @@ class FaultServer:
     def _act(self, action: Action, service: Service) -> None:
         match action:
             case "kill":
-                service.kill()
+                service.signal(signal.SIGKILL)
             case "stop":
                 service.stop()
             case "drain":
@@ -63,7 +101,8 @@ class FaultServer:
                 service.resume()
             case "wipe":
                 service.stop()
-                self._members[service.node.name].wipe()
+                assert service.disks
+                remove_digests(service.disks)
                 service.resume()
 
 

@@ -12,6 +12,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.roster import machine_of
 from relay.disk import adopt
 from relay.errors import UserError
 from relay.processes import (
@@ -43,6 +45,13 @@ class LocalCluster(FaultClient):
     @property
     def gateway_urls(self) -> list[str]:
         return [node.url for node in self.nodes() if node.kind == "gateway" and node.url]
+
+    def gateway(self, number: int = 0) -> str:
+        return [node.name for node in self.nodes() if node.kind == "gateway"][number]
+
+    def folder(self, name: str) -> StateFolder:
+        """Of the machine that runs this process."""
+        return StateFolder(self.state_dir / machine_of(name).removesuffix("-etcd"))
 
     def log(self, name: str) -> Path:
         return self.state_dir / "logs" / f"{name}.log"

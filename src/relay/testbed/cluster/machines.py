@@ -17,10 +17,9 @@ from relay.agent.state_folder import StateFolder
 from relay.errors import UserError
 from relay.gateway.monitoring.status import Node
 from relay.options import flags
-from relay.processes import LOOPBACK, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
+from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, Process, ProcessGroup, last_line, wait_until
 from relay.testbed.cluster import probes
 
-_PORT_BLOCKS = range(12000, 24000, 100)
 WAIT_TIMEOUT_S = 600.0  # A first start compiles the kernels, perhaps on two busy cores.
 
 
@@ -77,7 +76,7 @@ class Machines:
         self._folder, self._environment = folder, environment
         self._group, self._ports = ProcessGroup(), Ports()
         # A block of its own, or another cluster on this host could take a machine's ports while it reboots.
-        self._node_port = self._ports.reserve(_PORT_BLOCKS) + 1
+        self._node_port = self._ports.reserve(PORT_BLOCKS) + 1
 
     def serve(self, model: str, *arguments: str) -> Machine:
         return self._start("first", ["serve", model, *arguments], has_api=True)

@@ -19,7 +19,7 @@ class ClusterOptions(ServingOptions):
     rings: Rings = 1
     spares: Annotated[int, Option(min=0, help="Idle workers in each city.")] = 1
     stages: Annotated[int | None, Option(help="Of each ring.", show_default="one in each city")] = None
-    gateways: Annotated[int, Option(min=1, help="Those after the first take free ports.")] = 1
+    gateways: Annotated[int, Option(min=1, help="Each has a member of etcd. Later ones take free ports.")] = 1
     threads: Threads = None
 
 

@@ -1,92 +1,167 @@
-"""`relay up`: starts etcd, the emulator, gateways and workers, and keeps them running.
+"""`relay up`: runs the agent of `relay serve`, those of `relay join`, and the link emulator between them.
 
-etcd starts empty every time. It holds only who is alive and who is in which ring, and neither
-outlasts the processes, so the last run's members and plans could only mislead this one.
+Each agent has a thread of this process, and its own state folder. They are admitted by the real registrar,
+and their nodes reach etcd through its guard. Two things differ from real machines: names are given and not
+drawn, and all share one copy of the model's files.
+
+Every start founds a new cluster, since the last run's machines may not be this one's.
 """
 
-import socket
 import sys
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
-from dataclasses import replace
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from dataclasses import fields, replace
 from functools import partial
 from pathlib import Path
+from typing import TypeVar, cast
 
 import msgspec
+import uvloop
 
+from relay.agent import startup
+from relay.agent.admin import new_token
+from relay.agent.agent import Agent, first_of
+from relay.agent.child import Child
+from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving
-from relay.disk import claimed
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.messages import Layout
+from relay.control.joining.replica import Replica
+from relay.control.joining.roster import Roster
+from relay.disk import adopt, claimed
 from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
+from relay.logs import LogFile
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
-from relay.processes import LOOPBACK, NODE_ENVIRONMENT, Ports, ProcessGroup, last_line, wait_until
+from relay.options import ApiOptions, NodeOptions, ServingOptions, flags
+from relay.processes import (
+    LOOPBACK,
+    NODE_ENVIRONMENT,
+    POLL_S,
+    PORT_BLOCKS,
+    Ports,
+    ProcessGroup,
+    last_line,
+    wait_until,
+)
 from relay.terminal import Terminal
 from relay.testbed.cluster import probes
-from relay.testbed.cluster.etcd import Etcd
-from relay.testbed.cluster.fault_server import FaultServer, serving
-from relay.testbed.cluster.layout import Layout
+from relay.testbed.cluster.fault_server import FaultServer, Service, serving
+from relay.testbed.cluster.layout import Places, Role, roles
 from relay.testbed.cluster.options import Options
-from relay.testbed.cluster.service import Service
 from relay.testbed.emulator.network import Host, Topology
 from relay.testbed.fault_commands import Kind, NodeState, socket_path
-from relay.testbed.profile import load_profile
-from relay.transport.certificates import issue
+from relay.testbed.profile import Profile, load_profile
+from relay.transport import certificates
 
 DEFAULT_PORT = 8000
 START_TIMEOUT_S = 300.0  # After the kernels are compiled.
+STOP_TIMEOUT_S = 5.0
 
 _WARM = "from relay.worker.warm import warm; warm()"
 
+Group = TypeVar("Group", ApiOptions, ServingOptions)
+
+
+class _Logged(Terminal):
+    """What an agent would tell its operator."""
+
+    def __init__(self, log: Path) -> None:
+        super().__init__()
+        self._log = LogFile(log)
+
+    def say(self, news: str) -> None:
+        self._log.append(f"{news}\n".encode())
+
+    def wait(self, what: str | None, done_bytes: int = 0, total_bytes: int = 0) -> None:
+        pass
+
 
 class Supervisor:
-    def __init__(self, layout: Layout, state_dir: Path, group: ProcessGroup, ports: Ports) -> None:
-        self.layout = layout
-        self.state_dir = state_dir
-        self.url = layout.url(layout.gateways[0])
-        self.emulator_socket = socket_path(f"{layout.gateways[0].port}-emulator")
-        places = replace(layout.places, sites=layout.sites)
-        addresses = [places.address(site) for site in places.sites]
-        self.etcd = Etcd(state_dir, issue(state_dir / "tls", "etcd", addresses), group, ports, places)
-        self._group = group
-        emulators = [] if layout.options.wan else [self._emulator_service()]
-        services = [*self._node_services(), *self._etcd_services(), *emulators]
-        self.services = {service.node.name: service for service in services}
+    def __init__(self, options: Options, profile: Profile, state_dir: Path) -> None:
+        self.options, self.logs = options, state_dir / "logs"
+        self.services: dict[str, Service] = {}
+        self.emulator_socket = socket_path(f"{options.port}-emulator")
+        self._profile, self._state_dir = profile, state_dir
+        self._places = Places(profile.sites, options.wan)
+        self._ports, self._group = Ports(), ProcessGroup()
+        self.api_ports = [options.port or 0, *(self._ports.reserve() for _ in range(options.gateways - 1))]
+        self._node_port = self._ports.reserve(PORT_BLOCKS) + 1
+        # In one process, or every node would compile the same kernels at the same time.
+        self._warming = self._group.spawn(
+            [sys.executable, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT
+        )
+        self._hosts: list[Host] = []
+        self._agents: list[tuple[Agent, threading.Thread]] = []
+        self._failures: list[Exception] = []  # Of agents that have given up.
+
+    @property
+    def urls(self) -> list[str]:
+        return list(map(self._url, self.api_ports))
+
+    def _url(self, port: int) -> str:
+        return self.options.url(port, "::1" if ":" in self.options.host else LOOPBACK)
+
+    def found(self, checkpoint: Checkpoint, stages: int) -> None:
+        """Returns once every machine has been admitted. Their nodes are held back until `start`."""
+        first, *others = everyone = list(roles(self.options, self._profile, stages))
+        folders = {role.name: StateFolder(self._state_dir / role.name) for role in everyone}
+        origin = folders[first.name]
+        origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
+        api, ports = _part(self.options, ApiOptions), iter(self.api_ports)
+        layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
+        serve = partial(startup.serve, checkpoint, layout, _part(self.options, ServingOptions), api)
+        self._run(first, partial(serve, etcd_credentials=None)).result()
+        join = partial(startup.join, new_token(origin, gateway=True), Replica.load(origin.replica))
+        joining = [
+            self._run(role, partial(join, role.is_gateway, next(ports) if role.is_gateway else None, api))
+            for role in others
+        ]
+        for each in joining:
+            each.result()
+        names = (role.name + kind for role in everyone for kind in ("", "-gateway", "-etcd"))
+        self.services = {name: self.services[name] for name in names if name in self.services}  # In order.
 
     def start(self, terminal: Terminal) -> None:
         """Returns once the cluster is healthy. Until then, a process that ends is an error."""
-        terminal.say("Starting etcd and the link emulator")
-        for member in self.etcd.members:
-            member.wipe()
-        self._start("etcd", "emulator")
+        if not self.options.wan:
+            self._start_emulator()
         terminal.wait("Preparing the kernels; the first time, this compiles them")
-        self._warm()
-        sites = ", ".join(self.layout.sites)
-        terminal.wait(f"Starting {len(self.layout.workers)} workers in {sites}, and the gateway")
-        self._start("worker", "gateway")
+        if self._warming.wait() != 0:
+            raise UserError(
+                f"the kernels do not compile: {last_line(self._log('kernels'))} (see {self.logs})"
+            )
+        terminal.wait("Starting the workers and the gateway")
+        for service in self.services.values():
+            service.resume()
         if not wait_until(partial(self._is_healthy, terminal), START_TIMEOUT_S):
-            raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.state_dir / 'logs'}")
+            raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.logs}")
         terminal.wait(None)
-        for service in self.services.values():
-            service.keep(self._group, terminal.say)
 
-    def _start(self, *kinds: Kind) -> None:
-        for service in self.services.values():
-            if service.node.kind in kinds:
-                service.start()
+    def watch(self, terminal: Terminal) -> None:
+        """Tell of each process that ends. Raises UserError if an agent does."""
+        told: dict[str, str] = {}
+        while True:
+            time.sleep(POLL_S)
+            before, told = told, self._endings()
+            for name in told.keys() - before.keys():
+                terminal.say(f"{name}: {told[name]}")
 
-    def _warm(self) -> None:
-        """In one process, or every worker would compile the same kernels at the same time."""
-        log = self._log("kernels")
-        if self._group.spawn([sys.executable, "-c", _WARM], log, NODE_ENVIRONMENT).wait() != 0:
-            raise UserError(f"the kernels do not compile: {last_line(log)} (see {log})")
+    def _endings(self) -> dict[str, str]:
+        if self._failures:
+            raise first_of(self._failures[0])
+        return {name: failure for name, each in self.services.items() if (failure := each.child.failure)}
 
     def _is_healthy(self, terminal: Terminal) -> bool:
-        for name, service in self.services.items():
-            if ending := service.ending:
-                reason = last_line(service.log).removeprefix("relay: ")
-                raise UserError(f"{name} {ending} as it started: {reason} (see {service.log})")
-        status = probes.status(self.url)
-        if status is None or len(status.nodes) < len(self.layout.nodes):
+        for name, ending in self._endings().items():
+            if self.services[name].node.kind != "etcd":  # A member that is joining may take several tries.
+                raise UserError(f"{name} did not start: {ending}")
+        status = probes.status(self.urls[0])
+        nodes = sum(each.node.kind in ("worker", "gateway") for each in self.services.values())
+        if status is None or len(status.nodes) < nodes:
             return bool(status and status.ready)
         if status.is_stuck:
             raise UserError(status.problem)
@@ -94,31 +169,81 @@ class Supervisor:
         return status.ready
 
     def _log(self, name: str) -> Path:
-        return self.state_dir / "logs" / f"{name}.log"
+        return self.logs / f"{name}.log"
 
-    def _service(self, node: NodeState, command: list[str]) -> Service:
-        log = self._log(node.name)
-        return Service(node, log, partial(self._group.spawn, command, log, NODE_ENVIRONMENT))
+    def _run(self, role: Role, set_up: Callable[..., AbstractContextManager[Agent]]) -> Future[None]:
+        """The future is done once the agent is listening."""
+        listening, terminal = Future[None](), _Logged(self._log(f"{role.name}-agent"))
+        node = NodeOptions(
+            advertise=self._places.address(role.site),
+            node_port=self._node_port,
+            state_dir=self._state_dir / role.name,
+        )
 
-    def _node_services(self) -> Iterator[Service]:
-        for node in self.layout.nodes:
-            tls_dir = issue(self.state_dir / "tls", node.name, role=node.kind).directory
-            url = self.layout.url(node) if node.kind == "gateway" else None
-            command = self.layout.command(node, self.etcd.endpoints, tls_dir)
-            yield self._service(NodeState(node.name, node.kind, node.site, url, None), command)
+        def run() -> None:
+            try:
+                with (
+                    self._places.entered(role.site) if self.options.wan else nullcontext(),
+                    set_up(node=node, compute=role.compute, terminal=terminal, group=self._group) as agent,
+                ):
+                    self._agents.append((agent, threading.current_thread()))
+                    uvloop.run(agent.run(partial(self._take_over, role, agent, listening)))
+            except Exception as error:
+                self._failures.append(error)
+                if not listening.done():
+                    listening.set_exception(first_of(error))
 
-    def _etcd_services(self) -> Iterator[Service]:
-        for member in self.etcd.members:
-            node = NodeState(member.name, "etcd", member.site, member.endpoint, None)
-            yield Service(node, member.log, partial(self.etcd.revive, member))
+        threading.Thread(target=run, name=role.name, daemon=True).start()
+        return listening
 
-    def _emulator_service(self) -> Service:
-        members = (Host(m.name, m.site, f"{LOOPBACK}:{m.client_port}", None) for m in self.etcd.members)
-        topology = Topology(self.layout.profile, (*(node.host for node in self.layout.nodes), *members))
-        path = self.state_dir / "topology.json"
-        path.write_bytes(msgspec.json.format(msgspec.json.encode(topology)))
+    def _take_over(self, role: Role, agent: Agent, listening: Future[None]) -> None:
+        """Put the agent's children, which have yet to start, on the emulator and within reach of faults."""
+        machine = agent.machine
+        for kind, child in agent.children.items():
+            name = role.name if kind == "worker" else f"{role.name}-{kind}"
+            child.log.path, proxy_port, url = self._log(name), self._ports.reserve(), None
+            if kind == "etcd" and agent.services:  # Nodes reach it through the registrar.
+                url, host = (
+                    agent.services.etcd_url,
+                    Host(name, role.site, machine.folder.gateway.gateways()[0], None),
+                )
+            else:
+                child.is_held = True
+                child.arguments = flags(proxy=None if self.options.wan else f"{LOOPBACK}:{proxy_port}")
+                address = machine.address(machine.worker_port) if kind == "worker" else None
+                host = Host(name, role.site, address, proxy_port)
+            if kind == "gateway" and machine.api:
+                url = self._url(machine.api.port)
+                child.arguments += flags(emulated=self._profile.summary)
+            self._hosts.append(host)
+            node = NodeState(name, cast(Kind, kind), role.site, url, None)
+            self.services[name] = Service(node, child, machine.folder.etcd)
+        listening.set_result(None)
+
+    def _start_emulator(self) -> None:
+        path, child = (
+            self._state_dir / "topology.json",
+            Child("emulator", self._group, self.logs, NODE_ENVIRONMENT),
+        )
+        path.write_bytes(
+            msgspec.json.format(msgspec.json.encode(Topology(self._profile, tuple(self._hosts))))
+        )
         command = [sys.executable, "-m", "relay.testbed.emulator", str(path), str(self.emulator_socket)]
-        return self._service(NodeState("emulator", "emulator", self.layout.sites[0], None, None), command)
+        self.services["emulator"] = Service(
+            NodeState("emulator", "emulator", self._profile.sites[0], None, None), child
+        )
+        threading.Thread(target=uvloop.run, args=(child.keep(command, lambda _: None),), daemon=True).start()
+
+    def close(self) -> None:
+        for service in list(self.services.values()):
+            service.child.is_held = True
+        self._group.close()
+        for agent, _ in self._agents:
+            agent.stop()
+        for _, thread in self._agents:
+            thread.join(STOP_TIMEOUT_S)
+        self._ports.close()
+        self.emulator_socket.unlink(missing_ok=True)
 
 
 @contextmanager
@@ -130,20 +255,34 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     check_api(options)
     check_serving(checkpoint, options, stages, terminal.say)
     with ExitStack() as stack:
-        ports = stack.enter_context(closing(Ports()))
-        port = DEFAULT_PORT if options.port is None else options.port or ports.reserve()
-        _check_port(options.host, port)
-        state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
-        layout = Layout(
-            ensure_keys(options, state_dir / "api-keys", terminal.say), profile, stages, port, ports
+        port = (
+            DEFAULT_PORT
+            if options.port is None
+            else options.port or stack.enter_context(closing(Ports())).reserve()
         )
-        group = stack.enter_context(closing(ProcessGroup()))
-        supervisor = Supervisor(layout, state_dir, group, ports)
-        faults = FaultServer(supervisor.services, supervisor.etcd, supervisor.emulator_socket)
-        stack.enter_context(serving(faults, [gateway.port for gateway in layout.gateways]))
-        stack.callback(supervisor.emulator_socket.unlink, missing_ok=True)
+        with ExitStack() as trial:
+            startup.hold_api_port(Listeners(LOOPBACK, trial), options.host, port)
+        state_dir = stack.enter_context(claimed(options.state_dir or Path(".relay") / str(port)))
+        options = replace(ensure_keys(options, state_dir / "api-keys", terminal.say), port=port)
+        supervisor = stack.enter_context(closing(Supervisor(options, profile, state_dir)))
+        terminal.wait("Starting each machine's agent, and etcd")
+        supervisor.found(checkpoint, stages)
+        faults = FaultServer(supervisor.services, supervisor.emulator_socket)
+        stack.enter_context(serving(faults, supervisor.api_ports))
         supervisor.start(terminal)
         yield supervisor
+
+
+def _start_afresh(folder: StateFolder) -> str:
+    """Have a machine forget its last cluster. Returns the digest of its new key."""
+    adopt(folder.path)
+    folder.forget_cluster()
+    certificates.write_key(folder.worker.key, key := certificates.new_key())
+    return certificates.key_digest(key.public_key())
+
+
+def _part(options: Options, group: type[Group]) -> Group:
+    return group(**{field.name: getattr(options, field.name) for field in fields(group)})
 
 
 def _open_model(options: Options) -> Checkpoint:
@@ -151,13 +290,3 @@ def _open_model(options: Options) -> Checkpoint:
         return open_checkpoint(options.model)
     except CheckpointError as error:
         raise UserError(f"{error}; check --model") from None
-
-
-def _check_port(host: str, port: int) -> None:
-    try:
-        socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
-    except OSError as error:
-        reason = (error.strerror or str(error)).partition(" (")[0]
-        raise UserError(
-            f"cannot listen on {host}:{port} ({reason}); choose another --port or --host"
-        ) from None

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from random import Random
 from typing import Any, Self
 
 import httpx
@@ -39,6 +40,11 @@ class Gateways:
     @property
     def headers(self) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.api_key}"} if self.api_key else {}
+
+    def in_turn(self, first: int, chance: Random) -> list[str]:
+        """Each stream has its own order of the others, so a lost gateway's streams spread over them all."""
+        others = [*self.urls[:first], *self.urls[first + 1 :]]
+        return [self.urls[first], *chance.sample(others, len(others))]
 
     def model(self) -> str:
         for url in self.urls:

@@ -156,11 +156,10 @@ def _run_share(share: _Share, gateways: Gateways, model: str, ready: Barrier) ->
 
 async def _run_clients(share: _Share, gateways: Gateways, model: str, out: BinaryIO) -> None:
     load, chance = share.load, random.Random(share.load.seed)
-    turns = itertools.count(load.seed)
+    turns, spread = itertools.count(load.seed), random.Random(load.seed)
 
     async def send(request: Request) -> None:
-        first = next(turns) % len(gateways.urls)
-        urls = [*gateways.urls[first:], *gateways.urls[:first]]
+        urls = gateways.in_turn(next(turns) % len(gateways.urls), spread)
         leaves = chance.random() < load.hang_up_share
         record = await client.complete(
             request, urls, chance.randrange(request.max_tokens) if leaves else None

@@ -4,7 +4,6 @@ with packet_cluster(Options(profile="lossy")) as (cluster, wan):
     wan.set("perth", "brisbane", loss_percent=100)  # A one-way cut.
 """
 
-import ctypes
 import fcntl
 import itertools
 import os
@@ -14,9 +13,8 @@ import struct
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import replace
-from pathlib import Path
 
 from relay.errors import UserError
 from relay.processes import cleaned_up_by, temporary_folder
@@ -39,18 +37,8 @@ class Wan:
         sources, targets = ([sites.index(end)] if end else range(len(sites)) for end in (source, target))
         self._table.set(sources, targets, **changes)
 
-    @contextmanager
-    def entered(self, site: str) -> Iterator[None]:
-        """Sockets that this thread opens meanwhile, and what it starts, are in that city."""
-        setns = ctypes.CDLL(None, use_errno=True).setns
-        there = Path("/run/netns", self.places.namespace(site))
-        with Path("/proc/thread-self/ns/net").open() as home, there.open() as away:
-            if setns(away.fileno(), 0):
-                raise OSError(ctypes.get_errno(), f"cannot enter {site}")
-            try:
-                yield
-            finally:
-                setns(home.fileno(), 0)
+    def entered(self, site: str) -> AbstractContextManager[None]:
+        return self.places.entered(site)
 
 
 @contextmanager
