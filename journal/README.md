@@ -159,6 +159,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   time, in place of copies. Making a seed cheaper failed: it has no hot spot.
 - [Checking real processes from outside](checking-from-outside.md). Benchmarks and fault runs judge only what a client
   sees, with the same checks.
+- [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
+  guard, as users do.
 
 ## The code
 

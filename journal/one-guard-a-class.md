@@ -78,3 +78,55 @@ Every number in `Config` has a type with bounds, checked whenever one is made, w
 `tests/model/test_hostile_files.py` puts odd values in each field of `config.json`, and damages GGUF headers, and runs
 whatever is accepted. A chat template is only parsed as it is loaded. Jinja evaluates constants as it compiles, even with
 its optimizer off, so compiling waits for a helper process, which has limits.
+
+## On the nodes: why these were missed
+
+Every test gave a node a fresh folder, a disk with room, and peers that spoke our protocol in small frames. The fuzzers
+asked whether a lie could crash a node, never what it cost. And most tests ran under `relay up`, which had no agent, no
+registrar and no guard, so the code that deleted files was hardly run. [It has them now](up-runs-the-agents.md).
+
+## Relay deletes only what it made
+
+**The guard** is `disk.adopt`: a folder with anyone else's file in it is refused, and ours is marked. That alone is not
+enough, since the last version's folders count as ours, and one of those may be somebody's home. So deletions also go by
+names that only Relay gives (`disk.remove_digests`). Reading every deletion found three more: a folder that the user had
+made, after a refused join; any old file in the weight cache; and the contents of any file called `lock`.
+
+## No disk ends a node
+
+A node writes to a pipe that never blocks, and the agent keeps the log, opening it for each write (`agent/child.py`).
+Catching errors in the node's logger would have been less code, but a stalled disk would still stall a stage, and the
+agent would still need the file to follow its child. The agent's own chores all run under one retry (`Agent._persist`). A
+removal holds in memory even when it cannot be saved. Every cached file now ends in a checksum. Certificates are valid
+from 1970, which is simpler than renewing those that a fast clock made.
+
+## What a peer can cost is bounded by its role
+
+There are three places to pass: the door of every port (`transport/door.py`), the kind of a frame, which is read from its
+first bytes before anything is decoded (`wire.kind_of`), and the guard before etcd. [The bounds](../docs/safety.md#nodes-that-lie)
+are in the documents. Under the test's attack a stage's peak memory grew by 1,100 MB before, and by under 50 MB now.
+
+- A limit on each frame's stated length would be simpler, but a greeting and a large batch can share a block, and the
+  greeting is what earns the larger limit. So we count what is held after frames have been delivered.
+- Refusing new connections at the limit would let 1,024 idle sockets shut out the next stage. The oldest goes instead.
+- Our first door overshot its bound by half: it cancelled the same oldest handshake again and again.
+- **Not bounded:** how fast an admitted worker sends small frames.
+
+Both suspicions were right. A spare beside the gateway that said it was in Perth made Perth's stage look late, and took
+its place. Holding each worker only to its own history mended that, and broke the test of a whole city that is slow. So a
+neighbour may excuse a worker, but never accuse it. And one odd worker that reached an empty etcd first kept every
+gateway out, so now only gateways have a say. An odd *gateway* that is first still does.
+
+## A silent worker is ended from outside
+
+The worker's event loop promises its next pulse within 10 s, or 30 minutes while it loads, and the agent holds it to
+that. Kernels release the interpreter's lock, so a long step is never silence. The worker's own watchdog stays: it
+catches the opposite case, a computing thread that hangs while the loop goes on, and the simulator can run it.
+
+## Nothing of etcd faces the network
+
+| option | why not |
+|---|---|
+| End TLS in the agent, for connections that come in | etcd's old TLS client would still dial other cities. |
+| A loopback port for each peer | Every member must know a peer by the same URL, and ports differ between machines. |
+| **etcd dials through the agent, as an HTTPS proxy** | Chosen. Go never proxies loopback, so peers have made-up addresses in IPv6's discard prefix, and tests on one host take the same path. |
