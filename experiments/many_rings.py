@@ -8,7 +8,8 @@ import timeit
 from itertools import pairwise
 
 from relay.control.plan import View
-from relay.control.planner import Observation, Planner, Settings
+from relay.control.planner import Planner, Settings
+from relay.placement.monitor import Observation
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.invariants import FINGERPRINT
 

@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterator, Sequence
 from hashlib import blake2b
 
 from relay.backend.interface import Sampling
-from relay.control.router import Candidate, Router
-from relay.ring.messages import Job, RingStatus, Tally
+from relay.placement.router import Candidate, Router
+from relay.ring.messages import Job, RingStatus
 
 RINGS, GATEWAYS, IN_FLIGHT, REQUESTS, STALE_REQUESTS = 8, 4, 2400, 20_000, 40
 BLOCK, CACHED_BLOCKS, CONVERSATIONS, TURNS = 512, 2344, 1500, 6
@@ -58,7 +58,7 @@ def replay(policies: Sequence[Policy]) -> str:
         if number % STALE_REQUESTS == 0:
             loads, unreported = Counter(in_flight), Counter()
             peak = max([peak, *loads.values()])
-        statuses = [RingStatus(r, 1, True, loads[r], 0, 0, 0, 10**9, 0, 0, (), Tally()) for r in range(RINGS)]
+        statuses = [RingStatus(r, 1, loads[r], capacity_pages=10**9) for r in range(RINGS)]
         ring = policies[gateway](job, [Candidate(s, unreported[gateway, s.ring], 0) for s in statuses])
         unreported[gateway, ring] += 1
         in_flight.append(ring)

@@ -12,7 +12,7 @@ from statistics import fmean
 
 from experiments.scale.mix import AGENTS_OWN_TOKENS, KINDS, LARGE_SHARE, SHARED_TOKENS, TENANTS_A_CLIENT
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.control.router import Candidate, Router
+from relay.placement.router import Candidate, Router
 from relay.ring.messages import Job, RingStatus
 
 STREAMS_A_RING, LAPS, CAPACITY_PAGES = 300, 4, 75_000
@@ -40,7 +40,7 @@ def replay(rings: int, gateways: int, new_router: Callable[[], Router] = Router)
         if number % (STALE_REQUESTS_A_RING * rings) == 0:
             unreported = Counter()
             statuses = [
-                RingStatus(r, 1, True, streams[r], reserved_pages=pages[r], capacity_pages=CAPACITY_PAGES)
+                RingStatus(r, 1, streams[r], reserved_pages=pages[r], capacity_pages=CAPACITY_PAGES)
                 for r in range(rings)
             ]
         gateway = number % gateways

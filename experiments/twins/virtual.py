@@ -42,7 +42,7 @@ class VirtualRig:
     def counts(self) -> Counter[str]:
         """Placements by their purpose, and how often a stage lacked rows that the first stage had."""
         rebuilds = Counter(rebuilds=sum(status.tally.rebuilds for status in self.sim.statuses))
-        return sum((gateway.dispatcher.admissions for gateway in self.sim.every_gateway), rebuilds)
+        return sum((gateway.placer.admissions for gateway in self.sim.every_gateway), rebuilds)
 
     def streams(self, oracle: Oracle) -> list[Arrivals]:
         """Checks them too, as far as they have come."""

@@ -50,6 +50,9 @@ class ServingOptions:
     standby: Standby = False
     tcp_only: TcpOnly = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
+    max_queue_s: Annotated[
+        float, Option(min=0, help="Refuse a request that would wait longer than this behind others.")
+    ] = 300
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,

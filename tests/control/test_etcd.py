@@ -15,8 +15,9 @@ from relay.control.etcd import EtcdError
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Observation, Planner, Settings
+from relay.control.planner import Planner, Settings
 from relay.errors import UserError
+from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports
 from relay.transport.certificates import issue
 from relay.transport.tls import Credentials

@@ -9,8 +9,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Observation, Planner, Settings
+from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import End, Footprint
+from relay.placement.monitor import Observation
+from relay.placement.states import State
 
 SITES = ("syd", "mel", "per", "bri")
 ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
@@ -62,13 +64,13 @@ class Cluster:
     def twins(self, ring: int = 0) -> list[str | None]:
         return [spec.twin and spec.twin.name for spec in self.plans[ring].stages]
 
-    def see(self, *, answering=(), idle=(), unheard=(), limping=()) -> None:
+    def see(self, *, answering=(), idle=(), unheard=(), stragglers=()) -> None:
         """What the planner's gateway observes, of rings by number and of workers by name."""
         self.seen = Observation(
-            {self.members[name].peer: 1.0 for name in unheard},
-            answering={self.plans[ring].generation for ring in (*answering, *idle)},
+            unheard_s={self.members[name].peer: 1.0 for name in unheard},
+            states={self.plans[ring].generation: State.SERVING for ring in (*answering, *idle)},
             idle={self.plans[ring].generation for ring in idle},
-            limping={self.members[name].peer for name in limping},
+            stragglers={self.members[name].peer for name in stragglers},
         )
 
     def accuse_perth(self) -> None:

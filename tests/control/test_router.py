@@ -5,14 +5,14 @@ from collections import Counter
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.control.router import Candidate, Router
+from relay.placement.router import Candidate, Router
 from relay.ring.messages import Cost, Job, Load, RingStatus
 
 LOAD = Load(Cost(0.005, 0.00004), 0, 0, 0, 0, 0, 0, 0, 0)
 
 
 def ring(number: int, sequences: int = 0, waiting_rows: int = 0, reserved_pages: int = 0) -> Candidate:
-    status = RingStatus(number, 1, True, sequences, 0, waiting_rows, reserved_pages, 1000, loads=(LOAD,))
+    status = RingStatus(number, 1, sequences, 0, waiting_rows, reserved_pages, 1000, loads=(LOAD,))
     return Candidate(status, 0, 0.01)
 
 
@@ -61,6 +61,6 @@ def test_a_popular_prefix_is_spread_over_every_ring_but_a_conversation_stays():
 
 def test_long_contexts_count_towards_a_rings_load():
     home = Router().choose(job("a"), [ring(0), ring(1)])
-    full, empty = (RingStatus(n, 1, True, 100, capacity_pages=75_000) for n in (home, 1 - home))
+    full, empty = (RingStatus(n, 1, 100, capacity_pages=75_000) for n in (home, 1 - home))
     rings = [Candidate(replace(full, reserved_pages=40_000), 0, 0), Candidate(empty, 0, 0)]
     assert Router().choose(job("a"), rings) == 1 - home

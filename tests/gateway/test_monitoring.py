@@ -51,7 +51,7 @@ def test_counters_never_fall_when_a_generation_ends():
     seen = []
 
     for generation, accepted in [(1, 5), (1, 9), (None, 0), (2, 0), (2, 4), (3, 20)]:
-        status = RingStatus(0, generation or 0, True, tally=Tally(accepted=accepted))
+        status = RingStatus(0, generation or 0, tally=Tally(accepted=accepted))
         totals.observe({0: status} if generation else {})
         seen.append(totals.by_ring("vllm:spec_decode_num_accepted_tokens")[0])
 

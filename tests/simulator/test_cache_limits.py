@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.planner.footprint import Footprint
-from relay.gateway.dispatch import MAX_RECORDS
+from relay.placement.placer import MAX_RECORDS
 from relay.ring.messages import Job
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
@@ -100,10 +100,10 @@ def test_a_rings_cache_grows_again_once_its_small_worker_has_gone():
 
 def test_one_tenant_cannot_take_all_of_a_gateways_records():
     sim = Simulation()
-    dispatcher = sim.gateways["gateway-0"].dispatcher
+    placer = sim.gateways["gateway-0"].placer
     for _ in range(MAX_RECORDS):
-        dispatcher.start(Job("mallory", (1,), 1, Sampling(0)), (), sim.clock.now_s)
+        placer.start(Job("mallory", (1,), 1, Sampling(0)), (), sim.clock.now_s)
 
-    record, _ = dispatcher.start(Job("alice", (1,), 1, Sampling(0)), (), sim.clock.now_s)
+    record, _ = placer.start(Job("alice", (1,), 1, Sampling(0)), (), sim.clock.now_s)
 
     assert record.failure is None

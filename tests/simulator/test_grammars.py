@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.grammar import GrammarError, choice_grammar, grammars_of, json_grammar, regex_grammar
 from relay.backend.interface import Sampling
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation

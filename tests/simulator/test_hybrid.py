@@ -63,7 +63,7 @@ def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     sim.run_for(6)
     streams = [sim.submit([first, *PROMPT], 40) for first in range(4)]
     sim.run_until(lambda: all(len(stream.tokens) >= 15 for stream in streams))
-    moved = len(sim.gateways["gateway-0"].dispatcher.health.rings[0].placements)
+    moved = len(sim.gateways["gateway-0"].placer.monitor.rings[0].placements)
 
     sim.crash(sim.stage(2))
 

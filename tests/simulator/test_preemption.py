@@ -6,7 +6,6 @@ import pytest
 
 from relay.backend.grammar import regex_grammar
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.gateway.interface import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.simulator import Simulation
@@ -50,15 +49,14 @@ def test_streams_that_outgrow_the_cache_together_all_finish_exactly(speculation,
 def test_a_tenant_that_has_filled_the_cache_gives_way_to_another():
     sim = Simulation(capacity_pages=128)
     hogs = [sim.submit_job(job("hog", seed, 300, max_tokens=100)) for seed in range(12)]
-    sim.run_until(lambda: hogs[-1].failures)
+    sim.run_until(lambda: sim.gateways["gateway-0"].queued and hogs[0].tokens)
     other = sim.submit_job(job("other", 1, 200, max_tokens=200))
 
     assert_exact_and_freed(sim)
 
     assert not other.failures
     assert max(later - earlier for earlier, later in pairwise([other.sent_s, *other.arrivals_s])) < 1
-    for hog in hogs:  # It may be refused, but never fails once it has been admitted.
-        assert all(reason == Reason.FULL and at_s < hog.arrivals_s[0] for at_s, reason in hog.failures)
+    assert not any(hog.failures for hog in hogs)
 
 
 def test_a_preempted_stream_can_be_cancelled_and_survives_a_failover():

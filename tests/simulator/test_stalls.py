@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.ring.messages import Job, Verdicts
 from relay.testbed.profile import Profile
 from relay.testbed.simulator import Simulation

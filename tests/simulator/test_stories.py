@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.ring.messages import ProtocolError
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
@@ -285,8 +285,8 @@ def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
     streams = [sim.submit([first, *range(2500)], max_tokens=60) for first in range(8)]
 
     sim.run_until(lambda: all(stream.tokens for stream in streams))
-    gateway = sim.gateways["gateway-0"].dispatcher
-    fuller = max(gateway.health.rings.values(), key=lambda ring: len(ring.placements))  # 15 MB at least.
+    gateway = sim.gateways["gateway-0"].placer
+    fuller = max(gateway.monitor.rings.values(), key=lambda ring: len(ring.placements))  # 15 MB at least.
     spec, to_resume = fuller.plan.stages[1], len(fuller.placements)
     stage = sim.workers[spec.worker.name]
     assert MAX_UNSENT_MIRROR_BYTES < stage.links.unsent_bytes(spec.twin) < 2 * MAX_UNSENT_MIRROR_BYTES

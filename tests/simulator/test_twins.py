@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from relay.gateway.dispatch import Dispatcher
+from relay.placement.placer import Placer
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
@@ -27,12 +27,12 @@ def busy_twins(streams: int = 8, max_tokens: int = 60, **settings) -> Simulation
     return sim
 
 
-def gateway(sim: Simulation) -> Dispatcher:
-    return sim.gateways["gateway-0"].dispatcher
+def gateway(sim: Simulation) -> Placer:
+    return sim.gateways["gateway-0"].placer
 
 
 def placed(sim: Simulation) -> list[int]:
-    return [len(ring.placements) for _, ring in sorted(gateway(sim).health.rings.items())]
+    return [len(ring.placements) for _, ring in sorted(gateway(sim).monitor.rings.items())]
 
 
 def generations(sim: Simulation) -> list[int]:
@@ -192,7 +192,7 @@ def test_a_stage_that_is_slow_only_under_load_loses_some_streams_and_keeps_its_p
     sim = busy_twins(streams=24, max_tokens=150)
     before = generations(sim)
     slow_down(sim, sim.stage(1), for_s=25, when=lambda: 2 * placed(sim)[0] > placed(sim)[1])
-    sim.run_until(lambda: gateway(sim).health.limping_rings)
+    sim.run_until(lambda: any(ring.stragglers.has_one for ring in gateway(sim).monitor.rings.values()))
     assert_unnoticed(sim, longest_gap_s=0.6)
     assert generations(sim) == before
 

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.ring.messages import Batch, Job, Pages, Submit, Tally
 from relay.ring.sequence import Sequence
 from relay.testbed.simulator import Simulation

@@ -159,7 +159,7 @@ class FalseFirstStage:
         match message := wire.decode(frame):
             case Plan():
                 self.forger.hints |= {"generation": [message.generation], "ring": [message.ring]}
-                self._honest = RingStatus(message.ring, message.generation, True, capacity_pages=10**6)
+                self._honest = RingStatus(message.ring, message.generation, capacity_pages=10**6)
                 connection.send(wire.encode(self._honest))
             case wire.Beat():
                 connection.send(wire.encode(self._honest))

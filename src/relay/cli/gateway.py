@@ -39,6 +39,7 @@ def gateway(
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve
     from relay.model.checkpoint import open_checkpoint
+    from relay.placement.timing import Timing
     from relay.transport.tls import Credentials
 
     logs.configure(name)
@@ -54,8 +55,7 @@ def gateway(
         drafter=serving.drafter,
         draft_model=serving.draft_model,
         speculating=serving.speculation != "off",
-        stall_s=serving.stall_s,
-        suspect_after_s=serving.suspect_after_s,
+        timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
         emulated=emulated,
     )
     with open_listener(

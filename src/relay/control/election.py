@@ -16,8 +16,9 @@ from relay.control import keys
 from relay.control.etcd import EtcdError, Snapshot, last_changed_at, put, unchanged_since
 from relay.control.membership import Membership
 from relay.control.plan import Plan, View
-from relay.control.planner import Observation, Planner
+from relay.control.planner import Planner
 from relay.control.stopwatch import Stopwatch
+from relay.placement.monitor import Observation
 
 TICK_S = 0.1
 # The elected planner may have died with the stage, and streams are waiting. So the other gateways leave a
@@ -34,13 +35,13 @@ Holder = Literal["us", "another", "nobody"]  # Who holds the election.
 class Candidacy:
     """One gateway's planner, and the rule for when it may commit. No I/O."""
 
-    def __init__(self, planner: Planner, observe: Callable[[float], Observation]) -> None:
+    def __init__(self, planner: Planner, observe: Callable[[], Observation]) -> None:
         self._planner, self._observe = planner, observe
         self._unrepaired = Stopwatch[int]()  # By generation.
 
     def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
         """What to commit, if anything. Committing takes the election, even with no plans."""
-        plans = self._planner.decide(view, self._observe(now_s), now_s)
+        plans = self._planner.decide(view, self._observe(), now_s)
         overdue = self._is_repair_overdue(view, plans, now_s)
         if holder == "us":
             return plans or None

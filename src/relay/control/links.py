@@ -11,13 +11,17 @@ from typing import NamedTuple
 import structlog
 
 from relay.control import wire
-from relay.control.heartbeat import DEAD_DATAGRAM_LINK_S, DEAD_LINK_S, HeartbeatTimer
 from relay.control.host import Host
 from relay.control.plan import Member, Peer, Plan
+from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
 from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
 
+DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
+DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept for longer.
+# An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work.
+MAX_DATAGRAM_LINKS = 24
 BEAT = wire.encode(wire.Beat())
 
 log = structlog.get_logger()
@@ -58,7 +62,7 @@ class Links:
         *,
         datagrams: bool = True,
     ) -> None:
-        self.datagrams = datagrams  # For the links that it dials from now on.
+        self._datagram_links = MAX_DATAGRAM_LINKS if datagrams else 0
         self._host, self._me = host, me
         self._on_message, self._on_lost = on_message, on_lost
         self._dialers: dict[Peer, Redialer] = {}
@@ -107,7 +111,7 @@ class Links:
             on_open=partial(self._opened, peer),
             on_frame=partial(self._received, peer),
             on_close=partial(self._closed, peer),
-            datagrams=self.datagrams,
+            datagrams=len(self._dialers) < self._datagram_links,
         )
 
     def _opened(self, peer: Peer, connection: Connection) -> None:

@@ -19,9 +19,10 @@ from relay.control.host import Host
 from relay.control.keys import Registration
 from relay.control.plan import Member, View
 from relay.errors import UserError
+from relay.placement.timing import Timing
 from relay.transport.backoff import Backoff
 
-LEASE_S = 5
+LEASE_S = int(Timing().lease_s)
 RENEW_EVERY_S = 1.25
 JOIN_WAIT_S = 15.0  # For any sign of etcd, which may be starting too. Without one, the address is wrong.
 SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no leader.

@@ -1,12 +1,14 @@
 """Every way in which the gateway tells a client no, as OpenAI's error object or as Anthropic's."""
 
+import math
 from collections.abc import Mapping
 
 import msgspec
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from relay.gateway.interface import Problem, Reason
+from relay.gateway.interface import Problem
+from relay.placement.record import Reason
 
 RETRY_AFTER_S = 1
 NOT_SERVING = "Not serving: "
@@ -28,7 +30,7 @@ _ANTHROPIC_TYPES = {
     503: "overloaded_error",
 }
 _REASONS = {
-    Reason.FULL: (429, "Every ring's cache is full. Try again shortly."),
+    Reason.FULL: (429, "The cluster is too busy to begin this request in time. See Retry-After."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
     Reason.TOO_LARGE: (400, "The prompt is too long: it needs more KV cache than any ring has."),
     Reason.INVALID_JOB: (400, "This request has a token or a setting that the model cannot run."),
@@ -49,6 +51,7 @@ class ApiError(Exception):
         self.status = status
         self.code = code
         self.param = param
+        self.retry_after_s = RETRY_AFTER_S
 
     def body(self, extra: Mapping[str, object] | None = None) -> dict[str, object]:
         kind = _TYPES.get(self.status, "invalid_request_error")
@@ -66,7 +69,7 @@ class ApiError(Exception):
     def headers(self) -> dict[str, str]:
         if self.status == 401:
             return {"WWW-Authenticate": "Bearer"}
-        return {"Retry-After": str(RETRY_AFTER_S)} if self.status in (429, 503) else {}
+        return {"Retry-After": str(self.retry_after_s)} if self.status in (429, 503) else {}
 
     def response(self) -> Response:
         return _Refusal(self)
@@ -96,9 +99,11 @@ def context_exceeded(field: str, context: int, prompt_tokens: int | str, advice:
     return bad_field(field, f"{problem} {advice}".strip(), "context_length_exceeded")
 
 
-def error_for(reason: Reason) -> ApiError:
+def error_for(reason: Reason, retry_after_s: float = 0) -> ApiError:
     status, message = _REASONS[reason]
-    return ApiError(status, reason.value, message)
+    error = ApiError(status, reason.value, message)
+    error.retry_after_s = max(math.ceil(retry_after_s), RETRY_AFTER_S)
+    return error
 
 
 def not_serving(problem: Problem, *, to_operator: bool) -> ApiError:

@@ -1,24 +1,13 @@
 """What the HTTP API knows of the cluster behind it. Failover happens on the far side of this line."""
 
 from collections.abc import Mapping, Sequence
-from enum import StrEnum
 from typing import NamedTuple, Protocol
 
 from relay.backend.interface import Logprobs
 from relay.control.plan import Peer, View
+from relay.placement.record import Reason
+from relay.placement.states import State
 from relay.ring.messages import Job, LinkReport, RingStatus, TraceEvent
-
-
-class Reason(StrEnum):
-    FULL = "full"  # Before admission: 429.
-    UNAVAILABLE = "unavailable"  # Before admission: 503.
-    TOO_LARGE = "too_large"  # Before admission: 400. After it, the output ends with `length`.
-    INVALID_JOB = "invalid_job"  # Before admission: 400. A first stage found what the gateway had missed.
-    NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
-    GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
-    HARMFUL = "harmful"  # A ring failed again and again at one of its tokens, and worked without it.
-    STALLED = "stalled"  # No ring took the stream up again before its deadline.
-    SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 
 
 class Problem(NamedTuple):
@@ -33,9 +22,9 @@ class Problem(NamedTuple):
 
 
 class StreamError(Exception):
-    def __init__(self, reason: Reason, problem: Problem | None = None) -> None:
+    def __init__(self, reason: Reason, problem: Problem | None = None, retry_after_s: float = 0) -> None:
         super().__init__(reason)
-        self.reason, self.problem = reason, problem
+        self.reason, self.problem, self.retry_after_s = reason, problem, retry_after_s
 
 
 class Progress(NamedTuple):
@@ -50,6 +39,7 @@ class Progress(NamedTuple):
 
 class PlacementCounts(NamedTuple):
     recoveries: int  # Streams placed again because they had stalled, or their ring had gone.
+    hedges: int  # Those of them that were placed on a twin while their own ring still had them.
     moves: int  # Streams placed on another ring by choice.
     disagreements: int  # Two placements of a stream gave different tokens, so some machine is broken.
 
@@ -72,7 +62,7 @@ class Stream(Protocol):
 
 class Cluster(Protocol):
     async def start(self, job: Job, committed: Sequence[int]) -> Stream:
-        """Returns once a ring has admitted the job, to go on after `committed`. Raises StreamError."""
+        """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
 
     @property
     def ready(self) -> bool:
@@ -92,6 +82,13 @@ class Cluster(Protocol):
     @property
     def rings(self) -> Mapping[int, RingStatus]:
         """The latest word from each ring's first stage."""
+
+    @property
+    def states(self) -> Mapping[int, State]: ...
+
+    @property
+    def queued(self) -> int:
+        """How many requests wait at this gateway to begin."""
 
     def link_to(self, worker: Peer) -> LinkReport | None:
         """Of what this gateway sends it."""

@@ -1,4 +1,4 @@
-"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around `dispatch`."""
+"""The gateway's shell towards the cluster: links to every worker, etcd and the clock, around a `Placer`."""
 
 import asyncio
 import os
@@ -9,28 +9,29 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import structlog
-from msgspec.structs import replace
 
 from relay.control import wire
 from relay.control.election import Candidacy, run_planner
 from relay.control.fingerprint import workers_share
-from relay.control.heartbeat import BEAT_S
 from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
+from relay.control.plan_checks import flaw
 from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
-from relay.gateway.dispatch import Dispatcher
-from relay.gateway.interface import PlacementCounts, Problem, Progress, Reason, StreamError
-from relay.gateway.placements import Effect, Send
-from relay.gateway.record import Record
+from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.drafter import fitted_layers
+from relay.placement.placements import Effect, Send
+from relay.placement.placer import Placer
+from relay.placement.record import Reason, Record
+from relay.placement.states import State
+from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
-from relay.ring.messages import Commits, Job, LinkReport, RingStatus
+from relay.ring.messages import Commits, Job, LinkReport, ProtocolError, RingStatus
 
 log = structlog.get_logger()
 
@@ -44,8 +45,7 @@ class GatewaySettings:
     rings: int | None
     standby: bool
     sites: tuple[str, ...]
-    stall_s: float
-    suspect_after_s: float
+    timing: Timing
     drafter: Path | None = None
     draft_model: Path | None = None
     speculating: bool = True
@@ -94,12 +94,12 @@ class Rings:
         self,
         host: Host,
         me: Member,
-        dispatcher: Dispatcher,
+        placer: Placer,
         planning: Settings,
         vocabulary: int,
         emulated: str | None = None,
     ) -> None:
-        self._host, self._dispatcher = host, dispatcher
+        self._host, self._placer, self._clock = host, placer, AwakeClock()
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
@@ -113,7 +113,7 @@ class Rings:
         return cls(
             host,
             Member(peer, "gateway", os.getpid(), fingerprint),
-            Dispatcher(settings.stall_s, settings.suspect_after_s),
+            Placer(settings.timing),
             _planner_settings(settings, checkpoint, workers_share(fingerprint)),
             checkpoint.config.vocabulary,
             settings.emulated,
@@ -124,8 +124,8 @@ class Rings:
         await self.membership.join()
         try:
             async with asyncio.TaskGroup() as group:
-                candidacy = Candidacy(Planner(self._planning), self._dispatcher.health.observe)
-                chores = (self.membership.run(), run_planner(self.membership, candidacy), self._beat())
+                candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe)
+                chores = (self.membership.run(), run_planner(self.membership, candidacy), self._tick())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield
                 for task in tasks:
@@ -136,7 +136,7 @@ class Rings:
 
     @property
     def ready(self) -> bool:
-        return self._dispatcher.ready and not self.membership.member.draining
+        return self._placer.ready and not self.membership.member.draining
 
     @property
     def problem(self) -> Problem | None:
@@ -152,33 +152,37 @@ class Rings:
 
     @property
     def rings(self) -> Mapping[int, RingStatus]:
-        return {
-            number: replace(ring.status, closed=ring.working)
-            for number, ring in self._dispatcher.health.rings.items()
-            if ring.status
-        }
+        return {number: ring.status for number, ring in self._placer.monitor.rings.items()}
+
+    @property
+    def states(self) -> Mapping[int, State]:
+        return {number: ring.state for number, ring in self._placer.monitor.rings.items()}
+
+    @property
+    def queued(self) -> int:
+        return sum(map(len, self._placer.admission.queues.values()))
 
     def link_to(self, worker: Peer) -> LinkReport | None:
         return self._links.report(worker)
 
     @property
     def placement_counts(self) -> PlacementCounts:
-        dispatcher = self._dispatcher
+        placer, counts = self._placer, self._placer.admissions
         return PlacementCounts(
-            dispatcher.recoveries, dispatcher.admissions["move"], dispatcher.placements.disagreements
+            placer.recoveries, counts["hedge"], counts["move"], placer.placements.disagreements
         )
 
     async def start(self, job: Job, committed: Sequence[int]) -> Reader:
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
-        record, effects = self._dispatcher.start(job, committed, self._host.now_s())
+        record, effects = self._placer.start(job, committed, self._now_s())
         reader = self._readers[record] = Reader(self, record)
         self._no_readers.clear()
         try:
             self._perform(effects)
             await reader.news.wait()
-            if record.failure and not record.admitted:
-                raise StreamError(record.failure, self.problem)
+            if record.failure and not record.is_accepted:
+                raise StreamError(record.failure, self.problem, record.retry_s - record.arrived_s)
         except BaseException:
             reader.close()
             raise
@@ -186,7 +190,7 @@ class Rings:
 
     def release(self, record: Record) -> None:
         self._readers.pop(record, None)
-        self._perform(self._dispatcher.close(record))
+        self._perform(self._placer.close(record))
         if not self._readers:
             self._no_readers.set()
 
@@ -197,34 +201,47 @@ class Rings:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._no_readers.wait(), limit_s)
         for record in list(self._readers):
-            self._perform(self._dispatcher.fail(record, Reason.SHUTDOWN))
+            self._perform(self._placer.fail(record, Reason.SHUTDOWN))
 
-    async def _beat(self) -> None:
-        shunned: list[int] = []
+    def _now_s(self) -> float:
+        return self._clock.at(self._host.now_s())
+
+    async def _tick(self) -> None:
+        monitor, straggling = self._placer.monitor, list[int]()
         while True:
-            now_s = self._host.now_s()
-            if shunned != (shunned := self._dispatcher.health.limping_rings):
-                log.warning("rings that are limping", rings=shunned)
-            self._links.beat(now_s)
-            self._perform(self._dispatcher.tick(now_s))
-            if (suspicions := self._dispatcher.health.suspicions) != self.membership.member.suspicions:
-                log.warning("first stages", silent=[each.suspect.name for each in suspicions])
+            self._links.beat(self._host.now_s())
+            for worker in monitor.tick(now_s := self._now_s()):
+                self._links.send(worker, wire.Ping(now_s))
+            self._perform(self._placer.tick(now_s))
+            if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
+                log.warning("rings with a straggler", rings=straggling)
+            if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
+                log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(HEARTBEAT_S)
 
     def _on_view(self, view: View) -> None:
-        effects = self._dispatcher.on_view(view, self._host.now_s())
-        self._links.datagrams = self._dispatcher.health.uses_datagrams
-        self._links.keep(self._dispatcher.health.links)
+        self._placer.monitor.watch(view, now_s := self._now_s())
+        effects = self._placer.on_plans((plan for plan in view.plans.values() if not flaw(plan)), now_s)
+        self._links.keep(self._placer.monitor.links)
         self._perform(effects)
 
     def _on_message(self, worker: Peer, message: wire.Message) -> None:
+        """Raises ProtocolError."""
+        if (contact := self._placer.monitor.contacts.get(worker)) is None:
+            return
+        contact.hear(now_s := self._now_s())
         if isinstance(message, Commits):
             check_commits(message, self._vocabulary)
-        self._perform(self._dispatcher.receive(worker, message, self._host.now_s()))
+        if isinstance(message, wire.ToGateway):
+            self._perform(self._placer.receive(worker, message, now_s))
+        elif isinstance(message, wire.Ping):
+            contact.on_echo(message.sent_s, now_s)
+        elif not isinstance(message, wire.Beat):
+            raise ProtocolError(f"a gateway takes no {type(message).__name__}")
 
     def _on_link_lost(self, worker: Peer) -> None:
-        self._perform(self._dispatcher.on_link_lost(worker, self._host.now_s()))
+        self._perform(self._placer.on_link_lost(worker, self._now_s()))
 
     def _perform(self, effects: list[Effect]) -> None:
         for effect in effects:
@@ -247,6 +264,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         rings=settings.rings,
         standby=settings.standby,
         sites=settings.sites,
+        timing=settings.timing,
         footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft_model),
         first_stage_layers=fitted_layers(checkpoint, settings.drafter)
         if speculating and not draft_model

@@ -55,6 +55,7 @@ class FirstStage:
         self._sent_s = self._listed_s = now_s - LIVE_SEQUENCES_S
         self._tick_s = self._stepped_s = self._reported_s = now_s
         self._retry_s = math.inf
+        self.spare = 1.0
 
     @property
     def wake_s(self) -> float:
@@ -138,6 +139,7 @@ class FirstStage:
             live_sequences=live_sequences,
             loads=(self._load_meter.load(self._cache, now_s),),
             pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
+            spare=self.spare,
         )
         return Forward(batch)
 
@@ -148,6 +150,7 @@ class FirstStage:
         self._tick_s = now_s + TICK_S
         self._scheduler.rebuild_lost(now_s)
         self._scheduler.restart_preempted(now_s)
+        self.spare = self._scheduler.budget.spare(self._scheduler.queue.rows, now_s)
         effects: list[Effect] = [Announce(self._status(now_s))]
         if now_s - self._reported_s >= QUEUED_S and self._stepped_s > self._reported_s:
             self._reported_s = now_s
@@ -167,7 +170,7 @@ class FirstStage:
         return RingStatus(
             self._ring,
             self._generation,
-            closed=budget.answered > 0 and budget.flowing(now_s),
+            spare=self.spare,
             sequences=len(scheduler) + len(scheduler.preempted),
             waiting_prompts=scheduler.queue.prompts + len(scheduler.preempted),
             waiting_rows=scheduler.queue.rows,
@@ -175,7 +178,6 @@ class FirstStage:
             capacity_pages=scheduler.kv.capacity_pages,
             price=scheduler.price,
             trip_s=budget.trip_s,
-            latest_trip_s=budget.latest_trip_s,
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
             loads=budget.loads,

@@ -70,6 +70,7 @@ class MiddleStage(LaterStage):
             gaps=tuple(merged.gaps),
             loads=(*last.loads, self._load_meter.load(self._cache, now_s)),
             pack_by=last.pack_by,
+            spare=last.spare,
         )
         return [Forward(batch)]
 

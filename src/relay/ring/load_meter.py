@@ -4,7 +4,7 @@ import numpy as np
 
 from relay.ring.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
 from relay.ring.link_meter import LinkMeter
-from relay.ring.messages import Cost, Load
+from relay.ring.messages import Cost, Load, Work
 from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 
@@ -19,7 +19,7 @@ class LoadMeter:
         self._steps, self._recent = CostMeter(prior), RecentRows()
         self._context, self._drafts = ContextMeter(), CostMeter(Cost(prior.step_s, 0))
         self._busy = Rate(_BUSY_SPAN_S)
-        self._held_s = 0.0
+        self._held_s, self._work = 0.0, Work()
 
     @property
     def cost(self) -> Cost:
@@ -37,6 +37,8 @@ class LoadMeter:
         if rows := len(ran.computed):
             self._learn_cost(rows, _far_slots(ran), now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
+            done = self._work
+            self._work = Work(done.steps + 1, done.rows + rows, done.seconds + now_s - began_s)
 
     def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
         """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not."""
@@ -62,6 +64,7 @@ class LoadMeter:
             skipped_rows=self.skipped_rows,
             draft_row_s=self._drafts.cost.row_s,
             non_finite_steps=cache.nan_guard.events,
+            work=self._work,
         )
 
 

@@ -61,6 +61,20 @@ class LinkReport(Struct, frozen=True, array_like=True):
     resent_blocks: Id = 0  # Parity was not enough for these, so they took another round trip.
 
 
+class Work(Struct, frozen=True, array_like=True):
+    """What a stage has computed in this generation. Rows that it recalled from its prefix cache are not."""
+
+    steps: Id = 0
+    rows: Id = 0
+    seconds: Annotated[float, Meta(ge=0, le=2**53)] = 0
+
+    def since(self, old: "Work") -> "Work":
+        return Work(self.steps - old.steps, self.rows - old.rows, max(self.seconds - old.seconds, 0))
+
+    def rated_s(self, cost: Cost) -> float:
+        return self.steps * cost.step_s + self.rows * cost.row_s
+
+
 class Load(Struct, frozen=True, array_like=True):
     """What a stage has measured of itself, and of the link that leads to it."""
 
@@ -78,10 +92,11 @@ class Load(Struct, frozen=True, array_like=True):
     # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
     owes_pages: bool = False  # This stage has KV cache pages that it has yet to mirror to its twin.
+    work: Work = Work()
 
 
 class Batch(Struct, frozen=True, tag=True):
-    """What one step sends to the next stage. One with no windows only checks that the ring is closed."""
+    """What one step sends to the next stage. One with no windows only checks that the ring is whole."""
 
     generation: Id
     serial: Id  # The first stage numbers its steps. A step that merges batches carries the highest.
@@ -95,6 +110,7 @@ class Batch(Struct, frozen=True, tag=True):
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
     # If set, links compress `states`, whose numbers take this many bytes each.
     pack_by: Literal[2, 4] | None = None
+    spare: Chance = 0  # As in `RingStatus`. Mirroring comes out of it.
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -220,15 +236,14 @@ class RingStatus(Struct, frozen=True, tag=True):
 
     ring: Count
     generation: Id
-    closed: bool  # As of a circuit: batches are coming back round, so the ring is up.
     sequences: Count = 0
     waiting_prompts: Count = 0
     waiting_rows: Id = 0
     reserved_pages: Count = 0
     capacity_pages: Count = 0
+    spare: Chance = 0  # The share of its capacity that committed rows do not need. Drafts may be using it.
     price: float = 0  # The tokens that a draft must be expected to gain, to be sent.
     trip_s: Seconds = 0
-    latest_trip_s: Seconds = 0  # Of the batch that brought `loads`.
     answered: Id = 0  # The serial of the latest batch to have come back.
     longest_step_s: Seconds = 0  # The longest that a healthy step takes. Gateways scale their timeouts by it.
     loads: tuple[Load, ...] = ()

@@ -195,6 +195,7 @@ class Scheduler:
         if not windows:
             return None
         self._charge(windows, now_s)
+        budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
         return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
 
     def _charge(self, windows: tuple[Window, ...], now_s: float) -> None:

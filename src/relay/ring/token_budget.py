@@ -56,9 +56,10 @@ class TokenBudget:
         self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
         self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
-        self.trip_s = self.latest_trip_s = 0.0  # Round the ring: a moving mean, and the latest.
+        self.trip_s = 0.0  # Round the ring: a moving mean.
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
+        self.needed_rows = Rate(_RATE_SPAN_S)  # Those sent that were not drafts.
         self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
         self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
@@ -132,6 +133,10 @@ class TokenBudget:
         """
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
+    def spare(self, waiting_rows: int, now_s: float) -> float:
+        """The share of the next second that committed rows should leave free."""
+        return max(1 - (self.needed_rows.per_s(now_s) + waiting_rows / _RATE_SPAN_S) * self.row_s, 0)
+
     def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
         grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
@@ -189,7 +194,7 @@ class TokenBudget:
         while self._sent and self._sent[0][0] <= serial:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
-                trip_s = self.latest_trip_s = max(now_s - sent_s, _MIN_ROW_S)
+                trip_s = max(now_s - sent_s, _MIN_ROW_S)
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:
             self._learn(loads)

@@ -7,10 +7,10 @@ from typing import cast
 
 from relay.control import wire
 from relay.control.fingerprint import differences
-from relay.control.heartbeat import HeartbeatTimer
 from relay.control.host import Host
 from relay.control.links import BEAT, is_dead
 from relay.control.plan import Member
+from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, Pages, ProtocolError, Submit
 from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 

@@ -3,8 +3,8 @@
 It only reports. Whether that is a death, a broken link or an outage is for the planner to say.
 """
 
-from relay.control.heartbeat import FIRST_CONTACT_S, HeartbeatTimer
 from relay.control.plan import Peer, Suspicion
+from relay.placement.timing import HeartbeatTimer, Timing
 
 # The previous stage also sends heartbeats on a second connection, since one connection may stall by itself.
 # But a live stage whose windows never come is no use, so it is suspected after this many times the usual
@@ -14,7 +14,7 @@ _STALLED_LINK = 3.0
 
 class FailureDetector:
     def __init__(self, suspect_after_s: float) -> None:
-        self._suspect_after_s = suspect_after_s
+        self._timing = Timing(suspect_after_s)
         self._generation = 0
         self._previous: Peer | None = None
         self._neighbours: dict[Peer, HeartbeatTimer] = {}  # On any link.
@@ -23,9 +23,9 @@ class FailureDetector:
     def guard(self, generation: int, previous: Peer | None, following: Peer | None, now_s: float) -> None:
         """Watch these neighbours. One that stays through a change of generation keeps its timer."""
         if previous != self._previous:
-            self._on_ring_link = HeartbeatTimer(now_s, FIRST_CONTACT_S)
+            self._on_ring_link = HeartbeatTimer(now_s, self._timing.first_contact_s)
         self._neighbours = {
-            peer: self._neighbours.get(peer) or HeartbeatTimer(now_s, FIRST_CONTACT_S)
+            peer: self._neighbours.get(peer) or HeartbeatTimer(now_s, self._timing.first_contact_s)
             for peer in (previous, following)
             if peer
         }
@@ -43,9 +43,9 @@ class FailureDetector:
 
     def tick(self, now_s: float) -> tuple[Suspicion, ...]:
         """Call at every beat. Returns the suspicions to publish in etcd."""
-        stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._suspect_after_s
+        stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._timing.suspect_s
         return tuple(
             Suspicion(self._generation, peer)
             for peer, timer in self._neighbours.items()
-            if timer.tick(now_s) >= self._suspect_after_s or (stalled and peer == self._previous)
+            if timer.tick(now_s) >= self._timing.suspect_s or (stalled and peer == self._previous)
         )

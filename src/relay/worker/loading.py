@@ -12,11 +12,11 @@ from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
-from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.model.draft_model import open_draft_model
 from relay.model.drafter import DrafterFile
 from relay.options import ServingOptions
+from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.ring.messages import Cost
 from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.speculation.drafters.draft_model import DraftModel

@@ -23,6 +23,9 @@ ROUND_S = 2.0  # Every stream's keys are sent once in this time.
 FIRST_ROUND_S = 0.2  # A new twin lacks everything, and is no use until it has asked.
 HELD_BATCHES = 6  # A stage that dies may have passed on a few batches whose pages it had yet to send.
 MAX_BYTES_PER_S = 128 * 2**20  # Filling a new twin must leave time for the streams.
+# Mirroring stops in a ring with less than the first share of its capacity to spare, and has its whole rate
+# from the second.
+LEAST_SPARE, AMPLE_SPARE = 0.25, 0.75
 MAX_BURST_BYTES = 4 * 2**20
 MESSAGE_BYTES = 2**20  # Or one page, if that is more.
 MAX_UNSENT_PAGES = 2**17
@@ -41,11 +44,12 @@ class Mirror:
         self._page_bytes = MESSAGE_BYTES  # Until one has been seen.
         self._sent_s = now_s
         self._is_first_round = True
+        self.spare = 1.0  # See `RingStatus`.
 
     @property
     def owes_pages(self) -> bool:
         """Safe to read from another thread."""
-        return bool(self._wanted or (self._is_first_round and self._cache.sequences))
+        return bool(self._fresh or self._wanted or (self._is_first_round and self._cache.sequences))
 
     def on_sealed(self, keys: Iterable[bytes]) -> None:
         _queue(self._fresh, keys)
@@ -60,7 +64,14 @@ class Mirror:
 
     def outgoing(self, now_s: float) -> list[Pages]:
         elapsed_s, self._sent_s = now_s - self._sent_s, now_s
-        self._allowance_bytes = min(self._allowance_bytes + elapsed_s * MAX_BYTES_PER_S, MAX_BURST_BYTES)
+        if (share := min((self.spare - LEAST_SPARE) / (AMPLE_SPARE - LEAST_SPARE), 1)) <= 0:
+            # Later it begins again, as with a new twin, which then asks for the pages that are still in use.
+            self._fresh, self._wanted, self._rounds, self._turns = {}, {}, {}, deque()
+            self._is_first_round = True
+            return []
+        self._allowance_bytes = min(
+            self._allowance_bytes + elapsed_s * share * MAX_BYTES_PER_S, MAX_BURST_BYTES
+        )
         messages, in_use = [], self._next_chains(elapsed_s)
         while in_use or (self._allowance_bytes > 0 and (self._fresh or self._wanted)):
             keys, contents = self._export()

@@ -19,16 +19,16 @@ from relay.backend.cores import cores
 from relay.backend.layers import set_threads
 from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
-from relay.control.heartbeat import BEAT_S
 from relay.control.host import Host, RealHost
 from relay.control.joining.replica import open_replica
 from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
-from relay.control.planner.sizing import TYPICAL_STEP_ROWS
 from relay.logs import pulse
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.options import ServingOptions
+from relay.placement.stragglers import TYPICAL_STEP_ROWS
+from relay.placement.timing import HEARTBEAT_S
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Assignments, Shard
@@ -166,7 +166,7 @@ class Worker:
         while (now_s := self._host.now_s()) < deadline_s:
             if self._dispatcher.can_leave(now_s):
                 return
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(HEARTBEAT_S)
 
     async def _beat(self) -> None:
         non_finite_steps = 0
@@ -179,7 +179,7 @@ class Worker:
             if suspicions != self.membership.member.suspicions:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            await asyncio.sleep(BEAT_S)
+            await asyncio.sleep(HEARTBEAT_S)
 
     async def _report_loading(self) -> None:
         """Publish `loading` only for a long load, so that a quick failover costs etcd no extra write."""

@@ -143,6 +143,8 @@ class StageRunner:
         self._may_step, self._ready_s = True, max(self._ready_s, now_s)
         match message:
             case Batch() | Verdicts() if self._stage:
+                if self._mirror and isinstance(message, Batch):
+                    self._mirror.spare = message.spare
                 return self._stage.receive(message, now_s)
             case Submit():
                 if (
@@ -228,6 +230,7 @@ class StageRunner:
         if not self._mirror:
             return []
         if self._first_stage:
+            self._mirror.spare = self._first_stage.spare
             self._mirror.on_sealed_first(sealed, *self._first_stage.serials)
         else:
             self._mirror.on_sealed(sealed)

@@ -10,7 +10,7 @@ from collections import deque
 from typing import NamedTuple
 
 from relay.backend.nan_guard import NanGuard
-from relay.control.heartbeat import HeartbeatTimer
+from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Cost
 
 MIN_HANG_S = 10.0

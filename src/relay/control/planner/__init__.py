@@ -8,8 +8,7 @@ together or not at all. What the planner remembers comes from views alone, never
 decision that is not committed leaves no trace.
 """
 
-from relay.control.planner.liveness import Observation
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 
-__all__ = ["Observation", "Planner", "Settings"]
+__all__ = ["Planner", "Settings"]

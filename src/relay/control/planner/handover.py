@@ -1,4 +1,4 @@
-"""Replaces stages that still work: those that are draining, limping, or away from their own city.
+"""Replaces stages that still work: those that are draining, stragglers, or away from their own city.
 
 A new generation ends every sequence on its ring. So a ring with a twin is first marked as draining,
 which has the gateways move its streams across, and the two twins take turns.
@@ -9,11 +9,8 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, replacement, with_worker
-from relay.control.planner.sizing import affordable_pages
-
-MOVING_S = 60.0  # A worker that must leave waits no longer than this for its ring's streams to move.
-MIRRORED_AFTER_S = 20.0  # By then a new ring has all its twin's pages, even from another city.
-HOME_AFTER_S = 10.0  # A worker in a city that has come back must stay this long, to be given a stage.
+from relay.control.planner.sizing import affordable_pages, spec_for
+from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
 
 
 def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
@@ -28,8 +25,8 @@ def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
         return False
     if _regroup(decision, plan, twin):
         return False
-    wanted, is_covered = _reassigned(decision, plan, may_go_home=True), twin.generation in seen.answering
-    if plan.draining and is_covered and (is_idle or draining_for_s >= MOVING_S):
+    wanted, is_covered = _reassigned(decision, plan, may_go_home=True), seen.is_answering(twin)
+    if plan.draining and is_covered and (is_idle or draining_for_s >= decision.settings.timing.drain_s):
         # Going home is never worth a gap in the streams, so only an idle ring does it.
         reassigned = _reassigned(decision, plan, may_go_home=is_idle)
         decision.put(reassigned)
@@ -49,11 +46,12 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
     pairs = enumerate(zip(plan.stages, twin.stages, strict=True))
     wanted = {stage: other.worker for stage, (spec, other) in pairs if spec.worker.site != spec.home}
     would_fit = sorted(spec.worker.site for spec in specs) == sorted(spec.home for spec in specs)
-    if not (wanted and would_fit and {plan.generation, twin.generation} <= liveness.seen.answering):
+    if not (wanted and would_fit and all(map(liveness.seen.is_answering, (plan, twin)))):
         return False
     members = {stage: member for stage, peer in wanted.items() if (member := liveness.member(peer))}
     able = (stage for stage, member in members.items() if _is_at_home(decision, member, plan.stages[stage]))
-    if len(list(able)) < len(wanted) or min(map(liveness.age_s, (plan, twin))) < MIRRORED_AFTER_S:
+    is_mirrored = min(map(liveness.age_s, (plan, twin))) >= 2 * decision.settings.timing.distrust_s
+    if len(list(able)) < len(wanted) or not is_mirrored:
         return False
     decision.dissolve(twin.ring)
     for stage, member in members.items():
@@ -68,17 +66,20 @@ def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
 def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
     liveness, taken = decision.liveness, list[Member]()
     for stage, spec in enumerate(plan.stages):
-        must_leave = liveness.is_draining(spec.worker) or liveness.is_limping(spec.worker)
-        if must_leave or (may_go_home and spec.worker.site != spec.home):
-            able = [
-                s
-                for s in decision.spares()
-                if s not in taken and (must_leave or _is_at_home(decision, s, spec))
-            ]
-            if worker := replacement(decision, spec, able):
-                taken.append(worker)
-                plan = with_worker(decision, plan, stage, worker)
+        able = (s for s in decision.spares() if s not in taken and _is_better(decision, s, spec))
+        is_away = may_go_home and spec.worker.site != spec.home
+        is_leaving = is_away or liveness.is_draining(spec.worker) or liveness.is_straggler(spec.worker)
+        if is_leaving and (worker := replacement(decision, spec, list(able))):
+            taken.append(worker)
+            plan = with_worker(decision, plan, stage, worker)
     return _with_largest_cache(decision, plan) if may_go_home else plan
+
+
+def _is_better(decision: Decision, spare: Member, spec: StageSpec) -> bool:
+    if decision.liveness.is_straggler(spec.worker):
+        spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
+        return spare_s <= SLOW_RATIO * own_s
+    return decision.liveness.is_draining(spec.worker) or _is_at_home(decision, spare, spec)
 
 
 def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
@@ -91,5 +92,5 @@ def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
 def _is_at_home(decision: Decision, spare: Member, spec: StageSpec) -> bool:
     """Whether the spare is in the stage's home city, and that city has been healthy for a while."""
     peer, liveness = spare.peer, decision.liveness
-    settled = liveness.present_for_s(peer) >= HOME_AFTER_S
+    settled = liveness.present_for_s(peer) >= decision.settings.timing.distrust_s
     return peer.site == spec.home and settled and not liveness.live_culprits(peer.site)

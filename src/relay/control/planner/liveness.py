@@ -7,33 +7,13 @@ ring with a twin a suspicion must stand for a while, because its streams have al
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Set
-from dataclasses import dataclass, field
+from collections.abc import Mapping
 from typing import NamedTuple
 
-from relay.control.heartbeat import DEAD_LINK_S, FIRST_CONTACT_S
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.stopwatch import Stopwatch
-
-# A blamed worker is distrusted for this long, which outlasts the lease of a dead or paused one.
-SUSPECTED_FOR_S = 10.0
-# Heartbeats find a dead stage long before its lease lapses, so a lapse alone more likely means that
-# etcd was in trouble. Then many lapse at once, and their owners are about to register again.
-ABSENT_GRACE_S = 5.0
-PATIENCE_S = 2.5  # How long a suspicion must stand, in a ring with a twin.
-LOADING_PATIENCE_S = 5.0  # Indexing a large vocabulary holds the interpreter, and so stops its heartbeats.
-REMEMBERED_S = 60.0  # How long blame counts against a worker when a spare is chosen.
-GONE_S = 10.0  # A worker that is this long unheard, and has lost its lease, is gone rather than cut off.
-
-
-@dataclass(frozen=True, slots=True)
-class Observation:
-    """What a gateway sees for itself, on its own links. Unlike what etcd says, it is never late."""
-
-    unheard_s: Mapping[Peer, float] = field(default_factory=dict)  # The workers that have fallen silent.
-    answering: Set[int] = frozenset()  # Generations whose batches are coming back...
-    idle: Set[int] = frozenset()  # ...and those of them that hold no sequence.
-    limping: Set[Peer] = frozenset()  # Stages that work, but have long been far too slow.
+from relay.placement.monitor import Observation
+from relay.placement.timing import Timing
 
 
 class Outage:
@@ -43,20 +23,21 @@ class Outage:
     backing off, and for writes that were on their way to etcd.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
         self._clear_s: float | None = None  # When we last heard most workers.
         self._over_s = -math.inf
 
     def is_on(self, view: View, unheard_s: Mapping[Peer, float], now_s: float) -> bool:
         """Call at every decision."""
         workers = {member.peer for member in view.members.values() if member.role == "worker"}
-        workers |= {peer for peer, seconds in unheard_s.items() if seconds < GONE_S}
+        # One that has lost its lease, and has long been unheard, is gone rather than cut off.
+        workers |= {peer for peer, seconds in unheard_s.items() if seconds < self._timing.distrust_s}
         if self._clear_s is None or 2 * len(workers & unheard_s.keys()) <= len(workers):
             self._clear_s = now_s
         else:
-            self._over_s = max(
-                self._over_s, now_s + min(now_s - self._clear_s, DEAD_LINK_S) + FIRST_CONTACT_S
-            )
+            back_off_s = min(now_s - self._clear_s, self._timing.lease_s)
+            self._over_s = max(self._over_s, now_s + back_off_s + self._timing.first_contact_s)
         return now_s < self._over_s
 
 
@@ -71,19 +52,20 @@ class _Blame(NamedTuple):
 
 
 class Liveness:
-    def __init__(self) -> None:
-        self.seen = Observation()
+    def __init__(self, timing: Timing) -> None:
+        self.seen, self._timing = Observation(), timing
         self._view = View()
         self._now_s = 0.0
-        self._outage = Outage()
+        self._outage = Outage(timing)
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
         self._standing = Stopwatch[_Accusation]()
         self._believed_s: dict[_Accusation, float] = {}  # When each accusation was last acted on.
         self._blamed: set[Peer] = set()
-        self._limping: set[Peer] = set()
+        self._stragglers: set[Peer] = set()
         self._history: dict[Peer, _Blame] = {}
+        self._gateways: list[Peer] = []
         self._live_sites: set[str] = set()  # Cities in which some worker is heard.
         self._cut_off_sites: set[str] = set()  # Where several stages have lately been blamed at once.
 
@@ -92,12 +74,14 @@ class Liveness:
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
         self._live_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
+        self._gateways = [member.peer for member in view.members.values() if member.role == "gateway"]
         self._generations.observe((plan.generation for plan in view.plans.values()), now_s)
         excused = self._outage.is_on(view, seen.unheard_s, now_s)
-        silent = [] if excused else [p for p in view.plans.values() if p.generation not in seen.answering]
+        silent = [] if excused else [p for p in view.plans.values() if not seen.is_answering(p)]
         self._absent.observe((s.worker for p in silent for s in p.stages if not self.member(s.worker)), now_s)
         generations = {plan.generation for plan in silent}
-        made = (_Accusation(m.peer, each) for m in view.members.values() for each in m.suspicions)
+        accusers = (member for member in view.members.values() if member.peer not in seen.deaf)
+        made = (_Accusation(member.peer, each) for member in accusers for each in member.suspicions)
         self._standing.observe((each for each in made if each.suspicion.generation in generations), now_s)
         self._blamed = {
             peer
@@ -105,7 +89,7 @@ class Liveness:
             for stage in range(len(plan.stages))
             if (peer := self._culprit(plan, stage))
         }
-        self._limping = set() if excused else set(seen.limping)
+        self._stragglers = set() if excused else set(seen.stragglers)
         self._remember(now_s)
 
     def member(self, peer: Peer) -> Member | None:
@@ -114,15 +98,17 @@ class Liveness:
 
     def is_lost(self, peer: Peer) -> bool:
         """Whether an assigned worker must be taken for dead."""
+        # Heartbeats find a dead stage long before its lease lapses, so a lapse alone more likely means that
+        # etcd was in trouble. Then many lapse at once, and their owners are about to register again.
         restarted = peer.name in self._view.members and not self.member(peer)
-        return restarted or self._absent.seconds.get(peer, 0) >= ABSENT_GRACE_S or peer in self._blamed
+        return restarted or self._absent.seconds.get(peer, 0) >= self._timing.lease_s or peer in self._blamed
 
     def is_draining(self, peer: Peer) -> bool:
         member = self.member(peer)
         return member is not None and member.draining
 
-    def is_limping(self, peer: Peer) -> bool:
-        return peer in self._limping
+    def is_straggler(self, peer: Peer) -> bool:
+        return peer in self._stragglers
 
     def is_trusted(self, peer: Peer) -> bool:
         return not self._was_lately_blamed(peer) and peer not in self.seen.unheard_s
@@ -158,7 +144,7 @@ class Liveness:
         return self._generations.seconds.get(plan.generation, 0)
 
     def _was_lately_blamed(self, peer: Peer) -> bool:
-        return peer in self._history and self._now_s - self._history[peer].at_s < SUSPECTED_FOR_S
+        return peer in self._history and self._now_s - self._history[peer].at_s < self._timing.distrust_s
 
     def _culprit(self, plan: Plan, stage: int) -> Peer | None:
         """Who is to blame, if the nodes that this stage sends to have stopped hearing it."""
@@ -167,27 +153,26 @@ class Liveness:
         is_surrounded = (
             _Accusation(before, suspicion) in standing_s or before == suspect or before in self.seen.unheard_s
         )
+        # Indexing a large vocabulary holds the interpreter, and so stops its heartbeats.
         is_loading = (member := self.member(suspect)) is not None and member.loading
-        patience_s = LOADING_PATIENCE_S if is_loading else self._patience_s(plan, is_surrounded)
-        if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= patience_s:
+        grace_s = self._timing.lease_s if is_loading else self._grace_s(plan, is_surrounded)
+        if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= grace_s:
             self._believed_s[accusation] = self._now_s
             return after if self._is_deaf(accusation) else suspect
-        if stage == 0:  # One gateway's suspicion may be its own fault, so all must agree.
-            gateways = (member.peer for member in self._view.members.values() if member.role == "gateway")
-            votes_s = [standing_s.get(_Accusation(gateway, suspicion), -1) for gateway in gateways]
-            return suspect if min(votes_s, default=-1) >= patience_s else None
-        return None
+        # One gateway's suspicion may be its own fault, so all must agree.
+        votes_s = (standing_s.get(_Accusation(gateway, suspicion), -1) for gateway in self._gateways)
+        return suspect if min(votes_s, default=-1) >= grace_s else None
 
-    def _patience_s(self, plan: Plan, is_surrounded: bool) -> float:
+    def _grace_s(self, plan: Plan, is_surrounded: bool) -> float:
         """How long a suspicion must stand. Without a working twin streams are waiting, so not at all.
 
         The exception is a stage that its other neighbour still hears. It is alive, and a link that has failed
         both twins would fail their replacements too.
         """
         twin = self._view.plans.get(plan.twin) if plan.twin is not None else None
-        if twin is None or (is_surrounded and twin.generation not in self.seen.answering):
+        if twin is None or (is_surrounded and not self.seen.is_answering(twin)):
             return 0.0
-        return PATIENCE_S
+        return self._timing.twin_grace_s
 
     def _is_deaf(self, accusation: _Accusation) -> bool:
         """Whether the accuser is at fault itself: it now also accuses a replacement that is alive."""
@@ -198,9 +183,13 @@ class Liveness:
         return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._believed_s)
 
     def _remember(self, now_s: float) -> None:
-        self._believed_s = {a: at_s for a, at_s in self._believed_s.items() if now_s - at_s < SUSPECTED_FOR_S}
-        self._history = {p: blame for p, blame in self._history.items() if now_s - blame.at_s < REMEMBERED_S}
-        for peer in self._blamed | self._limping:
+        self._believed_s = {
+            a: at_s for a, at_s in self._believed_s.items() if now_s - at_s < self._timing.distrust_s
+        }
+        self._history = {
+            p: blame for p, blame in self._history.items() if now_s - blame.at_s < self._timing.memory_s
+        }
+        for peer in self._blamed | self._stragglers:
             self._history[peer] = _Blame(now_s, was_heard=peer not in self.seen.unheard_s)
         self._cut_off_sites &= {peer.site for peer in self._history if self._was_lately_blamed(peer)}
         blamed = Counter(peer.site for peer in self._blamed)

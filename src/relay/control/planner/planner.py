@@ -7,20 +7,18 @@ from relay.control.plan_checks import PlanAudit
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over
-from relay.control.planner.liveness import Liveness, Observation
+from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, merge, repair
 from relay.control.planner.settings import Settings
 from relay.control.planner.twins import form_twins, introduce_twins
 from relay.control.stopwatch import Stopwatch
-
-MERGE_AFTER_S = 3.0  # A dissolved ring's caches are gone, so its silent stage gets a while to come back.
-DRAIN_S = 60.0  # Streams still on a surplus ring after this are placed again, with a gap.
+from relay.placement.monitor import Observation
 
 
 class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._audit, self._liveness = PlanAudit(settings.layers), Liveness()
+        self._audit, self._liveness = PlanAudit(settings.layers), Liveness(settings.timing)
         self._beyond_repair = Stopwatch[int]()  # This and the next are keyed by generation.
         self._draining = Stopwatch[int]()
 
@@ -51,7 +49,8 @@ class Planner:
                 repair(decision, ring)
         broken = [decision.plans[ring] for ring in wanted if is_broken(decision, ring)]
         self._beyond_repair.observe((plan.generation for plan in broken), now_s)
-        overdue = self._beyond_repair.past(MERGE_AFTER_S)
+        # A dissolved ring's caches are gone, so its silent stage gets a while to come back.
+        overdue = self._beyond_repair.past(self.settings.timing.confirm_s)
         merge(
             decision,
             [plan.ring for plan in broken if plan.generation in overdue or _lost_city(decision, plan)],
@@ -68,7 +67,7 @@ class Planner:
             if ring in wanted:
                 draining = hand_over(decision, ring, draining_for_s)
                 decision.put(replace(decision.plans[ring], draining=draining))
-            elif draining_for_s >= DRAIN_S or is_broken(decision, ring):
+            elif draining_for_s >= self.settings.timing.drain_s or is_broken(decision, ring):
                 decision.dissolve(ring)
             else:
                 decision.put(replace(decision.plans[ring], draining=True))

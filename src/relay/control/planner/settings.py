@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from relay.control.planner.footprint import Footprint
+from relay.placement.timing import Timing
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -17,6 +18,7 @@ class Settings:
     # Fixed by a distilled drafter, which reads the first stage's output.
     first_stage_layers: int | None = None
     capacity_pages: int = 75_000  # Less if memory demands.
+    timing: Timing = field(default_factory=Timing)
 
     def __post_init__(self) -> None:
         if not 1 <= self.stages <= self.layers:

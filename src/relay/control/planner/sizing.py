@@ -14,7 +14,6 @@ from relay.control.plan import Member, StageSpec
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
-TYPICAL_STEP_ROWS = 128
 MIN_CAPACITY_PAGES = 512
 ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.

@@ -1,36 +1,27 @@
-"""Admission control: how much of the cluster one tenant may hold, and how fast its jobs reach a ring.
+"""How many requests one tenant may have open at a gateway. When each begins is for `relay.placement`."""
 
-A first stage must read every job that it is sent, even one that it refuses, and verdicts wait meanwhile. So
-each tenant may have only a few thousand tokens of jobs awaiting an answer, and the rest queue here.
-"""
-
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.gateway.api.fairness import Ledger, Turns
+from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.errors import ApiError
-from relay.gateway.interface import Cluster, Stream
-from relay.ring.messages import Job
+from relay.gateway.interface import Cluster
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
 MAX_OPEN_PROMPT_TOKENS = 2**21
 
-UNANSWERED_SLOTS = 32
-SLOT_TOKENS = 256
-
 
 class AdmissionControl:
     def __init__(self, cluster: Cluster) -> None:
         self.unsent_bytes = Ledger()
-        self._cluster = cluster
+        self.cluster = cluster
         self._choices, self._prompt_tokens = Ledger(), Ledger()
-        self._unanswered = Turns(UNANSWERED_SLOTS)
 
     def check_share(self, request: ParsedRequest) -> None:
-        rings = max(1, len(self._cluster.view.plans))
+        rings = max(1, len(self.cluster.view.plans))
         if (
             self._choices.held(request.tenant) >= rings * MAX_OPEN_CHOICES
             or self._prompt_tokens.held(request.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
@@ -39,7 +30,7 @@ class AdmissionControl:
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
-        slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self._cluster.view.plans.values())
+        slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self.cluster.view.plans.values())
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
 
@@ -51,8 +42,3 @@ class AdmissionControl:
             self._prompt_tokens.holding(request.tenant, tokens),
         ):
             yield
-
-    async def start(self, job: Job, committed: Sequence[int]) -> Stream:
-        tokens = len(job.prompt) + len(committed) + len(job.prediction) + len(job.sampling.logit_bias)
-        async with self._unanswered.take(job.tenant, 1 + tokens // SLOT_TOKENS):
-            return await self._cluster.start(job, committed)

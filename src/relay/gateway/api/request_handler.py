@@ -21,8 +21,9 @@ from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
-from relay.gateway.interface import Progress, Reason, Stream, StreamError
+from relay.gateway.interface import Progress, Stream, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
+from relay.placement.record import Reason
 
 KEEP_ALIVE_S = 5.0
 
@@ -103,7 +104,7 @@ class RequestHandler(Response):
         if isinstance(failure, StreamError):
             if failure.reason is Reason.UNAVAILABLE and failure.problem:
                 return not_serving(failure.problem, to_operator=False)
-            return error_for(failure.reason)
+            return error_for(failure.reason, failure.retry_after_s)
         # Even after a mistake of ours, the client is owed its prefix.
         log.error("request failed", request_id=self._reply.id, exc_info=failure)
         return ApiError(
@@ -117,7 +118,7 @@ class RequestHandler(Response):
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
         if choice.finish_reason is None or choice.job.sampling.prompt_logprobs is not None:
-            stream = self._streams[choice.index] = await self._admissions.start(choice.job, resumed)
+            stream = self._streams[choice.index] = await self._admissions.cluster.start(choice.job, resumed)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
     async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
@@ -132,6 +133,8 @@ class RequestHandler(Response):
                 if number:
                     await asyncio.sleep(0)
                 buffer.check_share()
+                # If it was queued, this was not known when the reply began.
+                choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
                 piece = choice.take(part)
                 writer.put(choice, piece)
                 timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())

@@ -12,13 +12,15 @@ from prometheus_client.registry import Collector
 
 from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.links import link_metrics
+from relay.placement.states import POLICIES
 from relay.ring.messages import Load, RingStatus
 
 SAMPLE_S = 0.25  # What a generation does in its last such period may go uncounted.
 
 _PLACEMENT_COUNTERS = {
     "recoveries": "Streams placed again after a stall.",
-    "moves": "Streams moved off a ring that was draining, limping or the busier twin.",
+    "hedges": "Those of them that were hedged on a twin.",
+    "moves": "Streams moved off a ring that was draining, straggling or the busier twin.",
     "disagreements": "Times that two rings gave different tokens for one stream. Any means a broken machine.",
 }
 _RING_COUNTERS: dict[str, tuple[str, Callable[[RingStatus], int]]] = {
@@ -59,9 +61,12 @@ _RING_GAUGES: dict[str, tuple[str, Callable[[RingStatus], float]]] = {
         "Share of the KV cache granted to sequences.",
         lambda ring: ring.reserved_pages / max(ring.capacity_pages, 1),
     ),
-    "relay:ring_up": ("Whether batches are coming back round.", lambda ring: ring.closed),
     "relay:ring_generation": ("Rises when a ring's workers change.", lambda ring: ring.generation),
     "relay:ring_trip_seconds": ("Time once round the ring.", lambda ring: ring.trip_s),
+    "relay:spare_ratio": (
+        "Share of its capacity that only drafts use, if anything.",
+        lambda ring: ring.spare,
+    ),
     "relay:price": ("The chance of acceptance that a draft needs, to be sent.", lambda ring: ring.price),
 }
 _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
@@ -130,6 +135,13 @@ class RingMetrics(Collector):
             yield family
 
     def _gauges(self, rings: Mapping[int, RingStatus]) -> Iterator[Metric]:
+        up = GaugeMetricFamily("relay:ring_up", "Whether batches come back.", labels=["model_name", "ring"])
+        for ring, state in self._cluster.states.items():
+            up.add_metric([self._model_name, str(ring)], POLICIES[state].is_up)
+        yield up
+        queued = GaugeMetricFamily("relay:queued_requests", "Waiting here to begin.", labels=["model_name"])
+        queued.add_metric([self._model_name], self._cluster.queued)
+        yield queued
         for name, (meaning, read_ring) in _RING_GAUGES.items():
             family = GaugeMetricFamily(name, meaning, labels=["model_name", "ring"])
             for ring, status in rings.items():

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from relay.control.plan import Member, Peer, Plan, View
 from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.links import Link, list_links
+from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus
 
 # `lost`: a plan still names it, but its lease has gone.
@@ -50,14 +51,16 @@ class Status(Struct, frozen=True):
     fingerprint: str = ""  # See `relay.control.fingerprint`.
     problem: str | None = None  # Why it is not ready, and what to do.
     is_stuck: bool = False  # Waiting will not end the problem.
+    queued: int = 0  # Requests that wait at this gateway to begin.
 
 
 def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]
-    rings = [_ring(plan, cluster.rings.get(plan.ring)) for plan in plans]
+    rings = [_ring(plan, cluster.rings.get(plan.ring), cluster.states.get(plan.ring)) for plan in plans]
     recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view)
     links = list(list_links(cluster))
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
+    status = replace(status, queued=cluster.queued)
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)
     return status
@@ -115,8 +118,8 @@ def _lost(peer: Peer) -> Node:
     return Node(name=peer.name, role="lost", site=peer.site, address=peer.address, health="lost")
 
 
-def _ring(plan: Plan, report: RingStatus | None) -> Ring:
-    if report is None or report.generation != plan.generation:
+def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> Ring:
+    if report is None or state is None or report.generation != plan.generation:
         return Ring(plan.ring, plan.generation, "down", None, plan.twin)
     figures = asdict(report) | {
         "loads": [
@@ -125,6 +128,6 @@ def _ring(plan: Plan, report: RingStatus | None) -> Ring:
         ]
     }
     del figures["ring"], figures["generation"]
-    if not report.closed:
+    if not POLICIES[state].is_up:
         return Ring(plan.ring, plan.generation, "down", figures, plan.twin)
     return Ring(plan.ring, plan.generation, "draining" if plan.draining else "serving", figures, plan.twin)

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import closing
 
-from relay.gateway.interface import Reason, StreamError
+from relay.gateway.interface import StreamError
+from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.testbed.simulator.nodes import Gateway
 from relay.testbed.simulator.virtual_time import Clock, raise_failure

@@ -10,10 +10,11 @@ from relay.control import etcd, wire
 from relay.control.host import Closable
 from relay.control.plan import Member, Peer
 from relay.control.planner import Settings
-from relay.gateway.dispatch import Dispatcher
-from relay.gateway.placements import Effect
 from relay.gateway.rings import Rings
 from relay.model.config import Config
+from relay.placement.placements import Effect
+from relay.placement.placer import Placer
+from relay.placement.timing import Timing
 from relay.ring.messages import RingStatus
 from relay.testbed.simulator.engine import VirtualEngine
 from relay.testbed.simulator.etcd import ETCD, Endpoint, Etcd
@@ -64,30 +65,22 @@ class Worker(real.Worker):
         return self.runner.loaded.layers.used_pages if self.runner.loaded else 0
 
 
-class _Overheard(Dispatcher):
-    def __init__(self, stall_s: float, suspect_after_s: float) -> None:
-        super().__init__(stall_s, suspect_after_s)
+class _Overheard(Placer):
+    def __init__(self, timing: Timing) -> None:
+        super().__init__(timing)
         self.statuses: dict[int, RingStatus] = {}  # The last of every generation.
 
-    def receive(self, worker: Peer, message: wire.Message, now_s: float) -> list[Effect]:
+    def receive(self, worker: Peer, message: wire.ToGateway, now_s: float) -> list[Effect]:
         if isinstance(message, RingStatus):
             self.statuses[message.generation] = message
         return super().receive(worker, message, now_s)
 
 
 class Gateway(Rings):
-    def __init__(
-        self,
-        server: Etcd,
-        me: Member,
-        planning: Settings,
-        vocabulary: int,
-        stall_s: float,
-        suspect_after_s: float,
-    ) -> None:
+    def __init__(self, server: Etcd, me: Member, planning: Settings, vocabulary: int) -> None:
         host = VirtualHost(server, me)
-        self.process, self.dispatcher = host.process, _Overheard(stall_s, suspect_after_s)
-        super().__init__(host, me, self.dispatcher, planning, vocabulary)
+        self.process, self.placer = host.process, _Overheard(planning.timing)
+        super().__init__(host, me, self.placer, planning, vocabulary)
 
     async def run(self) -> None:
         async with self.joined():

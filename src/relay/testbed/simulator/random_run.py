@@ -9,7 +9,7 @@ from functools import partial
 from random import Random
 from typing import NamedTuple
 
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.testbed.random_model import LayerKinds
@@ -69,7 +69,7 @@ class RandomRun:
         self._submit()
         sim.finish(FINISHING_S)
         self._check_streams(healed_s)
-        if any(gateway.dispatcher.placements.disagreements for gateway in sim.every_gateway):
+        if any(gateway.placer.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
         sim.run_until(self._is_mended, "every ring to be whole", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
@@ -139,7 +139,7 @@ class RandomRun:
             rejects=sum(status.tally.rejects for status in statuses),
             fenced_windows=sum(load.fenced_windows for status in statuses for load in status.loads),
             rebuilds=sum(status.tally.rebuilds for status in statuses),
-            recoveries=sum(gateway.dispatcher.recoveries for gateway in self.sim.every_gateway),
+            recoveries=sum(gateway.placer.recoveries for gateway in self.sim.every_gateway),
         )
 
     def _provoke(self, what: str, seen: Callable[[Coverage], object], provoke: Callable[[], object]) -> None:

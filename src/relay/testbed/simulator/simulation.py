@@ -23,6 +23,7 @@ from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.model.drafter import read_drafter
 from relay.options import ServingOptions
+from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.modelled_cost import ModelledCost
@@ -64,6 +65,7 @@ class Simulation:
     footprint: Footprint = field(default_factory=Footprint)
     memory_bytes: Callable[[str], int] = lambda _name: 2**40
     stall_s: float = ServingOptions.stall_s
+    max_queue_s: float = ServingOptions.max_queue_s
     suspect_after_s: float = ServingOptions.suspect_after_s
     tell: Callable[[str], object] | None = None  # It is given what the nodes log.
 
@@ -95,14 +97,14 @@ class Simulation:
     @property
     def is_whole(self) -> bool:
         """Whether every live gateway would admit a request to every ring."""
-        live = [g.dispatcher.health.rings for g in self.gateways.values() if g.process.alive]
+        live = [g.placer.monitor.rings for g in self.gateways.values() if g.process.alive]
         count = self.rings * (1 + self.standby)
-        return all(len(each) == count and all(ring.admitting for ring in each.values()) for each in live)
+        return all(len(each) == count and all(ring.is_open for ring in each.values()) for each in live)
 
     @property
     def statuses(self) -> list[RingStatus]:
         """The last word heard from each generation of each ring."""
-        heard = (status for gateway in self.every_gateway for status in gateway.dispatcher.statuses.values())
+        heard = (status for gateway in self.every_gateway for status in gateway.placer.statuses.values())
         return list({s.generation: s for s in sorted(heard, key=lambda s: s.tally.committed)}.values())
 
     def node(self, name: str) -> Worker | Gateway:
@@ -194,10 +196,11 @@ class Simulation:
             standby=self.standby,
             sites=self.profile.sites,
             footprint=self.footprint,
+            timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s),
             capacity_pages=self.capacity_pages,
         )
         me, vocabulary = self._member(name, site, "gateway"), self.checkpoint.config.vocabulary
-        self.gateways[name] = Gateway(self.etcd, me, settings, vocabulary, self.stall_s, self.suspect_after_s)
+        self.gateways[name] = Gateway(self.etcd, me, settings, vocabulary)
         self.every_gateway.append(self.gateways[name])
         self._supervise(self.gateways[name])
 

@@ -12,6 +12,7 @@ from hashlib import blake2b
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.ring.kv_budget import LEAN_SLOTS, STARTS_BELOW
 from relay.ring.messages import Job, RingStatus
 from relay.speculation.row_weight import NEAR_SLOTS
 
@@ -48,9 +49,9 @@ class Candidate(NamedTuple):
         """Until it has run the prompts that it has reported, and `rows` more."""
         return self.round_trip_s + (self.status.waiting_rows + rows) * self.row_s
 
-    def has_room(self, job: Job) -> bool:
-        pages = len(job.prompt) // PAGE_SLOTS + 1
-        return self.status.reserved_pages + (self.unreported + 1) * pages <= self.status.capacity_pages
+    def has_room(self, tokens: int) -> bool:
+        pages = (self.unreported + 1) * ((tokens + LEAN_SLOTS) // PAGE_SLOTS + 1)
+        return self.status.reserved_pages + pages <= STARTS_BELOW * self.status.capacity_pages
 
 
 class Router:
@@ -103,7 +104,7 @@ def _near_the_mean(rings: Sequence[Candidate], load: Callable[[Candidate], float
 
 def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> dict[int, float]:
     """The loads of the rings that may take it."""
-    rings = [ring for ring in rings if ring.has_room(job)] or rings
+    rings = [ring for ring in rings if ring.has_room(len(job.prompt))] or rings
     rings = _near_the_mean(rings, lambda ring: ring.load)
     if len(job.prompt) > NEAR_SLOTS:  # Long contexts slow each other most, so they are spread too.
         rings = _near_the_mean(rings, lambda ring: ring.context_load)

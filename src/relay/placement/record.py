@@ -5,25 +5,40 @@ What must always hold: its tokens only grow, each from its own absolute offset.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from enum import StrEnum
 
 from relay.backend.interface import Logprobs
-from relay.gateway.deadline import Deadline
-from relay.gateway.interface import Reason
+from relay.placement.ring import Lane, Ring
+from relay.placement.states import Purpose
 from relay.ring.messages import Commit, Job, TraceEvent
+from relay.speculation.row_weight import NEAR_SLOTS
 
 MAX_TRACE_EVENTS = 20_000
 
-# Why a record was placed. A move is by choice, and ends in handing the stream over.
-Purpose = Literal["start", "recover", "move", "hand over"]
+
+class Reason(StrEnum):
+    FULL = "full"  # Before admission: 429.
+    UNAVAILABLE = "unavailable"  # Before admission: 503.
+    TOO_LARGE = "too_large"  # Before admission: 400. After it, the output ends with `length`.
+    INVALID_JOB = "invalid_job"  # Before admission: 400. A first stage found what the gateway had missed.
+    NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
+    GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
+    HARMFUL = "harmful"  # A ring failed again and again at one of its tokens, and worked without it.
+    STALLED = "stalled"  # No ring took the stream up again before its deadline.
+    SHUTDOWN = "shutdown"  # The gateway's time to drain ran out.
 
 
 @dataclass(slots=True, eq=False)
 class Placement:
+    """One submission of a request to a ring."""
+
     record: "Record"
-    ring: int
+    ring: Ring
     ticket: int
     purpose: Purpose
+    lane: Lane
+    placed_s: float
+    is_admitted: bool = False
     has_answered: bool = False  # It has brought a token, even if the record had that one.
 
 
@@ -31,21 +46,27 @@ class Placement:
 class Record:
     job: Job
     tokens: list[int]  # Committed.
-    deadline: Deadline
+    arrived_s: float
+    advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
-    admitted: bool = False  # Once it has been, it may stall but is never refused.
-    cached_tokens: int = 0  # Prefix-cache hits, when it was first admitted.
+    wait_s: float = 0  # How long it was expected to wait behind others, when it arrived.
+    is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
+    cached_tokens: int = 0  # Prefix-cache hits, when it began.
     failure: Reason | None = None
-    ring: int | None = None  # Where it is, or where its pages may still be.
     placements: list[Placement] = field(default_factory=list)  # The older first.
-    advanced_s: float = 0  # When it last gained a token, or stopped waiting to be placed.
-    # Rings that have refused it since it was last admitted.
-    full_rings: set[int] = field(default_factory=set)
+    last: Ring | None = None  # Where it last ran. None until it has begun.
     retry_s: float = 0  # It is not placed again before this.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
+
+    @property
+    def lane(self) -> Lane:
+        return "long" if self.length > NEAR_SLOTS else "short"
+
+    def has_pages_on(self, ring: Ring) -> bool:
+        return self.last is not None and ring in (self.last, self.last.copy)
 
     @property
     def length(self) -> int:
@@ -68,6 +89,5 @@ class Record:
             self.tokens += tokens
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
-            self.deadline.on_token(now_s)
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

@@ -13,7 +13,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from relay.gateway.record import Record
+from relay.placement.record import Record
 
 SUSPECT_AFTER = 2  # Failures.
 CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
@@ -77,7 +77,8 @@ class Isolation:
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
         suspects, guilty = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present), []
         for record in present:
-            failures, exposure_s = self._failures(record), max(now_s - record.advanced_s, MIN_EXPOSURE_S)
+            since_s = max(record.advanced_s, record.placements[-1].placed_s)
+            failures, exposure_s = self._failures(record), max(now_s - since_s, MIN_EXPOSURE_S)
             if suspects == 1 and failures >= SUSPECT_AFTER:
                 before = self._cases[record]
                 if self._accused_on(before.ring) is record and exposure_s <= SOON * before.exposure_s:

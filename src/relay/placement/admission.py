@@ -1,0 +1,115 @@
+"""Where requests wait until a ring can serve them well, and how long a newcomer would wait.
+
+Waiting is cheapest before a request has begun: it holds no page, and no ring knows of it. Tenants take turns,
+so one tenant's flood delays another's request by one of its own.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Container, Sequence
+
+from relay.placement.record import Record
+from relay.placement.ring import Lane, Ring
+from relay.placement.timing import HEARTBEAT_S
+
+# A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
+LONG_PROMPTS = 16
+_MEMORY_S = 5.0
+_PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to move at its rings' full speed.
+
+
+class FairQueue:
+    def __init__(self) -> None:
+        self._tenants: OrderedDict[str, OrderedDict[Record, float]] = OrderedDict()  # With each one's work.
+        self._turns: list[int] = []  # How many tenants have a request for the next turn, the one after...
+        self._count, self._work_s = 0, 0.0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def add(self, record: Record, work_s: float, *, is_back: bool = False) -> None:
+        """One that `is_back` from a full ring stays ahead of its tenant's others."""
+        is_alone = record.job.tenant not in self._tenants
+        own = self._tenants.setdefault(record.job.tenant, OrderedDict())
+        if len(own) == len(self._turns):
+            self._turns.append(0)
+        self._turns[len(own)] += 1
+        own[record], self._count, self._work_s = work_s, self._count + 1, self._work_s + work_s
+        own.move_to_end(record, last=not is_back)
+        if is_back and is_alone:
+            self._tenants.move_to_end(record.job.tenant, last=False)
+
+    def remove(self, record: Record, *, ends_turn: bool = False) -> None:
+        if record not in (own := self._tenants.get(record.job.tenant, OrderedDict())):
+            return
+        self._count, self._work_s = self._count - 1, self._work_s - own.pop(record)
+        self._turns[len(own)] -= 1
+        if not own:
+            del self._tenants[record.job.tenant]
+        elif ends_turn:
+            self._tenants.move_to_end(record.job.tenant)
+
+    def head(self, passing_over: Container[str]) -> Record | None:
+        return next(
+            (next(iter(own)) for name, own in self._tenants.items() if name not in passing_over), None
+        )
+
+    def oldest_of(self, tenant: str) -> Record | None:
+        return next(iter(self._tenants.get(tenant, ())), None)
+
+    def work_ahead_s(self, tenant: str) -> float:
+        """Of the requests that would go before this tenant's next."""
+        ahead = sum(self._turns[: len(self._tenants.get(tenant, ())) + 1])
+        return ahead * self._work_s / self._count if ahead else 0
+
+
+class Admission:
+    def __init__(self, max_queue_s: float) -> None:
+        self.queues: dict[Lane, FairQueue] = {"short": FairQueue(), "long": FairQueue()}
+        self._max_queue_s = max_queue_s
+        self._waited_s = self._started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.
+
+    def wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
+        """How long it should wait behind others, here and then on one of `rings`."""
+        queue = self.queues[record.lane]
+        work_s = queue.work_ahead_s(record.job.tenant) / len(rings)
+        work_s += min(_backlog_s(ring, record.lane, now_s) for ring in rings)
+        if record.lane == "short":  # Streams take their share of a ring first, and other gateways theirs.
+            work_s *= (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
+        return work_s
+
+    def lateness(self, record: Record, now_s: float) -> float:
+        """By what factor its tenant's waits exceed `wait_s`, as other tenants' later requests take turns."""
+        oldest, slack_s = self.queues[record.lane].oldest_of(record.job.tenant), self._max_queue_s / 10 + 1
+        return max((now_s - oldest.arrived_s + slack_s) / (oldest.wait_s + slack_s), 1) if oldest else 1
+
+    def on_start(self, record: Record, work_s: float) -> None:
+        """`work_s` is spread over all the rings."""
+        if record.lane == "short" and self.queues["short"]:
+            self._forget(work_s)
+            self._started_s += work_s
+
+    def tick(self, is_serving: bool) -> None:
+        if self.queues["short"] and is_serving:
+            self._waited_s += HEARTBEAT_S
+        else:
+            self._forget(HEARTBEAT_S)
+
+    def _forget(self, seconds: float) -> None:
+        kept = math.exp(-seconds / _MEMORY_S)
+        self._waited_s, self._started_s = kept * self._waited_s, kept * self._started_s
+
+
+def can_start(record: Record, ring: Ring, now_s: float) -> bool:
+    has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
+    if now_s - ring.refused_s < HEARTBEAT_S / 2 or not (has_seat or ring.can_owe_more(record.lane)):
+        return False
+    # A full ring is asked about one request at a time: it may make room, at the cost of its largest tenant.
+    return not ring.unreported or ring.candidate().has_room(record.length)
+
+
+def _backlog_s(ring: Ring, lane: Lane, now_s: float) -> float:
+    """The oldest prompt is taken to have been running since it was sent."""
+    owed_s = ring.owed_s[lane]
+    oldest = next(iter(owed_s), None)
+    return sum(owed_s.values()) - min(now_s - oldest.placed_s, owed_s[oldest]) if oldest else 0

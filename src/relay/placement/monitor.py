@@ -1,0 +1,103 @@
+"""Keeps every ring in its state, from what this gateway sees for itself, and tells the planner."""
+
+from collections.abc import Iterator, Mapping, Set
+from dataclasses import dataclass, field
+
+from relay.control.plan import Peer, Plan, Suspicion, View
+from relay.placement.pings import Contact, lateness_s
+from relay.placement.ring import Ring
+from relay.placement.states import POLICIES, Seen, State
+from relay.placement.timing import Timing
+
+
+@dataclass(frozen=True, slots=True)
+class Observation:
+    """What a gateway sees on its own links. Unlike what etcd says, it is never late."""
+
+    states: Mapping[int, State] = field(default_factory=dict)  # By generation.
+    idle: Set[int] = frozenset()  # Generations that serve, and hold no sequence.
+    unheard_s: Mapping[Peer, float] = field(default_factory=dict)  # Workers that no longer answer...
+    deaf: Set[Peer] = frozenset()  # ...and those of them that still send.
+    stragglers: Set[Peer] = frozenset()
+
+    def is_answering(self, plan: Plan) -> bool:
+        return POLICIES[self.states.get(plan.generation, State.DOWN)].is_blameless
+
+
+class Monitor:
+    def __init__(self, timing: Timing) -> None:
+        self.rings: dict[int, Ring] = {}
+        self.contacts: dict[Peer, Contact] = {}
+        self.by_first_stage: dict[Peer, Ring] = {}
+        self._timing, self._now_s = timing, 0.0
+
+    @property
+    def links(self) -> dict[Peer, Plan | None]:
+        """Whom to keep a link to, the first stages first, with the plan to tell each."""
+        leaders: dict[Peer, Plan | None] = {peer: ring.plan for peer, ring in self.by_first_stage.items()}
+        return leaders | {peer: None for peer in self.contacts if peer not in leaders}
+
+    def twin_of(self, ring: Ring) -> Ring | None:
+        return None if ring.plan.twin is None else self.rings.get(ring.plan.twin)
+
+    def watch(self, view: View, now_s: float) -> None:
+        plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
+        workers = [member.peer for member in view.members.values() if member.role == "worker"]
+        workers += [spec.worker for plan in plans for spec in plan.stages]
+        self.contacts = {peer: self.contacts.get(peer) or Contact(self._timing, now_s) for peer in workers}
+
+    def begin_generation(self, plan: Plan, now_s: float) -> None:
+        before = self.rings.pop(plan.ring, None)
+        if plan.stages:
+            self.rings[plan.ring] = Ring(plan, self._timing, now_s)
+            if before and _inherits_pages(plan, before.plan):
+                before.copy = self.rings[plan.ring]
+        by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
+        self.by_first_stage = {ring.first_stage: ring for ring in by_age}
+
+    def tick(self, now_s: float) -> list[Peer]:
+        """Call at every heartbeat. Returns the workers to ping."""
+        self._now_s, late_s = now_s, lateness_s(self.contacts.items())
+        for ring in self.rings.values():
+            ring.look(now_s)
+            if self.contacts[ring.first_stage].silent_s(now_s) > self._timing.confirm_s:
+                ring.see(Seen.SILENCE)  # However long its steps are.
+            self._judge(ring, [late_s.get(spec.worker, 0) for spec in ring.plan.stages])
+        return [worker for worker, contact in self.contacts.items() if contact.should_ping(now_s)]
+
+    def _judge(self, ring: Ring, late_s: list[float]) -> None:
+        """With a twin, moving the streams is an experiment: if load made a stage slow, that ends."""
+        twin = self.twin_of(ring)
+        if not ring.status.spare and not (twin and twin.status.spare):
+            late_s = [0] * len(late_s)  # A full ring's busiest stage answers pings late too.
+        is_relieved = not twin or 2 * ring.status.sequences <= twin.status.sequences
+        ring.stragglers.judge(late_s, twin.stragglers if twin else None, is_relieved)
+
+    def suspicions(self) -> Iterator[Suspicion]:
+        """Neighbours report a silent stage. They cannot tell a deaf one, and a lone stage has none."""
+        for ring in self.rings.values():
+            for spec in ring.plan.stages:
+                contact = self.contacts[spec.worker]
+                silent_s = contact.silent_s(self._now_s) if spec.worker == ring.first_stage else 0
+                if max(silent_s, contact.deaf_s) >= self._timing.suspect_s:
+                    yield Suspicion(ring.plan.generation, spec.worker)
+
+    def observe(self) -> Observation:
+        rings, contacts, limit_s = self.rings.values(), self.contacts.items(), self._timing.unheard_s
+        unheard_s = {peer: max(each.silent_s(self._now_s), each.deaf_s) for peer, each in contacts}
+        culprits = ((ring.plan, ring.stragglers.culprit) for ring in rings)
+        return Observation(
+            {ring.plan.generation: ring.state for ring in rings},
+            {r.plan.generation for r in rings if POLICIES[r.state].is_blameless and not r.status.sequences},
+            {peer: seconds for peer, seconds in unheard_s.items() if seconds >= limit_s},
+            {peer for peer, contact in contacts if contact.deaf_s >= limit_s},
+            {plan.stages[stage].worker for plan, stage in culprits if stage is not None},
+        )
+
+
+def _inherits_pages(plan: Plan, before: Plan) -> bool:
+    """Whether every stage holds what the last generation committed: it was there, or was the twin."""
+    return len(plan.stages) == len(before.stages) and all(
+        spec.layers == old.layers and spec.worker in (old.worker, old.twin)
+        for spec, old in zip(plan.stages, before.stages, strict=True)
+    )

@@ -1,0 +1,64 @@
+"""Which workers a gateway hears, which of them hear it, and how late their answers to its pings come."""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+
+from relay.control.plan import Peer
+from relay.placement.timing import Timing
+
+_RECENT_ECHOES = 8
+_FLUKES = 2  # So many of them may have met an outage or a lost packet. A worker that keeps pausing has more.
+
+
+class Contact:
+    def __init__(self, timing: Timing, now_s: float) -> None:
+        self._timing = timing
+        self._heard_s = self._echoed_s = now_s + timing.first_contact_s
+        self._pinged_s = self._timed_s = -math.inf
+        self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
+        self._least_s = math.inf
+
+    def silent_s(self, now_s: float) -> float:
+        return now_s - self._heard_s
+
+    @property
+    def deaf_s(self) -> float:
+        """How long it has gone on sending while it answered no ping."""
+        return self._heard_s - self._echoed_s - self._timing.ping_s
+
+    @property
+    def late_s(self) -> float:
+        """How much longer its echoes take than they once did."""
+        return sorted(self._round_trips_s)[-1 - _FLUKES] - self._least_s if self.is_timed else 0
+
+    @property
+    def is_timed(self) -> bool:
+        return len(self._round_trips_s) > _FLUKES
+
+    def hear(self, now_s: float) -> None:
+        if self.silent_s(now_s) > self._timing.unheard_s:
+            self._echoed_s = now_s  # Our pings were cut off too.
+        self._heard_s = now_s
+
+    def on_echo(self, sent_s: float, now_s: float) -> None:
+        self._echoed_s = now_s
+        if self._timed_s <= sent_s <= now_s:  # One at a time, so that an outage makes only one late.
+            self._timed_s, self._least_s = now_s, min(self._least_s, now_s - sent_s)
+            self._round_trips_s.append(now_s - sent_s)
+
+    def should_ping(self, now_s: float) -> bool:
+        """If so, the caller does."""
+        if is_due := now_s - self._pinged_s >= self._timing.ping_s:
+            self._pinged_s = now_s
+        return is_due
+
+
+def lateness_s(contacts: Iterable[tuple[Peer, Contact]]) -> dict[Peer, float]:
+    """Each worker's, less what all in its city share, since a replacement there would share that too."""
+    own_s = {peer: contact.late_s for peer, contact in contacts if contact.is_timed}
+    by_site: dict[str, list[float]] = {}
+    for peer, late_s in own_s.items():
+        by_site.setdefault(peer.site, []).append(late_s)
+    shared_s = {site: min(each) if len(each) > 1 else 0 for site, each in by_site.items()}
+    return {peer: late_s - shared_s[peer.site] for peer, late_s in own_s.items()}

@@ -1,0 +1,111 @@
+"""Which rings each request is placed on, and which of two placements keeps it.
+
+What must always hold: a record has at most two placements, on different rings. The *tickets* that name them
+are never used twice, so nothing from a placement that has ended can reach its record.
+"""
+
+import itertools
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from relay.control.plan import Peer
+from relay.placement.record import Placement, Record
+from relay.placement.ring import Lane, Ring
+from relay.placement.states import Purpose
+from relay.ring.messages import Cancel, Commit, Submit
+
+MOVE_ROWS = 128  # A move is charged this much more, for the tokens that it computes twice.
+
+
+class Send(NamedTuple):
+    worker: Peer
+    message: Submit | Cancel
+
+
+class Wake(NamedTuple):
+    """The record has news for its reader."""
+
+    record: Record
+
+
+Effect = Send | Wake
+
+
+class Placements:
+    def __init__(self) -> None:
+        self.lost: dict[Record, None] = {}  # They have begun, and are on no ring.
+        self.disagreements = 0
+        self._tickets = itertools.count()
+
+    def place(self, record: Record, ring: Ring, purpose: Purpose, lane: Lane, now_s: float) -> Effect:
+        assert len(record.placements) < 2 and all(each.ring is not ring for each in record.placements)
+        job, placement = record.job, Placement(record, ring, next(self._tickets), purpose, lane, now_s)
+        record.placements.append(placement)
+        self.lost.pop(record, None)
+        rows = 0 if record.has_pages_on(ring) else record.length
+        ring.placements[placement.ticket], ring.unreported[placement] = placement, rows
+        _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
+        job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
+        return Send(
+            ring.first_stage, Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens))
+        )
+
+    def admit(self, placement: Placement, cached_tokens: int) -> None:
+        record, ring = placement.record, placement.ring
+        # A mended ring's first stage may recall rows that its new stage lacks.
+        is_mended = record.last and record.last.number == ring.number and not record.has_pages_on(ring)
+        if not placement.has_answered:
+            _charge(placement, record.length - (0 if is_mended else min(cached_tokens, record.length)))
+        placement.is_admitted = record.is_accepted = True
+        record.last = record.last or ring
+
+    def withdraw(self, placement: Placement) -> list[Effect]:
+        self._end(placement)
+        return [Send(placement.ring.first_stage, Cancel(placement.ticket))]
+
+    def withdraw_all(self, record: Record) -> list[Effect]:
+        return [effect for placement in list(record.placements) for effect in self.withdraw(placement)]
+
+    def commit(self, placement: Placement, commit: Commit, now_s: float) -> list[Effect]:
+        record, ring = placement.record, placement.ring
+        if not record.agrees_with(commit):
+            self.disagreements += 1  # The client already has different tokens, so this placement is useless.
+            return self.withdraw(placement)
+        is_level = commit.offset + len(commit.tokens) >= len(record.tokens)
+        record.extend(commit, now_s)
+        if not placement.has_answered:
+            placement.has_answered, record.last = True, ring
+            del ring.owed_s[placement.lane][placement]
+        if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.
+            return [*self.withdraw_all(record), Wake(record)]
+        if len(record.placements) > 1 and is_level:
+            return [*self._settle(record, placement, now_s), Wake(record)]
+        return [Wake(record)]
+
+    def _settle(self, record: Record, leader: Placement, now_s: float) -> list[Effect]:
+        """Choose between a record's two placements, now that `leader` has brought the latest token."""
+        first, second = record.placements
+        if leader is second:
+            return self.withdraw(first)
+        if second.purpose == "hedge" and not first.ring.is_being_left:
+            return self.withdraw(second)  # A false alarm.
+        if not second.has_answered or record.length >= second.ring.slots:
+            return []
+        # The second has shown that its ring has the pages, but it will always be a trip behind. Starting it
+        # afresh just as a token has come costs the stream one trip, as any rejected draft does.
+        return [*self.withdraw_all(record), self.place(record, second.ring, "move", "spare", now_s)]
+
+    def _end(self, placement: Placement) -> None:
+        record, ring = placement.record, placement.ring
+        record.placements.remove(placement)
+        del ring.placements[placement.ticket]
+        ring.unreported.pop(placement, None)
+        ring.owed_s[placement.lane].pop(placement, None)
+        if record.last and not record.placements:
+            self.lost[record] = None
+
+
+def _charge(placement: Placement, rows: int) -> None:
+    ring, rows = placement.ring, rows + MOVE_ROWS * (placement.purpose == "move")
+    ring.owed_s[placement.lane][placement] = ring.work_s(rows, placement.record.length)

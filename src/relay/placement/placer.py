@@ -1,0 +1,252 @@
+"""A gateway's core: takes requests, plans, messages and the time, and places records on rings.
+
+Whatever goes wrong with a placement, the remedy is to place the request again, from its committed tokens.
+
+What must always hold: an open record is queued for admission, or is lost, or is on a ring.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from relay.control.plan import Peer, Plan
+from relay.placement.admission import Admission, can_start
+from relay.placement.isolation import Isolation
+from relay.placement.monitor import Monitor
+from relay.placement.placements import Effect, Placements, Wake
+from relay.placement.record import Placement, Reason, Record
+from relay.placement.remedies import hedges, moves, refuge
+from relay.placement.ring import Ring
+from relay.placement.router import Router
+from relay.placement.states import POLICIES, Purpose, Seen, State
+from relay.placement.timing import Timing
+from relay.ring import messages
+from relay.ring.messages import Commits, Job, Queued, RingStatus
+
+MAX_RECORDS = 20_000
+MAX_RERUNS = 4  # After non-finite values, with no token between.
+MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
+FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
+
+
+class Placer:
+    def __init__(self, timing: Timing) -> None:
+        self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
+        self.admission = Admission(timing.max_queue_s)
+        self.admissions: Counter[Purpose] = Counter()
+        self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
+        self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
+        self._count = 0
+        self._versions: dict[int, int] = {}
+        self._crowded: set[str] = set()  # Tenants whose lost streams want the room that a new one would take.
+
+    @property
+    def ready(self) -> bool:
+        return any(ring.is_open for ring in self._rings.values())
+
+    @property
+    def recoveries(self) -> int:
+        return self.admissions["recover"] + self.admissions["hedge"]
+
+    def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
+        record = Record(job, list(committed), now_s, now_s)
+        alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
+        if not (rings := [ring for ring in alive if record.length < ring.slots]):
+            return record, self._fail_unplaced(record)
+        record.wait_s = self.admission.wait_s(record, rings, now_s)
+        # No tenant may hold more records than are still free, so none can take them all.
+        has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
+        excess_s = record.wait_s * self.admission.lateness(record, now_s) - self.timing.max_queue_s
+        if has_its_share or excess_s > 0:
+            record.retry_s = now_s + max(excess_s, 0)
+            return record, self.fail(record, Reason.FULL)
+        self._records.setdefault(job.tenant, {})[record] = None
+        self._count += 1
+        self.admission.queues[record.lane].add(record, rings[0].work_s(record.length, record.length))
+        return record, self._start_queued(now_s)
+
+    def close(self, record: Record) -> list[Effect]:
+        if record not in (own := self._records.get(record.job.tenant, {})):
+            return []
+        del own[record]
+        self._count -= 1
+        if not own:
+            del self._records[record.job.tenant]
+        effects = self.placements.withdraw_all(record)
+        self.placements.lost.pop(record, None)
+        self.admission.queues[record.lane].remove(record)
+        self._isolation.forget(record)
+        return effects
+
+    def fail(self, record: Record, reason: Reason) -> list[Effect]:
+        record.failure = reason
+        return [*self.close(record), Wake(record)]
+
+    def _fail_unplaced(self, record: Record) -> list[Effect]:
+        return self.fail(record, Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE)
+
+    def _fits_nowhere(self, record: Record) -> bool:
+        return bool(self._rings) and all(record.length >= ring.slots for ring in self._rings.values())
+
+    def on_plans(self, plans: Iterable[Plan], now_s: float) -> list[Effect]:
+        """Call after `monitor.watch`, and update the links before performing the effects."""
+        effects: list[Effect] = []
+        for plan in plans:
+            if plan.version <= self._versions.get(plan.ring, 0):
+                continue
+            self._versions[plan.ring], before = plan.version, self._rings.get(plan.ring)
+            if before and plan.stages and before.plan.generation == plan.generation:
+                before.plan = plan
+                continue
+            effects += self._lose(before, now_s) if before else []
+            self.monitor.begin_generation(plan, now_s)
+        return effects + self._resume_lost(now_s)
+
+    def on_link_lost(self, worker: Peer, now_s: float) -> list[Effect]:
+        """A first stage ends the sequences of a connection that it has lost."""
+        if (ring := self.monitor.by_first_stage.get(worker)) is None:
+            return []
+        ring.see(Seen.OVERDUE)
+        return self._lose(ring, now_s)
+
+    def _lose(self, ring: Ring, now_s: float) -> list[Effect]:
+        present = list(ring.placements.values())
+        records, guilty = [placement.record for placement in present], []
+        for record in records:
+            record.last = record.last or ring  # Even one that it never admitted may be what broke it.
+        if ring.status.answered:
+            guilty = self._isolation.on_failure(ring.number, ring.plan.generation, records, now_s)
+        else:
+            self._isolation.on_false_start(records)
+        effects = [effect for placement in present for effect in self.placements.withdraw(placement)]
+        return effects + [effect for record in guilty for effect in self.fail(record, Reason.HARMFUL)]
+
+    def receive(
+        self, worker: Peer, message: Commits | messages.Admission | Queued | RingStatus, now_s: float
+    ) -> list[Effect]:
+        """A ring is believed only about its own placements."""
+        if (ring := self.monitor.by_first_stage.get(worker)) is None:
+            return []
+        twin, effects = self.monitor.twin_of(ring), list[Effect]()
+        match message:
+            case Commits():
+                effects = self._on_commits(ring, message, now_s)
+            case messages.Admission() if placement := ring.placements.get(message.ticket):
+                return self._on_admission(placement, message, now_s)
+            case Queued():
+                for placement in filter(None, map(ring.placements.get, message.tickets)):
+                    placement.record.advanced_s = now_s
+            case RingStatus() if message.generation == ring.plan.generation:
+                ring.on_status(message, twin, now_s)
+        for record in hedges(twin, ring, now_s) if twin and ring.answered_s == now_s else ():
+            if not self._isolation.is_suspect(record):
+                effects.append(self.placements.place(record, ring, "hedge", "spare", now_s))
+        return effects
+
+    def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
+        ring.on_answer(now_s)
+        effects: list[Effect] = []
+        for commit in message.commits:
+            if placement := ring.placements.get(commit.ticket):
+                effects += self.placements.commit(placement, commit, now_s)
+                if placement.record.is_complete:
+                    self.close(placement.record)
+        return effects
+
+    def _on_admission(self, placement: Placement, answer: messages.Admission, now_s: float) -> list[Effect]:
+        record, ring = placement.record, placement.ring
+        if answer.outcome == "admitted":
+            self.admissions[placement.purpose if record.last else "start"] += 1
+            if not record.last:
+                record.cached_tokens = answer.cached_tokens
+                open_rings = max(sum(each.is_open for each in self._rings.values()), 1)
+                self.admission.on_start(record, ring.work_s(record.length, record.length) / open_rings)
+            self.placements.admit(placement, answer.cached_tokens)
+            return [Wake(record)]
+        effects = self.placements.withdraw(placement)
+        if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
+            record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s
+            if not (record.last or record.placements):
+                work_s = ring.work_s(record.length, record.length)
+                self.admission.queues[record.lane].add(record, work_s, is_back=True)
+            return effects
+        if reason := FINAL_OUTCOMES.get(answer.outcome):
+            return effects + self.fail(record, reason)
+        # It met a NaN. Reruns back off, so that a broken worker can be replaced first.
+        if record.spoilings == MAX_RERUNS:
+            return effects + self.fail(record, Reason.NON_FINITE)
+        if record.spoilings:
+            record.retry_s = now_s + self.timing.retry_s * record.spoilings
+            record.job = replace(record.job, speculate=False)  # The fault may lie in a wrong draft.
+        record.spoilings += 1
+        return effects
+
+    def tick(self, now_s: float) -> list[Effect]:
+        """Call at every heartbeat, after `monitor.tick`."""
+        effects: list[Effect] = []
+        taking = [ring for ring in self._rings.values() if ring.takes("start")]
+        for ring in self._rings.values():
+            if POLICIES[ring.state].left_by == "recover" and taking:
+                effects += self._lose(ring, now_s)
+            for record, target in moves(self.monitor, ring, now_s):
+                if not self._isolation.is_suspect(record):
+                    effects.append(self.placements.place(record, target, "move", "spare", now_s))
+        effects += self._resume_lost(now_s) + self._start_queued(now_s)
+        self.admission.tick(is_serving=bool(taking))
+        slots = max((ring.slots for ring in taking), default=0)
+        for record in [record for own in self._records.values() for record in own]:
+            if not record.placements and record.length < slots:  # It is only waiting its turn.
+                effects += [] if record.is_accepted else [Wake(record)]
+                record.advanced_s, record.is_accepted = now_s, True
+            elif self._has_stalled(record, now_s):
+                effects += self.fail(record, Reason.STALLED if record.is_accepted else Reason.UNAVAILABLE)
+        return effects
+
+    def _has_stalled(self, record: Record, now_s: float) -> bool:
+        """A ring may be in good health, and still never answer one request."""
+        limit_s = self.timing.stall_s if record.is_accepted else self.timing.distrust_s
+        if (stalled_s := now_s - record.advanced_s) <= limit_s:
+            return False
+        window_s = max((each.ring.window_s for each in record.placements), default=0)
+        return stalled_s > min(window_s, MAX_STRETCH * limit_s)
+
+    def _resume_lost(self, now_s: float) -> list[Effect]:
+        effects: list[Effect] = []
+        blocked, self._crowded = set(), set()
+        able = [ring for ring in self._rings.values() if ring.takes("recover")]
+        for record in list(self.placements.lost):
+            assert record.last
+            if record.retry_s > now_s:
+                self._crowded.add(record.job.tenant)
+            elif (record.last, record.lane) in blocked:
+                continue
+            elif not (rings := _best(ring for ring in able if record.length < ring.slots)):
+                effects += self.fail(record, Reason.TOO_LARGE) if self._fits_nowhere(record) else []
+            elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
+                blocked.add((record.last, record.lane))
+            elif self._isolation.may_place(record, found[0].state is not State.STARTING, now_s):
+                effects.append(self.placements.place(record, found[0], "recover", found[1], now_s))
+        return effects
+
+    def _start_queued(self, now_s: float) -> list[Effect]:
+        effects: list[Effect] = []
+        able = [ring for ring in self._rings.values() if ring.takes("start")]
+        for lane, queue in self.admission.queues.items():
+            while able and (record := queue.head(self._crowded)):
+                if not any(record.length < ring.slots for ring in self._rings.values() if ring.is_open):
+                    effects += self._fail_unplaced(record)
+                    continue
+                ready = _best(r for r in able if record.length < r.slots and can_start(record, r, now_s))
+                if not ready:
+                    break
+                queue.remove(record, ends_turn=True)
+                ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
+                effects.append(self.placements.place(record, ring, "start", lane, now_s))
+        return effects
+
+
+def _best(rings: Iterable[Ring]) -> list[Ring]:
+    """A ring that its streams are leaving is the last resort."""
+    rings = list(rings)
+    return [ring for ring in rings if not ring.is_being_left] or rings

@@ -1,0 +1,78 @@
+"""Where a stream that has begun goes next, when its ring is stalled, lost, straggling, draining or busier.
+
+A request's output does not depend on where it runs, so two placements can only agree. Whatever is not
+strictly needed is charged to the `spare` lane of the ring that it goes to. A full ring has nothing there, so
+no remedy can add to an overload, or feed on itself.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+from relay.placement.monitor import Monitor
+from relay.placement.record import Record
+from relay.placement.ring import Lane, Ring
+from relay.placement.states import POLICIES, State
+
+UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins are evened out once they differ by the sum of these two.
+
+
+def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
+    """Call when the twin has just answered, so that nothing is hedged while everything is down."""
+    ring.look(now_s)
+    if POLICIES[ring.state].left_by == "hedge" and twin.takes("hedge"):
+        overdue = (each for each in _movable(ring, twin, now_s) if ring.is_overdue(each.placements[0], now_s))
+        yield from _affordable(overdue, twin)
+
+
+def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, Ring]]:
+    twin, count = monitor.twin_of(ring), len(ring.placements)
+    # Without a copy of its pages, a move is a whole prefill. That is too dear for what may be a false alarm.
+    is_straggling = POLICIES[ring.state].left_by == "move" and (twin or ring.stragglers.culprit is not None)
+    target: Ring | None
+    if twin and twin.takes("move") and (is_straggling or ring.copy is twin):
+        target = twin
+    elif is_straggling or (ring.plan.draining and not twin):
+        others = (other for other in monitor.rings.values() if other.takes("move"))
+        if not (target := min(others, key=lambda other: other.candidate().load, default=None)):
+            return
+    else:
+        return
+    if not ring.is_being_left:  # Each gateway evens out only its own streams, so that none corrects another.
+        ours = sum(len(each.record.placements) == 1 for each in ring.placements.values())
+        count = max(int(ours - len(target.placements) - UNEVEN_SHARE * ours - UNEVEN_STREAMS + 1) // 2, 0)
+    begun = (record for record in _movable(ring, target, now_s) if record.tokens)
+    yield from ((record, target) for record in _affordable(islice(begun, count), target))
+
+
+def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ring, Lane] | None:
+    """Which of `rings` should take a lost stream now, if any. `home` is its own ring's latest generation.
+
+    It waits here until one is ready for it. After a lost city the rings come back one by one, and the first
+    would otherwise be given every stream.
+    """
+    rings = [ring for ring in rings if ring.candidate().has_room(record.length)] or rings
+    if holders := [ring for ring in rings if record.has_pages_on(ring)]:
+        return (holders[0], "short") if holders[0].can_owe_more("short") else None
+    if home and home in rings and home.can_owe_more(record.lane):
+        return home, record.lane
+    # While its own ring is being mended, others help only with what they can spare.
+    is_mending = home in rings or (home and home.state is State.STALLED)
+    lane: Lane = "spare" if is_mending else record.lane
+    ready = [ring for ring in rings if ring.can_owe_more(lane) and not (is_mending and ring is home)]
+    seed = record.job.sampling.seed  # Among equals, or every gateway would choose the same ring.
+    ready.sort(key=lambda ring: (len(ring.owed_s[lane]), hash((seed, ring.number))))
+    return (ready[0], lane) if ready else None
+
+
+def _movable(ring: Ring, target: Ring, now_s: float) -> Iterator[Record]:
+    """Newest first: they have the most left to gain."""
+    for placement in list(reversed(ring.placements.values())):
+        record = placement.record
+        if len(record.placements) == 1 and record.retry_s <= now_s and record.length < target.slots:
+            yield record
+
+
+def _affordable(records: Iterator[Record], target: Ring) -> Iterator[Record]:
+    """The caller places each before it asks for the next."""
+    while target.can_owe_more("spare") and (record := next(records, None)):
+        yield record

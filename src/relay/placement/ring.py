@@ -1,0 +1,127 @@
+"""What one gateway knows of one generation of one ring: its state, and how much more it can take.
+
+Capacity is counted in seconds of the bottleneck stage's time, by the costs that the ring measures. A
+placement is *owed* that time from when it is sent until its first token is back. The first stage runs
+prompts only in the room that its streams leave, so limiting what is owed also limits the streams.
+"""
+
+import math
+from typing import TYPE_CHECKING, Literal
+
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.control.plan import Plan
+from relay.options import ServingOptions
+from relay.placement.router import Candidate
+from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
+from relay.placement.stragglers import Stragglers
+from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.ring.messages import Load, RingStatus
+from relay.speculation.row_weight import row_weight
+
+if TYPE_CHECKING:
+    from relay.placement.record import Placement
+
+# What a placement is charged to. Long prompts have a lane of their own, so that no chat waits behind them.
+Lane = Literal["short", "long", "spare"]
+
+WINDOW_TIMEOUTS = 3  # Enough is owed to cover a trip, and to keep the first stage's steps at their longest.
+# No prompt counts for more than this, so by default eight at once are admitted however long they are.
+LONGEST_TURN_S = ServingOptions.max_queue_s / 8
+
+
+class Ring:
+    def __init__(self, plan: Plan, timing: Timing, now_s: float) -> None:
+        self.plan, self.number, self.first_stage = plan, plan.ring, plan.stages[0].worker
+        self.slots = plan.capacity_pages * PAGE_SLOTS
+        self.state = State.STARTING
+        loads = tuple(Load(spec.cost) for spec in plan.stages)
+        self.status = RingStatus(plan.ring, plan.generation, capacity_pages=plan.capacity_pages, loads=loads)
+        self.placements: dict[int, Placement] = {}  # By ticket.
+        self.owed_s: dict[Lane, dict[Placement, float]] = {"short": {}, "long": {}, "spare": {}}
+        self.unreported: dict[Placement, int] = {}  # The rows of those that its status does not yet count.
+        self.copy: Ring | None = None  # The ring that has its streams' pages: its twin, or its successor.
+        self.refused_s = -math.inf  # When its KV cache last had no room.
+        self.stragglers = Stragglers(plan, timing)
+        self.answered_s = self._uncopied_s = now_s
+        self._timing = timing
+
+    def see(self, seen: Seen) -> None:
+        self.state = TRANSITIONS[self.state].get(seen, self.state)
+
+    def on_answer(self, now_s: float) -> None:
+        self.answered_s = now_s
+        self.see(Seen.SLOW_ANSWER if self.stragglers.has_one else Seen.ANSWER)
+
+    def on_status(self, status: RingStatus, twin: "Ring | None", now_s: float) -> None:
+        before, self.status = self.status, replace(status, loads=status.loads or self.status.loads)
+        self.unreported = {each: rows for each, rows in self.unreported.items() if not each.is_admitted}
+        if status.answered <= before.answered:
+            return
+        self.stragglers.on_answer(status.loads)
+        self.on_answer(now_s)
+        if not (twin and twin.status.answered) or any(load.owes_pages for load in status.loads):
+            self._uncopied_s = now_s
+        self.copy = twin if now_s - self._uncopied_s > self._timing.retry_s else None
+
+    def look(self, now_s: float) -> None:
+        """Notice what has not happened."""
+        quiet_s = now_s - self.answered_s
+        if quiet_s > max(self._timing.confirm_s, self.window_s):
+            self.see(Seen.SILENCE)
+        # While other streams are answered, a late one is only queueing.
+        elif quiet_s > max(self._steps_s / 2, HEARTBEAT_S) and (
+            quiet_s > self.timeout_s or any(self.is_overdue(each, now_s) for each in self.placements.values())
+        ):
+            self.see(Seen.OVERDUE)
+        elif quiet_s > self._timing.unheard_s:
+            self.see(Seen.PAUSE)
+
+    def is_overdue(self, placement: "Placement", now_s: float) -> bool:
+        """A little before the timeout: a trip is rarely that slow."""
+        since_s = min(placement.record.advanced_s if placement.has_answered else now_s, self.answered_s)
+        return now_s - since_s > self.timeout_s - min(self._steps_s / 2, 1.5 * HEARTBEAT_S)
+
+    def takes(self, purpose: Purpose) -> bool:
+        is_optional = purpose in ("start", "move")
+        return purpose in POLICIES[self.state].takes and not (is_optional and self.plan.draining)
+
+    @property
+    def is_open(self) -> bool:
+        return POLICIES[self.state].is_up and not self.plan.draining
+
+    @property
+    def is_being_left(self) -> bool:
+        return self.plan.draining or self.stragglers.has_one
+
+    @property
+    def timeout_s(self) -> float:
+        """The longest that a stream should wait for a token: a trip, with a long step at every stage."""
+        return max(self.status.trip_s + self._steps_s, self._timing.min_timeout_s)
+
+    @property
+    def _steps_s(self) -> float:
+        return len(self.plan.stages) * self.status.longest_step_s
+
+    @property
+    def window_s(self) -> float:
+        return WINDOW_TIMEOUTS * self.timeout_s
+
+    def work_s(self, rows: int, length: int) -> float:
+        """What the last `rows` of a text cost it. Opening a sequence counts as a page more."""
+        loads = self.status.loads
+        row_s = max(max(load.cost.row_s, load.link_row_s) for load in loads)
+        far_s = max(load.cost.far_slot_s for load in loads) * (row_weight(length - rows // 2, 1) - 1)
+        return min((rows + PAGE_SLOTS) * (row_s + far_s), LONGEST_TURN_S)
+
+    def can_owe_more(self, lane: Lane) -> bool:
+        """The one budget for hedges, moves and others' lost streams is the spare share of a timeout."""
+        ours = min((len(self.placements) + 1) / (self.status.sequences + 1), 1)  # Gateways share it so.
+        limit_s = ours * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
+        return sum(self.owed_s[lane].values()) < limit_s
+
+    def candidate(self) -> Candidate:
+        """For the router: the first stage's last word, with what we have sent it since."""
+        status = replace(self.status, waiting_rows=self.status.waiting_rows + sum(self.unreported.values()))
+        return Candidate(status, len(self.unreported), status.trip_s)

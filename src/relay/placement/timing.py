@@ -1,0 +1,75 @@
+"""Every time by which a node is judged, with the relations between them, and the clocks that count them.
+
+What depends on the model and the machines is measured instead: see `Ring.timeout_s`.
+"""
+
+from dataclasses import dataclass
+
+from relay.options import ServingOptions
+
+HEARTBEAT_S = 0.1
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    suspect_s: float = ServingOptions.suspect_after_s  # A neighbour that is silent this long is reported.
+    stall_s: float = ServingOptions.stall_s  # A stream that no ring serves for this long ends with an error.
+    max_queue_s: float = ServingOptions.max_queue_s
+
+    ping_s: float = 0.23  # Out of step with anything that happens once a second.
+    min_timeout_s: float = 0.35  # No token is overdue sooner.
+    retry_s: float = 0.5  # Before a stream that a ring has turned away asks again.
+    straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.
+    first_contact_s: float = 1.5  # Extra time for a new peer, which must learn its stage and connect.
+    confirm_s: float = 3.0  # Before anything that costs caches: giving up a ring, or replacing a straggler.
+    lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
+    distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
+    memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
+    drain_s: float = 60.0  # Streams have this long to leave a draining ring.
+
+    def __post_init__(self) -> None:
+        # An idle ring's answers are reported as much as two heartbeats apart.
+        assert 2 * HEARTBEAT_S < self.ping_s < self.min_timeout_s < self.retry_s < self.straggle_s
+        # A stage that died is out of etcd before it could be trusted again.
+        assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
+        assert self.distrust_s < min(self.memory_s, self.drain_s)
+
+    @property
+    def unheard_s(self) -> float:
+        """A gateway notices a silence at first hand before any neighbour reports it."""
+        return self.suspect_s / 2
+
+    @property
+    def twin_grace_s(self) -> float:
+        """How long a suspicion must stand where a twin has the streams. The repair precedes giving up."""
+        return self.confirm_s - self.retry_s
+
+
+class AwakeClock:
+    """Time without our own pauses, in which the answers that we awaited were only waiting to be read."""
+
+    def __init__(self) -> None:
+        self._read_s = self._paused_s = 0.0
+
+    def at(self, now_s: float) -> float:
+        """Call at least at every heartbeat."""
+        if now_s - self._read_s > 1.2 * HEARTBEAT_S:
+            self._paused_s += now_s - self._read_s - HEARTBEAT_S / 2
+        self._read_s = now_s
+        return now_s - self._paused_s
+
+
+class HeartbeatTimer:
+    """Counts the seconds since `hear`. Call `tick` at every heartbeat: a longer gap was our own pause."""
+
+    def __init__(self, now_s: float, grace_s: float = 0) -> None:
+        self.seconds = -grace_s
+        self._counted_s = now_s
+
+    def hear(self, now_s: float) -> None:
+        self.seconds, self._counted_s = 0, now_s
+
+    def tick(self, now_s: float) -> float:
+        self.seconds += min(max(now_s - self._counted_s, 0), 2.5 * HEARTBEAT_S)
+        self._counted_s = now_s
+        return self.seconds
