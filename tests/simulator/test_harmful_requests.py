@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
-from relay.gateway.interface import Reason
+from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.simulation import RESTART_S
@@ -129,6 +129,6 @@ def test_a_job_that_a_stage_cannot_run_is_refused_alone_and_drops_no_link(change
     bad.cancel()
 
     assert bad.failures[0][1] == Reason.INVALID_JOB
-    assert sim.gateways["gateway-0"].dispatcher.recoveries == 0
+    assert sim.gateways["gateway-0"].placer.recoveries == 0
     sim.finish()
     assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])

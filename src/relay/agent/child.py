@@ -16,8 +16,8 @@ from typing import Any
 
 import psutil
 
-from relay.control.heartbeat import HeartbeatTimer
 from relay.logs import PULSE, WATCHED, LogFile
+from relay.placement.timing import HeartbeatTimer
 from relay.processes import Process, ProcessGroup, describe_exit
 from relay.transport.backoff import Backoff
 

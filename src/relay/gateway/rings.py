@@ -182,7 +182,7 @@ class Rings:
             self._perform(effects)
             await reader.news.wait()
             if record.failure and not record.is_accepted:
-                raise StreamError(record.failure, self.problem, record.retry_s - record.arrived_s)
+                raise StreamError(record.failure, self.problem, record.retry_s - self._now_s())
         except BaseException:
             reader.close()
             raise

@@ -14,6 +14,7 @@ from relay.placement.timing import HEARTBEAT_S
 
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
+_GOES_ON = 3
 _MEMORY_S = 5.0
 _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to move at its rings' full speed.
 
@@ -21,8 +22,8 @@ _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to mo
 class FairQueue:
     def __init__(self) -> None:
         self._tenants: OrderedDict[str, OrderedDict[Record, float]] = OrderedDict()  # With each one's work.
-        self._turns: list[int] = []  # How many tenants have a request for the next turn, the one after...
         self._count, self._work_s = 0, 0.0
+        self.lasted_s = 0.0  # Since it was last empty.
 
     def __len__(self) -> int:
         return self._count
@@ -31,9 +32,6 @@ class FairQueue:
         """One that `is_back` from a full ring stays ahead of its tenant's others."""
         is_alone = record.job.tenant not in self._tenants
         own = self._tenants.setdefault(record.job.tenant, OrderedDict())
-        if len(own) == len(self._turns):
-            self._turns.append(0)
-        self._turns[len(own)] += 1
         own[record], self._count, self._work_s = work_s, self._count + 1, self._work_s + work_s
         own.move_to_end(record, last=not is_back)
         if is_back and is_alone:
@@ -43,7 +41,6 @@ class FairQueue:
         if record not in (own := self._tenants.get(record.job.tenant, OrderedDict())):
             return
         self._count, self._work_s = self._count - 1, self._work_s - own.pop(record)
-        self._turns[len(own)] -= 1
         if not own:
             del self._tenants[record.job.tenant]
         elif ends_turn:
@@ -54,19 +51,19 @@ class FairQueue:
             (next(iter(own)) for name, own in self._tenants.items() if name not in passing_over), None
         )
 
-    def oldest_of(self, tenant: str) -> Record | None:
-        return next(iter(self._tenants.get(tenant, ())), None)
-
     def work_ahead_s(self, tenant: str) -> float:
-        """Of the requests that would go before this tenant's next."""
-        ahead = sum(self._turns[: len(self._tenants.get(tenant, ())) + 1])
-        return ahead * self._work_s / self._count if ahead else 0
+        """The work that would go before this tenant's next request.
+
+        Each of its own waits a turn of every tenant, as long as they all go on sending. A queue that has only
+        just formed may be a burst, so they are not expected to go on for much longer than they have.
+        """
+        ahead = (len(self._tenants.get(tenant, ())) + 1) * len(self._tenants) - (tenant in self._tenants)
+        return min(ahead * self._work_s / max(self._count, 1), self._work_s + _GOES_ON * self.lasted_s)
 
 
 class Admission:
-    def __init__(self, max_queue_s: float) -> None:
+    def __init__(self) -> None:
         self.queues: dict[Lane, FairQueue] = {"short": FairQueue(), "long": FairQueue()}
-        self._max_queue_s = max_queue_s
         self._waited_s = self._started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.
 
     def wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
@@ -78,11 +75,6 @@ class Admission:
             work_s *= (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
         return work_s
 
-    def lateness(self, record: Record, now_s: float) -> float:
-        """By what factor its tenant's waits exceed `wait_s`, as other tenants' later requests take turns."""
-        oldest, slack_s = self.queues[record.lane].oldest_of(record.job.tenant), self._max_queue_s / 10 + 1
-        return max((now_s - oldest.arrived_s + slack_s) / (oldest.wait_s + slack_s), 1) if oldest else 1
-
     def on_start(self, record: Record, work_s: float) -> None:
         """`work_s` is spread over all the rings."""
         if record.lane == "short" and self.queues["short"]:
@@ -90,6 +82,8 @@ class Admission:
             self._started_s += work_s
 
     def tick(self, is_serving: bool) -> None:
+        for queue in self.queues.values():
+            queue.lasted_s = queue.lasted_s + HEARTBEAT_S if queue else 0
         if self.queues["short"] and is_serving:
             self._waited_s += HEARTBEAT_S
         else:

@@ -33,7 +33,7 @@ FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INV
 class Placer:
     def __init__(self, timing: Timing) -> None:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
-        self.admission = Admission(timing.max_queue_s)
+        self.admission = Admission()
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
@@ -50,14 +50,13 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        record = Record(job, list(committed), now_s, now_s)
+        record = Record(job, list(committed), now_s)
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         if not (rings := [ring for ring in alive if record.length < ring.slots]):
             return record, self._fail_unplaced(record)
-        record.wait_s = self.admission.wait_s(record, rings, now_s)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
-        excess_s = record.wait_s * self.admission.lateness(record, now_s) - self.timing.max_queue_s
+        excess_s = self.admission.wait_s(record, rings, now_s) - self.timing.max_queue_s
         if has_its_share or excess_s > 0:
             record.retry_s = now_s + max(excess_s, 0)
             return record, self.fail(record, Reason.FULL)
@@ -167,6 +166,8 @@ class Placer:
         effects = self.placements.withdraw(placement)
         if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
             record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s
+            if ring.status.sequences:
+                record.advanced_s = now_s  # It is waiting its turn.
             if not (record.last or record.placements):
                 work_s = ring.work_s(record.length, record.length)
                 self.admission.queues[record.lane].add(record, work_s, is_back=True)

@@ -46,13 +46,11 @@ class Placement:
 class Record:
     job: Job
     tokens: list[int]  # Committed.
-    arrived_s: float
     advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
-    wait_s: float = 0  # How long it was expected to wait behind others, when it arrived.
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     failure: Reason | None = None

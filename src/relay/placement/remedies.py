@@ -58,7 +58,8 @@ def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ri
     # While its own ring is being mended, others help only with what they can spare.
     is_mending = home in rings or (home and home.state is State.STALLED)
     lane: Lane = "spare" if is_mending else record.lane
-    ready = [ring for ring in rings if ring.can_owe_more(lane) and not (is_mending and ring is home)]
+    others = (ring for ring in rings if not (is_mending and ring is home))
+    ready = [ring for ring in others if ring.can_owe_more(lane, ring.work_s(record.length, record.length))]
     seed = record.job.sampling.seed  # Among equals, or every gateway would choose the same ring.
     ready.sort(key=lambda ring: (len(ring.owed_s[lane]), hash((seed, ring.number))))
     return (ready[0], lane) if ready else None

@@ -115,11 +115,11 @@ class Ring:
         far_s = max(load.cost.far_slot_s for load in loads) * (row_weight(length - rows // 2, 1) - 1)
         return min((rows + PAGE_SLOTS) * (row_s + far_s), LONGEST_TURN_S)
 
-    def can_owe_more(self, lane: Lane) -> bool:
+    def can_owe_more(self, lane: Lane, work_s: float = 0) -> bool:
         """The one budget for hedges, moves and others' lost streams is the spare share of a timeout."""
         ours = min((len(self.placements) + 1) / (self.status.sequences + 1), 1)  # Gateways share it so.
         limit_s = ours * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
-        return sum(self.owed_s[lane].values()) < limit_s
+        return (sum(self.owed_s[lane].values(), work_s) if self.owed_s[lane] else 0) < limit_s
 
     def candidate(self) -> Candidate:
         """For the router: the first stage's last word, with what we have sent it since."""

@@ -72,7 +72,8 @@ class Stragglers:
         """Its recent computing time, over what its slowest witness would have taken. None if it has none."""
         if len(self._reports) < 2:
             return None
-        done = [new.work.since(old.work) for old, new in zip(self._reports[0], self._reports[-1], strict=True)]
+        pairs = zip(self._reports[0], self._reports[-1], strict=True)
+        done = [new.work.since(old.work) for old, new in pairs]
         own, own_cost = done[stage], self._costs[stage]
         # Stages merge batches differently, and one that was slower when it joined may stay so.
         expected_s = [

@@ -110,7 +110,7 @@ async def _keep_pulsing(engine: Engine, limit_s: float) -> None:
     """Kernels release the interpreter's lock, so no step is silence, however long. Loading may hold it."""
     while True:
         pulse(LOADING_LIMIT_S if (task := engine.task) and task.is_loading else limit_s)
-        await asyncio.sleep(BEAT_S)
+        await asyncio.sleep(HEARTBEAT_S)
 
 
 class Worker:

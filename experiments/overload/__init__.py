@@ -1,0 +1,1 @@
+"""What does a cluster complete when it is offered more than it can serve?"""

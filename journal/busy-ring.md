@@ -1,0 +1,1 @@
+# A busy ring is not a broken one
