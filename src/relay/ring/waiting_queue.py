@@ -14,8 +14,8 @@ from typing import NamedTuple
 from relay.ring.sequence import Sequence
 from relay.speculation.row_weight import row_weight
 
-# The share of a step that decode rows may take while several stalled streams wait to be prefilled again.
-# Otherwise, on a busy ring, the streams that have recovered would leave no room for the rest.
+# The share of a step that decode rows may take while stalled streams wait to be prefilled again. Otherwise,
+# on a busy ring, the streams that have recovered would leave no room for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
 # How many times shorter a prompt must be to pass. With less, the longest waits on an overloaded ring grow by
 # a quarter.
@@ -89,7 +89,7 @@ class WaitingQueue:
         At most `max_tokens` of them are decode rows.
         """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
-        if len(resuming) > 1:
+        if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
         rows, room = self._take_tokens(room, max_tokens, far_share)
         kept = room * (1 - _NEARLY_RESUMED_SHARE)
