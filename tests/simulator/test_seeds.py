@@ -30,7 +30,7 @@ PLANTED_BUGS = {
     ),
     "resume off by one": ("ring/sequence.py", "*submit.committed]", "*submit.committed[1:]]"),
     "a double commit between racing placements": (
-        "gateway/record.py",
+        "placement/record.py",
         "slice(len(self.tokens) - commit.offset,",
         "slice(0 if len(self.placements) > 1 else len(self.tokens) - commit.offset,",
     ),

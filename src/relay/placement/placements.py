@@ -47,9 +47,9 @@ class Placements:
         ring.placements[placement.ticket], ring.unreported[placement] = placement, rows
         _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
         job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
-        return Send(
-            ring.first_stage, Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens))
-        )
+        can_wait = (purpose, lane) == ("recover", "spare")
+        submit = Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens), can_wait)
+        return Send(ring.first_stage, submit)
 
     def admit(self, placement: Placement, cached_tokens: int) -> None:
         record, ring = placement.record, placement.ring

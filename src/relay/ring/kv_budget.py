@@ -45,7 +45,7 @@ class KvBudget:
         """The sequences to preempt so that this one can start, often none. None if it must be refused."""
         pages = self._pages_ahead(sequence, LEAN_SLOTS)
         lacking = self.granted_pages + pages - self.capacity_pages
-        is_new = self.granted_pages and not (sequence.has_begun or sequence.was_preempted)
+        is_new = self.granted_pages and not (sequence.has_begun or sequence.can_wait)
         if lacking + (1 - STARTS_BELOW) * self.capacity_pages * bool(is_new) <= 0:
             return []
         ours, held = self._held[sequence.job.tenant] + pages, self._held.copy()

@@ -164,6 +164,7 @@ class Submit(Struct, frozen=True, tag=True):
     ticket: Id
     job: Job
     committed: Tokens
+    can_wait: bool = False  # Though it has begun, the running streams are not to be slowed for it.
 
 
 class Cancel(Struct, frozen=True, tag=True):

@@ -42,7 +42,7 @@ class Sequence:
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
-        self.was_preempted = False
+        self.can_wait = submit.can_wait
         self._has_root = False
         self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
@@ -56,8 +56,8 @@ class Sequence:
 
     @property
     def has_begun(self) -> bool:
-        """Whether its client is mid-stream. Such a sequence is prefilled first, unless it was preempted."""
-        return len(self.text) > len(self.job.prompt) and not self.was_preempted
+        """Whether its client is mid-stream. Such a sequence is prefilled first, unless it can wait."""
+        return len(self.text) > len(self.job.prompt) and not self.can_wait
 
     @property
     def finished(self) -> bool:
@@ -92,10 +92,8 @@ class Sequence:
 
     def successor(self) -> "Sequence":
         """The sequence that resumes this request after preemption. It gets its own number when it starts."""
-        submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]))
-        successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
-        successor.was_preempted = True
-        return successor
+        submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]), can_wait=True)
+        return Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
