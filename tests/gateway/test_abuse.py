@@ -11,16 +11,13 @@ import httpx
 import psutil
 import pytest
 
-from relay.backend.interface import Sampling
 from relay.gateway.api import process_pool
-from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.preprocessor import ALL_BODIES_BYTES
 from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES, SendBuffer
 from relay.gateway.connections import MAX_HEAD_S
 from relay.gateway.errors import ApiError
-from relay.ring.messages import Job
 from relay.testbed.attacks.catalogue import MIB, head, post
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
 
@@ -150,29 +147,6 @@ def test_unfinished_uploads_crowd_out_no_ordinary_request(cluster, http):
             http.get("/health")
 
         assert Reading(http, prompt=PROMPT * 200).until().tokens == reference(16, PROMPT * 200)
-
-
-def test_a_flood_of_long_jobs_reaches_a_ring_one_at_a_time_and_others_pass_it():
-    sent: list[str] = []
-
-    class Unanswering:
-        async def start(self, job, _committed):
-            sent.append(job.tenant)
-            await asyncio.Event().wait()
-
-    async def story():
-        admissions = AdmissionControl(Unanswering())
-        jobs = [Job(tenant, (1,) * 8000, 1, Sampling(0)) for tenant in ["mallory"] * 64 + ["alice"]]
-        waiting = [asyncio.create_task(admissions.start(job, ())) for job in jobs]
-        await asyncio.sleep(0)
-        assert sent == ["mallory", "alice"]
-
-        waiting[0].cancel()
-        await asyncio.wait(waiting[:1])
-        await asyncio.sleep(0)
-        assert sent == ["mallory", "alice", "mallory"]
-
-    asyncio.run(story())
 
 
 @pytest.mark.parametrize(

@@ -161,7 +161,8 @@ class FalseFirstStage:
                 self.forger.hints |= {"generation": [message.generation], "ring": [message.ring]}
                 self._honest = RingStatus(message.ring, message.generation, capacity_pages=10**6)
                 connection.send(wire.encode(self._honest))
-            case wire.Beat():
+            case wire.Ping():
+                self._honest = replace(self._honest, answered=self._honest.answered + 1)
                 connection.send(wire.encode(self._honest))
             case Submit():
                 self.submitted.put_nowait((connection, message))

@@ -5,7 +5,7 @@ so one tenant's flood delays another's request by one of its own.
 """
 
 import math
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Container, Sequence
 
 from relay.placement.record import Record
@@ -51,14 +51,16 @@ class FairQueue:
             (next(iter(own)) for name, own in self._tenants.items() if name not in passing_over), None
         )
 
-    def work_ahead_s(self, tenant: str) -> float:
-        """The work that would go before this tenant's next request.
+    def work_ahead_s(self, tenant: str, sent: Counter[str]) -> float:
+        """The work that would go before this tenant's next request. `sent` counts prompts that are on rings.
 
         Each of its own waits a turn of every tenant, as long as they all go on sending. A queue that has only
         just formed may be a burst, so they are not expected to go on for much longer than they have.
         """
-        ahead = (len(self._tenants.get(tenant, ())) + 1) * len(self._tenants) - (tenant in self._tenants)
-        return min(ahead * self._work_s / max(self._count, 1), self._work_s + _GOES_ON * self.lasted_s)
+        turns = len(self._tenants.get(tenant, ())) + sent[tenant] + 1
+        tenants = len(self._tenants) + sum(name not in self._tenants for name in sent)
+        mean_s = self._work_s / self._count
+        return min(turns * tenants * mean_s, self._work_s + sent.total() * mean_s + _GOES_ON * self.lasted_s)
 
 
 class Admission:
@@ -68,9 +70,10 @@ class Admission:
 
     def wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
         """How long it should wait behind others, here and then on one of `rings`."""
-        queue = self.queues[record.lane]
-        work_s = queue.work_ahead_s(record.job.tenant) / len(rings)
-        work_s += min(_backlog_s(ring, record.lane, now_s) for ring in rings)
+        work_s = min(_backlog_s(ring, record.lane, now_s) for ring in rings)
+        if queue := self.queues[record.lane]:
+            sent = Counter(each.record.job.tenant for ring in rings for each in ring.owed_s[record.lane])
+            work_s = queue.work_ahead_s(record.job.tenant, sent) / len(rings)
         if record.lane == "short":  # Streams take their share of a ring first, and other gateways theirs.
             work_s *= (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
         return work_s
@@ -100,6 +103,12 @@ def can_start(record: Record, ring: Ring, now_s: float) -> bool:
         return False
     # A full ring is asked about one request at a time: it may make room, at the cost of its largest tenant.
     return not ring.unreported or ring.candidate().has_room(record.length)
+
+
+def unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:
+    """Verdicts wait while a first stage reads a job, so each tenant's long ones are sent one at a time."""
+    sent = (placement for ring in rings for placement in ring.owed_s["long"]) if lane == "long" else ()
+    return {placement.record.job.tenant for placement in sent if not placement.is_admitted}
 
 
 def _backlog_s(ring: Ring, lane: Lane, now_s: float) -> float:

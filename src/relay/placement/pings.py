@@ -25,7 +25,7 @@ class Contact:
     @property
     def deaf_s(self) -> float:
         """How long it has gone on sending while it answered no ping."""
-        return self._heard_s - self._echoed_s - self._timing.ping_s
+        return self._heard_s - self._echoed_s - self._timing.ping_s / 2
 
     @property
     def late_s(self) -> float:

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from relay.control.plan import Peer, Plan
-from relay.placement.admission import Admission, can_start
+from relay.placement.admission import Admission, can_start, unread_tenants
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
@@ -162,7 +162,7 @@ class Placer:
                 open_rings = max(sum(each.is_open for each in self._rings.values()), 1)
                 self.admission.on_start(record, ring.work_s(record.length, record.length) / open_rings)
             self.placements.admit(placement, answer.cached_tokens)
-            return [Wake(record)]
+            return [Wake(record), *(self._start_queued(now_s) if placement.lane == "long" else ())]
         effects = self.placements.withdraw(placement)
         if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
             record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s
@@ -234,7 +234,7 @@ class Placer:
         effects: list[Effect] = []
         able = [ring for ring in self._rings.values() if ring.takes("start")]
         for lane, queue in self.admission.queues.items():
-            while able and (record := queue.head(self._crowded)):
+            while able and (record := queue.head(self._crowded | unread_tenants(lane, able))):
                 if not any(record.length < ring.slots for ring in self._rings.values() if ring.is_open):
                     effects += self._fail_unplaced(record)
                     continue

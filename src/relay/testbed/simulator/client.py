@@ -16,13 +16,14 @@ READ_WAIT_S = 10.0
 
 class Stream:
     def __init__(
-        self, job: Job, clock: Clock, pick_gateway: Callable[[], Gateway | None], at_s: float
+        self, job: Job, clock: Clock, pick_gateway: Callable[[], Gateway | None], at_s: float, retries: bool
     ) -> None:
         self.job, self.sent_s = job, at_s
         self.tokens: list[int] = []
         self.arrivals_s: list[float] = []  # Of each token.
         self.failures: list[tuple[float, Reason]] = []
-        self.resumes = 0
+        self.resumes, self.retry_after_s = 0, 0.0
+        self._retries = retries
         self.cancelled = self._is_out_of_room = False
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
@@ -60,3 +61,4 @@ class Stream:
         except StreamError as error:
             self._clock.record(error.reason.encode())
             self.failures.append((self._clock.now_s, error.reason))
+            self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries

@@ -129,8 +129,8 @@ class Simulation:
     def submit(self, prompt: Sequence[int], max_tokens: int) -> Stream:
         return self.submit_job(Job("tenant", tuple(prompt), max_tokens, Sampling(self.rng.getrandbits(64))))
 
-    def submit_job(self, job: Job, after_s: float = 0) -> Stream:
-        self.streams.append(Stream(job, self.clock, self._pick_gateway, self.clock.now_s + after_s))
+    def submit_job(self, job: Job, after_s: float = 0, *, retries: bool = True) -> Stream:
+        self.streams.append(Stream(job, self.clock, self._pick_gateway, self.clock.now_s + after_s, retries))
         return self.streams[-1]
 
     def unsplit(self, job: Job) -> list[int]:

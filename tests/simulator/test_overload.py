@@ -1,0 +1,209 @@
+"""A busy ring is not a broken one. Rows here are dear, as a real model's are."""
+
+from itertools import chain, pairwise
+from random import Random
+
+import pytest
+
+from relay.backend.interface import Sampling
+from relay.placement.placements import Send
+from relay.placement.record import Reason
+from relay.ring.messages import Job
+from relay.speculation.config import SpeculationConfig
+from relay.testbed.profile import Profile
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.client import Stream
+from relay.testbed.simulator.models import tiny_checkpoint
+from tests.simulator.stories import assert_unnoticed
+
+PROMPT_TOKENS, OUTPUT_TOKENS, ROW_S = 40, 16, 0.002
+CAPACITY = 1 / ((PROMPT_TOKENS + OUTPUT_TOKENS) * ROW_S)  # Completions a second, if steps cost nothing.
+
+
+def cluster(row_s: float = ROW_S, **settings) -> Simulation:
+    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=row_s * 1e6)
+    return Simulation(**{"profile": profile, "speculation": SpeculationConfig("off")} | settings)
+
+
+def job(rng: Random, tenant: str, prompt_tokens: int = PROMPT_TOKENS, max_tokens: int = OUTPUT_TOKENS) -> Job:
+    prompt = tuple(rng.choices(range(1, 60), k=prompt_tokens))
+    return Job(tenant, prompt, max_tokens, Sampling(rng.getrandbits(64)))
+
+
+def offer(sim: Simulation, per_s: float, for_s: float, tenants: int = 1) -> list[Stream]:
+    """Low-numbered tenants send the most. A client that is refused does not ask again."""
+    names = (f"t{int(tenants * sim.rng.random() ** 3)}" for _ in range(int(per_s * for_s)))
+    return [sim.submit_job(job(sim.rng, name), n / per_s, retries=False) for n, name in enumerate(names)]
+
+
+def wait_s(stream: Stream) -> float:
+    return stream.arrivals_s[0] - stream.sent_s
+
+
+def longest_gap_s(streams: list[Stream]) -> float:
+    return max(b - a for stream in streams for a, b in pairwise(stream.arrivals_s))
+
+
+def completed_per_s(sim: Simulation, start_s: float, stop_s: float) -> float:
+    return sum(start_s < s.arrivals_s[-1] < stop_s for s in sim.streams if s.tokens) / (stop_s - start_s)
+
+
+@pytest.mark.parametrize(("standby", "tenants"), [(False, 1), (False, 20), (False, 10**6), (True, 20)])
+def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(standby, tenants):
+    sim, capacity = cluster(standby=standby, max_queue_s=5), CAPACITY * (1 + standby)
+    plans, began_s = sim.plans, sim.clock.now_s
+    streams = offer(sim, 4 * capacity, 30, tenants)
+    sim.finish()
+
+    served = [stream for stream in streams if not stream.failures]
+    waits_s = sorted(map(wait_s, served))
+    assert completed_per_s(sim, began_s + 15, began_s + 30) > 0.85 * capacity
+    assert waits_s[int(0.95 * len(waits_s))] < 1.5 * sim.max_queue_s and longest_gap_s(served) < 1
+    assert all(each.failures == [(each.sent_s, Reason.FULL)] for each in streams if each.failures)
+    assert all(each.tokens == sim.unsplit(each.job) for each in served[::10])
+    assert (sim.plans, sim.gateways["gateway-0"].placement_counts.recoveries) == (plans, 0)
+
+
+def test_a_full_ring_mirrors_nothing_until_it_has_room_again():
+    sim = cluster(standby=True)
+    stage, twin = (sim.workers[sim.stage(1, ring)] for ring in (0, 1))
+    sent = []
+    receive = twin.runner.receive
+    twin.runner.receive = lambda message, *rest: (
+        sent.extend(getattr(message, "keys", ())) or receive(message, *rest)
+    )
+    lasting = [sim.submit_job(job(sim.rng, "a", max_tokens=150)) for _ in range(4)]
+    offer(sim, 4 * CAPACITY, 5)
+    sim.run_for(3)
+    before = len(sent)
+    sim.run_for(5)
+    assert len(sent) == before
+
+    sim.run_until(lambda: len(sent) > before and not stage.runner.owes_pages)
+    assert not any(stream.ended() for stream in lasting)
+
+
+def test_a_full_twin_is_given_no_hedges():
+    sim = cluster(standby=True)
+    offer(sim, 4 * CAPACITY, 10)
+    sim.run_for(5)
+    process = sim.workers[sim.stage(2)].process
+    process.pause()
+    sim.run_for(1.5)
+    process.resume()
+    assert_unnoticed(sim, longest_gap_s=3)
+    assert not sim.gateways["gateway-0"].placement_counts.hedges
+
+
+def test_streams_lost_at_the_peak_go_before_the_queue():
+    sim = cluster()
+    streams = offer(sim, 3 * CAPACITY, 10)
+    sim.run_for(8)
+    begun = [stream for stream in streams if stream.tokens]
+    sim.crash(sim.stage(2))
+    assert_unnoticed(sim, longest_gap_s=2 + len(begun) / CAPACITY)
+
+
+def test_a_flood_delays_only_its_own_tenant():
+    sim = cluster()
+    flood = offer(sim, 100, 2)
+    other = sim.submit_job(job(sim.rng, "other"), after_s=3)
+    sim.finish()
+    assert wait_s(other) < 1 and wait_s(flood[-1]) > 15
+
+
+def test_a_request_that_waits_costs_its_ring_nothing():
+    sim = cluster()
+    streams = offer(sim, 1000, 0.2)
+    sim.run_for(1)
+    for stream in streams:
+        stream.cancel()
+    sim.run_for(1)
+    assert sim.statuses[0].tally.prompt_rows < 0.25 * len(streams) * PROMPT_TOKENS
+
+
+@pytest.mark.parametrize(("early_s", "is_served"), [(3, False), (0, True)])
+def test_retry_after_says_when_a_request_would_be_taken(early_s, is_served):
+    sim = cluster(0.01, max_queue_s=5, checkpoint=tiny_checkpoint(context=4096))
+    first = sim.submit_job(job(sim.rng, "a", 2100, 1))
+    second = sim.submit_job(job(sim.rng, "b", 2100, 1), after_s=1, retries=False)
+    sim.run_until(second.ended)
+
+    again = sim.submit_job(second.job, after_s=second.retry_after_s - early_s + 0.1, retries=False)
+    sim.run_for(second.retry_after_s + 1)
+
+    assert not first.failures  # Its own prompt takes four times the limit.
+    assert (not again.failures) == is_served
+
+
+def test_eight_long_prompts_are_taken_at_once_and_no_chat_waits_behind_them():
+    sim = cluster(1 / 240, checkpoint=tiny_checkpoint(context=100_100), capacity_pages=60_000, poison=False)
+    agents = [sim.submit_job(job(sim.rng, f"agent-{number % 2}", 100_000)) for number in range(8)]
+    chats = [sim.submit_job(job(sim.rng, tenant), after_s=5) for tenant in ("another", "agent-0")]
+
+    sim.run_until(lambda: all(chat.tokens for chat in chats), limit_s=8)
+
+    assert not any(stream.failures or stream.tokens for stream in agents)
+
+
+def test_a_recovery_in_which_only_the_new_stage_computes_replaces_nothing_else():
+    sim = cluster(1 / 240, spares=2, checkpoint=tiny_checkpoint(context=4096), poison=False)
+    agents = [sim.submit_job(job(sim.rng, f"agent-{number}", 2500, 400)) for number in range(4)]
+    sim.run_until(lambda: all(stream.tokens for stream in agents))
+    sim.crash(name := sim.stage(2))
+    sim.run_until(lambda: sim.stage(2) != name)
+    plans, counts = sim.plans, [len(stream.tokens) for stream in agents]
+
+    work_s = sum(len(stream.job.prompt) + len(stream.tokens) for stream in agents) / 240
+    back = lambda: all(len(stream.tokens) > count for stream, count in zip(agents, counts, strict=True))  # noqa: E731
+    sim.run_until(back, limit_s=1.3 * work_s)
+
+    assert sim.plans == plans and not any(stream.failures for stream in agents)
+
+
+def test_a_ring_at_the_toys_cost_runs_a_thousand_streams_at_once():
+    sim = cluster(40e-6, capacity_pages=75_000, poison=False)
+    streams = [sim.submit_job(job(sim.rng, f"t{number % 7}", max_tokens=100)) for number in range(1000)]
+    sim.run_until(lambda: sim.statuses[0].sequences == len(streams), limit_s=4)
+    assert not any(stream.failures for stream in streams)
+
+
+def test_a_newcomer_preempts_nobody_where_no_tenant_has_much_of_the_cache():
+    sim = cluster(capacity_pages=400)
+    for number in range(24):
+        sim.submit_job(job(sim.rng, f"old-{number}", 300, 30))
+    sim.run_for(10)
+    for number in range(10):
+        sim.submit_job(job(sim.rng, f"new-{number}", 8, 8))
+    assert_unnoticed(sim, longest_gap_s=1)
+    assert not sim.statuses[0].tally.preemptions
+
+
+@pytest.mark.parametrize("stage", range(4))
+def test_a_stage_that_sends_but_hears_nothing_is_replaced_as_soon_as_a_dead_one(stage):
+    def seconds_to_replace(*directions: str) -> float:
+        sim = cluster()
+        sim.submit_job(job(sim.rng, "a", max_tokens=100))
+        sim.run_for(3)
+        before, name, cut_s = [sim.stage(each) for each in range(4)], sim.stage(stage), sim.clock.now_s
+        sim.network.cut((None, name) if each == "in" else (name, None) for each in directions)
+        sim.run_until(lambda: sim.stage(stage) != name)
+        assert sum(sim.stage(each) != before[each] for each in range(4)) == 1
+        return sim.clock.now_s - cut_s
+
+    assert seconds_to_replace("in") < seconds_to_replace("in", "out") + 0.25
+
+
+def test_a_flood_of_long_jobs_reaches_a_ring_one_at_a_time_and_others_pass_it():
+    sim = cluster(40e-6)
+    placer, now_s = sim.gateways["gateway-0"].placer, sim.clock.now_s
+    jobs = [Job(tenant, (1,) * 8000, 1, Sampling(0)) for tenant in ["mallory"] * 64 + ["alice"]]
+
+    def sent(effects) -> list[str]:
+        return [each.message.job.tenant for each in effects if isinstance(each, Send)]
+
+    records, effects = zip(*(placer.start(each, (), now_s) for each in jobs), strict=True)
+    assert sent(chain(*effects)) == ["mallory", "alice"]
+
+    placer.close(records[0])
+    assert sent(placer.tick(now_s)) == ["mallory"]
