@@ -81,7 +81,7 @@ def time_lagged() -> None:
         [lambda: read_lagged(*next(turns), decays, q, v, out), lambda: fold(*next(turns), decays)], STATES
     )
     print(
-        f"lagged state: {reading_s * 1e6:.0f} a row, and {folding_s / FOLD * 1e6:.0f} more once it is committed"
+        f"lagged state: {reading_s * 1e6:.0f} a row, and {folding_s / FOLD * 1e6:.0f} more if it is committed"
     )
 
 

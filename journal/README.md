@@ -95,6 +95,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   rounded to int8, so dot products are exact on every processor.
 - [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
   one stream without changing its bits.
+- [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
+  that every state is only a cache.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and
   says by how much a model does not fit. Machines are rated, not timed.
 

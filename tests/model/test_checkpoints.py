@@ -307,7 +307,13 @@ def change_config(folder, **fields):
 
 @pytest.mark.parametrize(
     "fields",
-    [{"model_type": "gemma"}, {"rope_scaling": {"type": "yarn"}}, {"use_sliding_window": True}],
+    [
+        {"model_type": "gemma"},
+        {"rope_scaling": {"type": "yarn"}},
+        {"use_sliding_window": True},
+        {"partial_rotary_factor": 0.5},
+        {"model_type": "qwen4_exp"},
+    ],
     ids=str,
 )
 def test_an_unsupported_model_gets_one_line_that_says_what_is_supported(tmp_path, fields):

@@ -19,7 +19,7 @@ from relay.speculation.drafters.draft_model_cache import CATCH_UP_ROWS, PathCach
 from relay.speculation.interface import Hints, Path
 from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import toy_checkpoint
+from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.worker.loading import load
 
 SIBLING = TOY / "sibling"
@@ -58,6 +58,23 @@ def test_a_path_gets_the_state_of_a_plain_run_whatever_came_before(capacity_page
         for index, state in zip(done.answered, done.states, strict=True):
             assert np.array_equal(state, last_state(plain, [*paths[index].text, *paths[index].drafts]))
     assert answered > 150
+
+
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+def test_so_it_does_from_a_draft_model_that_keeps_little_of_the_past(kinds):
+    checkpoint, rng, answered = tiny_checkpoint(2048, kinds), Random(0), 0
+    plain, layers = whole_model(checkpoint), whole_model(checkpoint)
+    cache, text = PathCache(layers), [1] * 240
+    for _ in range(60):
+        text += rng.choices((1, 2), k=rng.choice((0, 1, 3)))
+        paths = [path_of(text, tuple(rng.choices((1, 2), k=rng.randrange(9)))) for _ in range(3)]
+
+        done = cache.run(paths)
+
+        answered += len(done.answered)
+        for index, state in zip(done.answered, done.states, strict=True):
+            assert np.array_equal(state, last_state(plain, [*text, *paths[index].drafts]))
+    assert answered > 150 and layers.rerun_rows == 0
 
 
 def test_a_long_prompt_is_read_over_several_passes_and_once_only():

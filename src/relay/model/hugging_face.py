@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.model.architectures import for_hugging_face
@@ -79,9 +78,10 @@ def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
         tied=fields.get("tie_word_embeddings", False),
         activation="silu" if activation == "silu" else "gelu_tanh",
     )
-    if (share := rotary_share(fields)) != 1:
-        common = replace(common, rotary_width=int(common.head_width * share))
-    return architecture.from_hugging_face(common, fields)
+    config = architecture.from_hugging_face(common, fields)
+    if rotary_share(fields) != 1 and not config.rotary_width:
+        raise unsupported("rotating only part of a head")
+    return config
 
 
 def _list_tensors(file: Path) -> Listing:

@@ -7,7 +7,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from relay.model.architectures.architecture import Architecture, Fields
+from relay.model.architectures.architecture import Architecture, Fields, rotary_share
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, DeltaNet
 
@@ -56,6 +56,7 @@ def _from_hugging_face(config: Config, fields: Fields) -> Config:
         value_width=fields["linear_value_head_dim"],
         taps=fields["linear_conv_kernel_dim"],
     )
+    config = replace(config, rotary_width=int(config.head_width * rotary_share(fields)))
     return _hybrid(
         QWEN3_MOE.from_hugging_face(config, fields) if fields.get("num_experts") else config,
         net,

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from relay.backend.footprint import max_sequences
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
@@ -88,8 +89,10 @@ class SplitModel:
     def __init__(
         self, model: Path, split: Sequence[range], capacity_slots: int, threads: int, first_samples: int
     ) -> None:
-        self.capacity_slots, self.most_samples = capacity_slots, capacity_slots // ROWS
-        self.first_samples = first_samples
+        self.capacity_slots, self.first_samples = capacity_slots, first_samples
+        self.most_samples = min(
+            capacity_slots // ROWS, max_sequences(open_checkpoint(model).config, capacity_slots)
+        )
         self._stages = [StageProcess(model, layers, capacity_slots, threads) for layers in split]
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
