@@ -14,6 +14,7 @@ PROMPT = range(1, 50)
 PAGE_BYTES = 2**20
 A_MEBIBYTE_A_PAGE = Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS)
 LARGE, SMALL = 600, 520  # Pages. The planner uses no worker that has room for fewer than 512.
+SMALL_SPARES = dict.fromkeys(("sydney-2", "melbourne-3", "perth-4", "brisbane-5"), SMALL)
 
 
 def cluster(pages: dict[str, int], **settings) -> Simulation:
@@ -38,7 +39,7 @@ def assert_exact(sim: Simulation, stream: Stream, tokens: int) -> None:
 
 
 def test_a_stream_with_no_limit_goes_on_after_failing_over_to_a_smaller_spare_until_the_cache_runs_out():
-    sim = cluster({"melbourne-3": SMALL}, stages=2)
+    sim = cluster(SMALL_SPARES, stages=2)
     stream = longest(sim, SMALL * PAGE_SLOTS - 60)
     sim.run_until(lambda: stream.tokens)
 
@@ -49,7 +50,7 @@ def test_a_stream_with_no_limit_goes_on_after_failing_over_to_a_smaller_spare_un
 
 
 def test_a_stream_that_a_smaller_spare_cannot_hold_ends_and_its_tenant_is_still_served():
-    sim = cluster({"melbourne-3": SMALL}, stages=2)
+    sim = cluster(SMALL_SPARES, stages=2)
     stream = longest(sim, SMALL * PAGE_SLOTS + 60)
     sim.run_until(lambda: stream.tokens)
 
@@ -60,6 +61,17 @@ def test_a_stream_that_a_smaller_spare_cannot_hold_ends_and_its_tenant_is_still_
 
     assert_exact(sim, stream, len(stream.tokens))
     assert_exact(sim, later, 5)
+
+
+def test_a_failover_passes_over_a_nearer_spare_whose_cache_would_cut_an_answer_short():
+    sim = cluster({"melbourne-3": SMALL}, stages=2)
+    stream = sim.submit([1 + number % 60 for number in range(SMALL * PAGE_SLOTS + 60)], 100)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash(sim.stage(1))
+    sim.finish(limit_s=60)
+
+    assert_exact(sim, stream, 100)
 
 
 def test_a_small_ring_takes_a_request_with_no_limit_while_the_largest_is_down():
@@ -87,11 +99,11 @@ def test_a_stream_that_outgrows_its_ring_moves_to_a_larger_one():
 
 
 def test_a_rings_cache_grows_again_once_its_small_worker_has_gone():
-    sim = cluster({"melbourne-3": SMALL}, stages=2)
+    sim = cluster(SMALL_SPARES, stages=2)
     sim.crash(large := sim.stage(1))
     sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
     sim.restart(large)
-    sim.run_for(1)
+    sim.run_for(11)  # Until it is no longer distrusted.
 
     sim.crash(sim.stage(1))
 

@@ -68,12 +68,33 @@ def test_a_request_that_keeps_killing_a_stage_is_ended_and_its_neighbours_go_on(
 
     assert [reason for _, reason in harmful.failures] == [Reason.HARMFUL]
     assert harmful.tokens == sim.unsplit(harmful.job)[: len(harmful.tokens)]
-    assert len(dead) <= 5 * (1 + sim.standby), (
-        "until it is a suspect, it is hedged to the twin as any stream is"
-    )
+    assert len(dead) <= 5
     assert [(each.tokens, each.failures) for each in others] == [
         (sim.unsplit(each.job), []) for each in others
     ]
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_twins_lose_no_more_workers_to_it_than_one_ring_would(seed, hangs):
+    sim, dead = fragile_cluster(hangs=hangs, standby=True, seed=seed)
+    for number in range(5):
+        sim.submit((1, 2, number), max_tokens=150)
+    harmful = sim.submit_job(Job("mallory", (1, 2, 3), 50, Sampling(FATAL_SEED)))
+    sim.run_until(lambda: harmful.failures, limit_s=120)
+    assert len(dead) <= 5
+
+
+def test_a_harmful_request_that_is_cancelled_and_sent_again_is_found_and_then_refused():
+    sim, dead = fragile_cluster()
+    sim.submit((1, 2, 3), max_tokens=300)
+    for _ in range(8):
+        harmful, before = sim.submit_job(Job("mallory", (1, 2, 3), 50, Sampling(FATAL_SEED))), len(dead)
+        sim.run_until(lambda harmful=harmful, before=before: len(dead) > before or harmful.failures)
+        harmful.cancel()
+        sim.run_for(5)
+
+    assert len(dead) <= 5 and harmful.failures == [(harmful.sent_s, Reason.HARMFUL)]
 
 
 def test_harmful_requests_cannot_shield_each_other():

@@ -32,6 +32,7 @@ from relay.placement.states import State
 from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, LinkReport, ProtocolError, RingStatus
+from relay.ring.stage_cache import pages_for
 
 log = structlog.get_logger()
 
@@ -265,6 +266,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         standby=settings.standby,
         sites=settings.sites,
         timing=settings.timing,
+        context_pages=pages_for(config.context),
         footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft_model),
         first_stage_layers=fitted_layers(checkpoint, settings.drafter)
         if speculating and not draft_model

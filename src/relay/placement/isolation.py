@@ -7,6 +7,8 @@ are placed again a few at a time, and then one by one, while other streams run. 
 A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
 only if the ring works without it, and fails soon after it is back.
+
+A case outlives its request, so cancelling a job and sending it again changes nothing.
 """
 
 import math
@@ -21,6 +23,7 @@ GROUPS = 8  # Suspects who met a failure together are split into this many group
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
+MAX_CLOSED_CASES = 4096
 
 
 @dataclass(slots=True)
@@ -34,11 +37,14 @@ class _Case:
     exposure_s: float  # How long it had been there without a token.
     suspects: int  # Itself included.
     back_s: float | None = None  # If it is accused, when it may be placed again.
+    is_accused: bool = False
+    is_guilty: bool = False
 
 
 class Isolation:
     def __init__(self) -> None:
         self._cases: dict[Record, _Case] = {}
+        self._closed: dict[int, _Case] = {}  # By their jobs' digests, the oldest first.
         self._unproven: set[Record] = set()
         # By the ring on which they met their latest failure.
         self._on_trial: dict[int, list[Record]] = {}
@@ -72,33 +78,53 @@ class Isolation:
     def on_failure(self, ring: int, generation: int, present: Sequence[Record], now_s: float) -> list[Record]:
         """A generation that had worked has failed. Returns the guilty. It may be reported several times."""
         away = self._accused_on(ring)
-        if away and not away.placements and self._cases[away].generation != generation:
+        if (
+            away
+            and away not in present
+            and not away.placements
+            and self._cases[away].generation != generation
+        ):
             self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
-        suspects, guilty = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present), []
+        suspects = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present)
         for record in present:
-            since_s = max(record.advanced_s, record.placements[-1].placed_s)
+            since_s = max([record.advanced_s, *(placement.placed_s for placement in record.placements)])
             failures, exposure_s = self._failures(record), max(now_s - since_s, MIN_EXPOSURE_S)
+            case = _Case(failures + 1, ring, generation, len(record.tokens), exposure_s, suspects)
             if suspects == 1 and failures >= SUSPECT_AFTER:
-                before = self._cases[record]
-                if self._accused_on(before.ring) is record and exposure_s <= SOON * before.exposure_s:
-                    guilty.append(record)
-                self._accused[ring] = record
-            else:
-                self._accused = {each: r for each, r in self._accused.items() if r is not record}
-            self._cases[record] = _Case(
-                failures + 1, ring, generation, len(record.tokens), exposure_s, suspects
-            )
-        return guilty
+                before, self._accused[ring] = self._cases[record], record
+                case.is_accused = True
+                case.is_guilty = before.is_accused and exposure_s <= SOON * before.exposure_s
+            self._cases[record] = case
+        return [record for record in present if self._cases[record].is_guilty]
 
-    def forget(self, record: Record) -> None:
+    def on_close(self, record: Record) -> None:
+        if self._failures(record):
+            self._closed[_digest(record)] = self._cases[record]
+        if len(self._closed) > MAX_CLOSED_CASES:
+            del self._closed[next(iter(self._closed))]
         self._cases.pop(record, None)
         self._unproven.discard(record)
 
+    def reopen(self, record: Record) -> bool:
+        """Take up the case that the same job left, if any. Returns whether it was found guilty."""
+        if not (self._closed and (case := self._closed.get(digest := _digest(record)))):
+            return False
+        if not case.is_guilty:
+            self._cases[record] = self._closed.pop(digest)
+        if case.is_accused and not case.is_guilty:
+            self._accused[case.ring] = record
+        return case.is_guilty
+
     def _accused_on(self, ring: int) -> Record | None:
         record = self._accused.get(ring)
-        return record if record and self.is_suspect(record) and self._cases[record].ring == ring else None
+        case = self._cases[record] if record and self.is_suspect(record) else None
+        return record if case and case.is_accused and case.ring == ring else None
 
     def _failures(self, record: Record) -> int:
         case = self._cases.get(record)
         return case.failures if case and len(record.tokens) < case.tokens + CLEARING_TOKENS else 0
+
+
+def _digest(record: Record) -> int:
+    return hash((record.job.tenant, record.job.prompt, record.job.sampling))

@@ -42,6 +42,7 @@ class Placements:
         assert len(record.placements) < 2 and all(each.ring is not ring for each in record.placements)
         job, placement = record.job, Placement(record, ring, next(self._tickets), purpose, lane, now_s)
         record.placements.append(placement)
+        record.hedged_at = len(record.tokens) if purpose == "hedge" else record.hedged_at
         self.lost.pop(record, None)
         rows = 0 if record.has_pages_on(ring) else record.length
         ring.placements[placement.ticket], ring.unreported[placement] = placement, rows

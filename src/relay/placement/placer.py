@@ -60,8 +60,13 @@ class Placer:
         if has_its_share or excess_s > 0:
             record.retry_s = now_s + max(excess_s, 0)
             return record, self.fail(record, Reason.FULL)
+        if self._isolation.reopen(record):
+            return record, self.fail(record, Reason.HARMFUL)
         self._records.setdefault(job.tenant, {})[record] = None
         self._count += 1
+        if self._isolation.is_suspect(record):
+            record.last, self.placements.lost[record] = rings[0], None
+            return record, []
         self.admission.queues[record.lane].add(record, rings[0].work_s(record.length, record.length))
         return record, self._start_queued(now_s)
 
@@ -72,10 +77,12 @@ class Placer:
         self._count -= 1
         if not own:
             del self._records[record.job.tenant]
+        for placement in record.placements:
+            placement.ring.left.append((placement.ring.answered_s, record))
         effects = self.placements.withdraw_all(record)
         self.placements.lost.pop(record, None)
         self.admission.queues[record.lane].remove(record)
-        self._isolation.forget(record)
+        self._isolation.on_close(record)
         return effects
 
     def fail(self, record: Record, reason: Reason) -> list[Effect]:
@@ -111,15 +118,27 @@ class Placer:
 
     def _lose(self, ring: Ring, now_s: float) -> list[Effect]:
         present = list(ring.placements.values())
-        records, guilty = [placement.record for placement in present], []
-        for record in records:
-            record.last = record.last or ring  # Even one that it never admitted may be what broke it.
-        if ring.status.answered:
-            guilty = self._isolation.on_failure(ring.number, ring.plan.generation, records, now_s)
-        else:
-            self._isolation.on_false_start(records)
+        for placement in present:  # Even one that it never admitted may be what broke it.
+            placement.record.last = placement.record.last or ring
+        guilty = [] if POLICIES[ring.state].is_blameless else self._blame(ring, now_s)
         effects = [effect for placement in present for effect in self.placements.withdraw(placement)]
         return effects + [effect for record in guilty for effect in self.fail(record, Reason.HARMFUL)]
+
+    def _blame(self, ring: Ring, now_s: float) -> list[Record]:
+        """The requests that have been found to break it. One may have been cancelled just as it did."""
+        present = [placement.record for placement in ring.placements.values()]
+        if not ring.status.answered:
+            self._isolation.on_false_start(present)
+            return []
+        left = [record for at_s, record in ring.left if at_s > ring.answered_s - ring.timeout_s]
+        ring.left.clear()
+        for record in left:
+            self._isolation.reopen(record)
+        pair = ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
+        guilty = self._isolation.on_failure(pair, ring.plan.generation, present + left, now_s)
+        for record in left:
+            self._isolation.on_close(record)
+        return guilty
 
     def receive(
         self, worker: Peer, message: Commits | messages.Admission | Queued | RingStatus, now_s: float

@@ -8,6 +8,7 @@ no remedy can add to an overload, or feed on itself.
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
+from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
@@ -21,7 +22,7 @@ def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
     ring.look(now_s)
     if POLICIES[ring.state].left_by == "hedge" and twin.takes("hedge"):
         overdue = (each for each in _movable(ring, twin, now_s) if ring.is_overdue(each.placements[0], now_s))
-        yield from _affordable(overdue, twin)
+        yield from _affordable(filter(_may_be_hedged, overdue), twin)
 
 
 def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, Ring]]:
@@ -63,6 +64,11 @@ def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ri
     seed = record.job.sampling.seed  # Among equals, or every gateway would choose the same ring.
     ready.sort(key=lambda ring: (len(ring.owed_s[lane]), hash((seed, ring.number))))
     return (ready[0], lane) if ready else None
+
+
+def _may_be_hedged(record: Record) -> bool:
+    """One that stalls again at once may be the cause, and would break each twin as soon as it was mended."""
+    return record.hedged_at is None or len(record.tokens) >= record.hedged_at + CLEARING_TOKENS
 
 
 def _movable(ring: Ring, target: Ring, now_s: float) -> Iterator[Record]:

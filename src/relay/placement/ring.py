@@ -6,6 +6,7 @@ prompts only in the room that its streams leave, so limiting what is owed also l
 """
 
 import math
+from collections import deque
 from typing import TYPE_CHECKING, Literal
 
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from relay.ring.messages import Load, RingStatus
 from relay.speculation.row_weight import row_weight
 
 if TYPE_CHECKING:
-    from relay.placement.record import Placement
+    from relay.placement.record import Placement, Record
 
 # What a placement is charged to. Long prompts have a lane of their own, so that no chat waits behind them.
 Lane = Literal["short", "long", "spare"]
@@ -41,6 +42,7 @@ class Ring:
         self.placements: dict[int, Placement] = {}  # By ticket.
         self.owed_s: dict[Lane, dict[Placement, float]] = {"short": {}, "long": {}, "spare": {}}
         self.unreported: dict[Placement, int] = {}  # The rows of those that its status does not yet count.
+        self.left: deque[tuple[float, Record]] = deque(maxlen=64)  # The latest to be cancelled, and when.
         self.copy: Ring | None = None  # The ring that has its streams' pages: its twin, or its successor.
         self.refused_s = -math.inf  # When its KV cache last had no room.
         self.stragglers = Stragglers(plan, timing)

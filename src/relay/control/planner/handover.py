@@ -69,7 +69,7 @@ def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
         able = (s for s in decision.spares() if s not in taken and _is_better(decision, s, spec))
         is_away = may_go_home and spec.worker.site != spec.home
         is_leaving = is_away or liveness.is_draining(spec.worker) or liveness.is_straggler(spec.worker)
-        if is_leaving and (worker := replacement(decision, spec, list(able))):
+        if is_leaving and (worker := replacement(decision, plan, spec, list(able))):
             taken.append(worker)
             plan = with_worker(decision, plan, stage, worker)
     return _with_largest_cache(decision, plan) if may_go_home else plan

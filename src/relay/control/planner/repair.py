@@ -25,7 +25,7 @@ def repair(decision: Decision, ring: int) -> None:
         # A new generation is being paid for anyway, so whoever else is about to go does so now.
         member = decision.liveness.member(spec.worker)
         leaving = not member or member.draining or decision.liveness.fell_with_its_site(spec.worker)
-        if leaving and (worker := replacement(decision, spec, decision.spares())):
+        if leaving and (worker := replacement(decision, plan, spec, decision.spares())):
             decision.put(with_worker(decision, decision.plans[ring], stage, worker))
 
 
@@ -57,7 +57,7 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
     left = list(workers)
     for stage, spec in enumerate(plan.stages):
         if decision.liveness.is_lost(spec.worker):
-            worker = replacement(decision, spec, left)
+            worker = replacement(decision, plan, spec, left)
             if worker is None:
                 return None
             left.remove(worker)
@@ -65,12 +65,16 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
     return plan
 
 
-def replacement(decision: Decision, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
-    """The best worker for a stage: the likeliest to work, the nearest its home, then one with its layers."""
+def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
+    """The likeliest to work; then one that cuts no answer short, the nearest, and one with the layers."""
+    settings = decision.settings
+    needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[bool, float, bool], float, bool]:
+    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool]:
+        lacking = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
-        return decision.liveness.doubt(worker.peer), distance_ms, worker.first_layer != spec.first_layer
+        doubt = decision.liveness.doubt(worker.peer)
+        return doubt, lacking, distance_ms, worker.first_layer != spec.first_layer
 
     able = (worker for worker in workers if can_hold(worker, spec.layers, decision.settings))
     hopeful = (worker for worker in able if not decision.liveness.is_hopeless(worker.peer))
