@@ -11,7 +11,8 @@ import numpy as np
 from relay.backend.interface import Draw, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import TOY, Checkpoint, open_checkpoint
-from relay.speculation.drafters.draft_model import DraftModel
+from relay.model.draft_model import DraftModel
+from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.interface import Hints, Path
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
@@ -37,7 +38,7 @@ def hit_rate(drafter: DraftModel, samples: list[Sample], fixed_boost: float | No
             drafter.boost.logits = fixed_boost
         hinted, lengths = np.array([np.take(h, len(t) - 1, 1) for h, t in zip(hints, texts, strict=True)]).T
         draws = [Draw(sampling, len(text)) for text, (_, sampling) in zip(texts, samples, strict=True)]
-        asked = Hints(hinted, lengths, lambda: [Path(text, (), ()) for text in texts])
+        asked = Hints(hinted, lengths, lambda: [Path(text, ()) for text in texts])
         drafts = drafter.draft(None, hinted, None, asked, draws).tokens[:, 0]
         for text, (tokens, _), draft in zip(texts, samples, drafts, strict=True):
             text.append(tokens[len(text)])
@@ -50,7 +51,7 @@ def main() -> None:
     samples = write_samples(toy)
     for draft in (open_checkpoint(TOY / "sibling"), toy):
         for boost in (0.0, 0.8, 1.6, None):
-            drafter = DraftModel(draft, toy.config, capacity_pages=4096)
+            drafter = TrainedDrafter(DraftModel(draft), toy, capacity_pages=4096)
             rate = hit_rate(drafter, samples, boost)
             name = f"learned, ending at {drafter.boost.logits:.2f}" if boost is None else boost
             print(f"{draft.name}, boost {name}: {rate:.3f}")

@@ -6,7 +6,7 @@ and failover. It may also cost half a stage, so it must be possible to leave it 
 
 **The choice.** The draft model is told about none of those events. When the scheduler asks what follows a row, it
 passes the row's whole *path*: the tokens from the start of the prompt to that row. The draft model runs whatever part
-of the path it has not cached (`speculation/drafters/draft_model_cache.py`). So its state for a path depends on the path alone,
+of the path it has not cached (`speculation/drafters/path_cache.py`). So its state for a path depends on the path alone,
 which one property test checks against a plain run.
 
 ## Where its KV cache lives

@@ -12,14 +12,13 @@ from pathlib import Path
 import numpy as np
 import typer
 
-from relay.backend.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.speculation.distill.examples import MAX_LAG
 from relay.speculation.drafters.distilled import DistilledDrafter
-from relay.speculation.interface import Hints
+from relay.speculation.interface import Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 
@@ -81,7 +80,7 @@ def main(
         at = lengths.cumsum() - left
         caught_up = np.where(missed, at, np.maximum(fed, at - MAX_LAG))
         due, fed = np.concatenate(list(map(np.arange, fed, caught_up))), caught_up
-        served.absorb(rows.sequences[due], rows.slots[due], encode_feedback(finals[due]))
+        served.absorb(Feedback(rows.sequences[due], rows.slots[due], finals[due, None]))
         draws, began_s = list(map(Draw, samplings, (rows.slots[at] + 1).tolist())), time.perf_counter()
         asking = straight(rows.sequences[at], rows.slots[at])
         choices = served.draft(asking, text[at], states[at], Hints(hinted[at], matched[at]), draws)

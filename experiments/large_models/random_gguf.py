@@ -8,7 +8,7 @@ one. It is good for measuring speed and memory. Its text is noise.
 """
 
 import argparse
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,7 +55,7 @@ class Tensor(NamedTuple):
 
     @property
     def full_name(self) -> str:
-        return self.name if self.name.endswith(("ssm_a", ".bias")) else f"{self.name}.weight"
+        return self.name if self.name.endswith(("ssm_a", ".bias", "d2t")) else f"{self.name}.weight"
 
     @property
     def blocks(self) -> int:
@@ -167,9 +167,8 @@ def describe(writer: gguf.GGUFWriter, shape: Shape) -> None:
         writer.add_full_attention_interval(ATTENTION_EVERY)
 
 
-def write(shape: Shape, vocabularies: Path, out: Path) -> None:
-    writer = gguf.GGUFWriter(out, shape.architecture)
-    describe(writer, shape)
+def add_tokenizer(writer: gguf.GGUFWriter, shape: Shape, vocabularies: Path) -> int:
+    """Returns the size of the vocabulary."""
     fields = gguf.GGUFReader(vocabularies / f"ggml-vocab-{shape.tokenizer}.gguf").fields
     added = range(len(fields["tokenizer.ggml.tokens"].data), shape.vocabulary)
     padding = {
@@ -180,7 +179,18 @@ def write(shape: Shape, vocabularies: Path, out: Path) -> None:
         if key.startswith("tokenizer."):
             contents = field.contents()
             writer.add_key_value(key, contents + padding[key] if key in padding else contents, *field.types)
-    tensors = list(q4_k_m_tensors(shape, max(added.start, added.stop)))
+    return max(added.start, added.stop)
+
+
+def write(shape: Shape, vocabularies: Path, out: Path) -> None:
+    writer = gguf.GGUFWriter(out, shape.architecture)
+    describe(writer, shape)
+    write_tensors(writer, list(q4_k_m_tensors(shape, add_tokenizer(writer, shape, vocabularies))), draw)
+
+
+def write_tensors(
+    writer: gguf.GGUFWriter, tensors: list[Tensor], contents: Callable[..., np.ndarray]
+) -> None:
     for tensor in tensors:
         size = tensor.blocks * tensor.block_bytes
         writer.add_tensor_info(tensor.full_name, tensor.shape, np.dtype("f4"), size, tensor.type)
@@ -189,7 +199,7 @@ def write(shape: Shape, vocabularies: Path, out: Path) -> None:
     writer.write_ti_data_to_file()
     rng = np.random.default_rng(0)
     for tensor in tensors:
-        writer.write_tensor_data(draw(tensor, rng))
+        writer.write_tensor_data(contents(tensor, rng))
     writer.close()
 
 

@@ -10,6 +10,7 @@ class Played:
     """`Layers` that compute nothing."""
 
     count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
+    taps = ()
     efficient_rows, max_sequences = 1, 4096
     capacity_pages, used_pages = 10**6, 0
 
@@ -34,6 +35,9 @@ class Played:
     def recall(self, sequence, start, stop):
         return np.zeros((stop - start, 1), np.float32)
 
+    def read_taps(self, sequences, slots):
+        return np.zeros((len(slots), self.row_bytes // 4 + 4), np.uint8)
+
     def sample(self, states, draws):
         traces = [self._traces[draw.sampling.seed] for draw in draws]
         tokens = [t.output[draw.position - len(t.prompt)] for t, draw in zip(traces, draws, strict=True)]
@@ -52,7 +56,7 @@ class PlayedDrafter:
     """A `Drafter`, charged as the real one is."""
 
     description = "played back"
-    pattern_share = 0.0
+    taps, lead_in_rows, pattern_share = (0,), 0, 0.0
 
     def __init__(self, traces: list[Trace], draft_share: float, note_share: float) -> None:
         self.draft_share, self.note_share = draft_share, note_share

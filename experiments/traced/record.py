@@ -13,12 +13,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from relay.backend.feedback import encode_feedback
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
-from relay.speculation.interface import Candidates, Hints
+from relay.speculation.interface import Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
@@ -68,7 +67,7 @@ def _record(request: Request) -> dict[str, np.ndarray]:
             drafts[-1].tokens[0, 0] != text[last + 1] or last - fed > 16
         ):  # Feedback comes with the correction.
             new = slice(fed, last + 1)
-            first.drafter.absorb(rows.sequences[new], slots[new], encode_feedback(finals[new]))
+            first.drafter.absorb(Feedback(rows.sequences[new], slots[new], finals[new, None]))
             fed = last + 1
     for part, sequence in ((first, ours), (rest, theirs)):
         part.layers.close(sequence)

@@ -26,7 +26,11 @@ MostRings = Annotated[
 Processes = Annotated[int | None, Option(min=1, show_default="one for each core")]
 Drafter = Annotated[Path | None, Option(help="A file from `relay distill`.", show_default="the model's")]
 DraftModel = Annotated[
-    Path | None, Option(help="A small model of the same family, to draft in place of a distilled drafter.")
+    Path | None,
+    Option(
+        help="An EAGLE-3 or MTP head, or a small model of the same family: a path or a Hub id.",
+        show_default="the model's own MTP head",
+    ),
 ]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]

@@ -37,7 +37,7 @@ def queue_of(*lengths: int, committed: tuple[int, ...] = ()) -> tuple[WaitingQue
 def steps_until_sent(queue: WaitingQueue, wanted: Sequence, far_share: float = 0) -> int:
     for step in range(1, 10_000):
         for sequence, rows in queue.take(room=100, max_tokens=100, far_share=far_share).rows.items():
-            sequence.cut_window(rows, Drafts(), wants_feedback=False, now_s=0)
+            sequence.cut_window(rows, Drafts(), tapped_from=None, now_s=0)
         if not wanted.unsent:
             return step
     raise AssertionError("it was never sent")

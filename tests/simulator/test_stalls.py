@@ -48,15 +48,13 @@ def test_a_stage_that_was_once_very_slow_and_then_hangs_is_still_replaced():
 
 
 def test_drafters_that_do_not_match_cost_only_speed():
-    def lengthen_feedback(_, loaded: Loaded) -> Loaded:
-        if drafter := loaded.drafter:
-            absorb = drafter.absorb
-            drafter.absorb = lambda sequences, slots, feedback: absorb(
-                sequences, slots, feedback + bytes(len(slots))
-            )
+    def expect_more_taps(_, loaded: Loaded) -> Loaded:
+        if loaded.drafter:
+            loaded.drafter.taps = (0, *loaded.drafter.taps)
+            loaded.drafter.absorb = lambda _: pytest.fail("feedback of the wrong size was taken")
         return loaded
 
-    sim = Simulation(checkpoint=toy_checkpoint(), after_loading=lengthen_feedback)
+    sim = Simulation(checkpoint=toy_checkpoint(), after_loading=expect_more_taps)
     sim.submit(PROMPT, max_tokens=40)
     assert_exact_without_failure(sim, limit_s=30)
 

@@ -7,15 +7,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from relay.backend.draft_network import load_network
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.draft_model import open_draft_model
+from relay.model.draft_model import DraftModel, open_draft_model
 from relay.options import ServingOptions
 from relay.ring.messages import Job
-from relay.speculation.drafters.draft_model import DraftModel, HintBoost
-from relay.speculation.drafters.draft_model_cache import CATCH_UP_ROWS, PathCache
+from relay.speculation.drafters.draft_model import HintBoost, TrainedDrafter
+from relay.speculation.drafters.path_cache import CATCH_UP_ROWS, LEAD_IN_ROWS, PathCache
 from relay.speculation.interface import Hints, Path
 from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
@@ -40,12 +41,18 @@ def last_state(layers: LayerRange, tokens: list[int]) -> np.ndarray:
 
 
 def path_of(text: list[int], drafts: tuple[int, ...] = ()) -> Path:
-    return Path(text, [str(text[:stop]).encode() for stop in range(16, len(text) + 1, 16)], drafts)
+    return Path(text, drafts)
+
+
+def sibling_cache(capacity_pages: int = 1000) -> PathCache:
+    network = load_network(DraftModel(open_checkpoint(SIBLING)), toy_checkpoint(), PAGE_SLOTS)
+    network.layers = sibling_layers(capacity_pages)
+    return PathCache(network)
 
 
 @pytest.mark.parametrize("capacity_pages", [1000, 100])
 def test_a_path_gets_the_state_of_a_plain_run_whatever_came_before(capacity_pages):
-    rng, plain, cache = Random(0), sibling_layers(), PathCache(sibling_layers(capacity_pages))
+    rng, plain, cache = Random(0), sibling_layers(), sibling_cache(capacity_pages)
     texts, answered = [[1] * length for length in (1, 16, 40, 300)], 0
     for _ in range(150):
         for text in texts:
@@ -63,8 +70,8 @@ def test_a_path_gets_the_state_of_a_plain_run_whatever_came_before(capacity_page
 @pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
 def test_so_it_does_from_a_draft_model_that_keeps_little_of_the_past(kinds):
     checkpoint, rng, answered = tiny_checkpoint(2048, kinds), Random(0), 0
-    plain, layers = whole_model(checkpoint), whole_model(checkpoint)
-    cache, text = PathCache(layers), [1] * 240
+    plain, network = whole_model(checkpoint), load_network(DraftModel(checkpoint), checkpoint, 4096)
+    cache, text = PathCache(network), [1] * 240
     for _ in range(60):
         text += rng.choices((1, 2), k=rng.choice((0, 1, 3)))
         paths = [path_of(text, tuple(rng.choices((1, 2), k=rng.randrange(9)))) for _ in range(3)]
@@ -74,20 +81,26 @@ def test_so_it_does_from_a_draft_model_that_keeps_little_of_the_past(kinds):
         answered += len(done.answered)
         for index, state in zip(done.answered, done.states, strict=True):
             assert np.array_equal(state, last_state(plain, [*text, *paths[index].drafts]))
-    assert answered > 150 and layers.rerun_rows == 0
+    assert answered > 150 and network.layers.rerun_rows == 0
 
 
-def test_a_long_prompt_is_read_over_several_passes_and_once_only():
-    cache, text = PathCache(sibling_layers()), list(range(2 * CATCH_UP_ROWS + 10))
+def test_only_the_end_of_a_long_prompt_is_read_over_several_passes_and_once_only():
+    cache, text = sibling_cache(), list(range(3 * LEAD_IN_ROWS))
 
-    assert [cache.run([path_of(text)]).rows for _ in range(4)] == [CATCH_UP_ROWS, CATCH_UP_ROWS, 10, 1]
-    assert cache.run([path_of([*text, 7])]).rows <= PAGE_SLOTS  # The next turn of a conversation.
+    passes = [cache.run([path_of(text)]) for _ in range(3)]
+
+    assert [each.rows for each in passes] == [CATCH_UP_ROWS, LEAD_IN_ROWS - CATCH_UP_ROWS, 0]
+    assert np.array_equal(
+        passes[-1].states[0], last_state(sibling_layers(), [text[0], *text[1 - LEAD_IN_ROWS :]])
+    )
 
 
 @pytest.mark.parametrize("padding", [-64, 0, 128])
 def test_a_model_that_drafts_for_itself_is_always_right_however_the_vocabulary_is_padded(padding):
     toy, sampling = toy_checkpoint(), Sampling(seed=3, temperature=0.9, top_p=0.9)
-    drafter = DraftModel(toy, replace(toy.config, vocabulary=toy.config.vocabulary + padding), 1000)
+    served = open_checkpoint()
+    served.config = replace(toy.config, vocabulary=toy.config.vocabulary + padding)
+    drafter = TrainedDrafter(DraftModel(toy), served, 1000)
     text = toy.tokenizer().encode(PROMPT).ids
     output = decode(whole_model(toy), text, sampling, 20)
     paths = [path_of(text, tuple(output[:count])) for count in range(len(output))]

@@ -24,7 +24,7 @@ from relay.speculation.distill.examples import plain_example
 from relay.speculation.distill.network import Network, log_odds, normed
 from relay.speculation.distill.samples import ROWS, Sample, States
 from relay.speculation.drafters.distilled import DistilledDrafter
-from relay.speculation.interface import CANDIDATES, Candidates, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.random_model import write_random_checkpoint
 
@@ -65,7 +65,7 @@ class Bench:
         return states
 
     def absorb(self, slots: Ints) -> None:
-        self.drafter.absorb(self.rows(slots).sequences, slots, encode_feedback(self.final[slots]))
+        self.drafter.absorb(Feedback(self.rows(slots).sequences, slots, self.final[slots, None]))
 
     def draws(self, positions: Ints) -> list[Draw]:
         return [Draw(self.sampling, int(position) + 1) for position in positions]
@@ -207,11 +207,6 @@ def test_a_drafter_learns_from_its_own_errors(bench: Bench) -> None:
         return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
 
     assert chance_given_to_the_truth(wiser) > chance_given_to_the_truth(naive)
-
-
-def test_feedback_of_the_wrong_size_is_refused(bench: Bench) -> None:
-    with pytest.raises(ValueError, match="not the feedback of 2 rows"):
-        bench.drafter.absorb(bench.all[:2] * 0, bench.all[:2], encode_feedback(bench.final[:3]))
 
 
 def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:

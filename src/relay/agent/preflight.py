@@ -8,7 +8,7 @@ from pathlib import Path
 from relay.errors import UserError
 from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
-from relay.model.draft_model import open_draft_model
+from relay.model.draft_model import open_draft_model, usable_draft_model
 from relay.model.drafter import read_drafter
 from relay.model.stored import WIDENED_TO
 from relay.options import ApiOptions, ServingOptions
@@ -31,6 +31,18 @@ def find_model(model: str, terminal: Terminal) -> tuple[Checkpoint, str | None]:
     return open_checkpoint(path), None
 
 
+def find_draft_model(path: Path | None, terminal: Terminal) -> Path | None:
+    """The path itself, unless it is a Hub id."""
+    if path is None or path.expanduser().exists() or path.suffix == ".gguf":
+        return path
+    from relay.model.hub import HUB_ID, fetch_from_hub
+
+    if not (found := HUB_ID.fullmatch(str(path))):
+        return path
+    terminal.wait(f"Fetching {path} from the Hub, unless it is in the cache")
+    return fetch_from_hub(found["repository"], found["quantization"])
+
+
 def check_serving(
     checkpoint: Checkpoint, serving: ServingOptions, stages: int, tell: Callable[[str], None]
 ) -> None:
@@ -47,11 +59,16 @@ def check_serving(
         tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
     if serving.draft_model and serving.drafter:
         raise UserError("give --draft-model or --drafter, not both")
-    if serving.draft_model:
-        name = open_draft_model(serving.draft_model, checkpoint).name
-        drafts = stages > 1 and speculation.mode == "adaptive"
-        tell(f"Drafter: the draft model {name}." if drafts else f"{name} is unused: {_WHEN_IT_DRAFTS}")
-    elif stages > 1 and speculation.mode == "adaptive":
+    drafts = stages > 1 and speculation.mode == "adaptive"
+    if serving.draft_model and (draft := open_draft_model(serving.draft_model, checkpoint)):
+        tell(
+            f"Drafter: {draft.describe()}."
+            if drafts
+            else f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}"
+        )
+    elif drafts and not serving.drafter and (draft := usable_draft_model(None, checkpoint, tell)):
+        tell(f"Drafter: {draft.describe()}.")
+    elif drafts:
         tell(_about_the_drafter(checkpoint, serving.drafter))
 
 

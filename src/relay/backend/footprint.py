@@ -17,6 +17,7 @@ MAX_FLOAT32_WIDTH = 128
 # How many rows must share each read of a matrix, for a step to be efficient.
 DENSE_ROWS, EXPERT_ROWS = 64, 32
 MAX_SEQUENCES = 4096
+COMMON_TOKENS, RECENT_TOKENS = 32768, 4096  # Of a drafter's `shortlist`.
 # An agent's next turn may rewrite this much of the end of its last, and then recomputes no more than 512 rows
 # that it had sent. Snapshots are a little closer than that, since a sequence's last page may go unsealed.
 REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480
@@ -139,8 +140,9 @@ def multiplied_weights(config: Config) -> int:
 
 
 def work_in_layers(draft: Config, served: Config) -> float:
-    """What a row of a draft model costs, LM head included, in the served model's layers."""
-    weights = draft.layers * multiplied_weights(draft) + draft.vocabulary * draft.width
+    """What a row of a draft model costs, its readout included, in the served model's layers."""
+    listed = min(draft.vocabulary, COMMON_TOKENS + RECENT_TOKENS)
+    weights = draft.layers * multiplied_weights(draft) + listed * draft.width
     return weights / multiplied_weights(served)
 
 

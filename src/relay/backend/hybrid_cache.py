@@ -34,9 +34,15 @@ class _Sequence:
 
 class HybridCache(PagedCache):
     def __init__(
-        self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
+        self,
+        config: Config,
+        layers: range,
+        for_drafter: bool,
+        capacity_slots: int,
+        poison: bool,
+        outputs: int = 1,
     ) -> None:
-        super().__init__(config, layers, for_drafter, capacity_slots, poison)
+        super().__init__(config, layers, for_drafter, capacity_slots, poison, outputs)
         sizes = state_sizes(config)
         recurrent, capacity = sum(map(config.is_recurrent, layers)), state_capacity(config, capacity_slots)
         self._interval, self._kept = snapshot_slots(config) // PAGE_SLOTS, kept_snapshots(config)  # In pages.

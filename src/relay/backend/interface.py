@@ -111,6 +111,10 @@ class Layers(Protocol):
         """The longest sequence that the model supports."""
 
     @property
+    def taps(self) -> tuple[int, ...]:
+        """Those of its layers whose outputs the drafter reads."""
+
+    @property
     def capacity_pages(self) -> int:
         """Open sequences may hold this many pages between them. The caller keeps to it."""
 
@@ -154,6 +158,9 @@ class Layers(Protocol):
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         """What `run` returned for these slots, which are in place, without running them again."""
+
+    def read_taps(self, sequences: Ints, slots: Ints) -> NDArray[np.uint8]:
+        """For each of these rows, which have been run, the outputs of `taps`. See `relay.backend.feedback`."""
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         """Roll back to `length` slots, all in place.

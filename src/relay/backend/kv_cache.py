@@ -41,9 +41,15 @@ class PagedCache:
     attachments: Attachments | None = None  # Of the caches that extend this one.
 
     def __init__(
-        self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
+        self,
+        config: Config,
+        layers: range,
+        for_drafter: bool,
+        capacity_slots: int,
+        poison: bool,
+        outputs: int = 1,
     ) -> None:
-        """`poison` is for tests: it fills with NaN whatever must not be read again."""
+        """A slot keeps `outputs` layers' outputs. `poison`, for tests, fills with NaN what must not be read."""
         pages = capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
@@ -54,7 +60,7 @@ class PagedCache:
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
             kv=reserve((pages, heads, 2, part * number_bytes(config)), np.uint8),
-            outputs=reserve((pages, PAGE_SLOTS, row_bytes(config)), np.uint8),
+            outputs=reserve((pages, PAGE_SLOTS, outputs * row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
             drafter_values=reserve((pages, PAGE_SLOTS, value_words), np.float32),
@@ -66,7 +72,7 @@ class PagedCache:
         )
         self.page_bytes = sum(part.shape[1] for part in self._contents)
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
-        self._poison = poison
+        self._poison, self._outputs = poison, outputs
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
         self._held_slots: Ints = np.zeros(1, np.int32)  # By sequence, so that a step is checked at once.
@@ -120,8 +126,15 @@ class PagedCache:
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         assert 0 <= start <= stop <= self._held_slots[sequence], (start, stop)
-        slots = np.arange(start, stop)
-        outputs = self.slots.outputs[self.slots.tables[sequence, slots // PAGE_SLOTS], slots % PAGE_SLOTS]
+        return self.kept_outputs(np.array([sequence], np.int32), np.arange(start, stop, dtype=np.int32), 0)
+
+    def kept_outputs(self, sequences: Ints, slots: Ints, place: int) -> Floats:
+        """Place zero is the last layer's."""
+        size_bytes, pages = (
+            self.slots.outputs.shape[2] // self._outputs,
+            self.slots.tables[sequences, slots // PAGE_SLOTS],
+        )
+        outputs = self.slots.outputs[pages, slots % PAGE_SLOTS, place * size_bytes : (place + 1) * size_bytes]
         return wire_rows.decode(outputs, self.slots.number_bytes)
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:

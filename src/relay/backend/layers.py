@@ -6,7 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from relay.backend import wire_rows
+from relay.backend.feedback import encode_taps
 from relay.backend.footprint import efficient_rows, max_sequences, number_bytes, row_bytes
+from relay.backend.formats import Bytes
 from relay.backend.hybrid_cache import HybridCache
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import forward
@@ -31,7 +33,8 @@ MAX_ROWS_AT_ONCE = 512  # This bounds a step's scratch memory. More would be no 
 class LayerRange:
     """See `Layers` for what each method promises.
 
-    If it is `for_drafter`, each slot of its KV cache has room for a drafter's memory too.
+    If it is `for_drafter`, each slot of its KV cache has room for a drafter's memory too. Of the `taps`,
+    it keeps those that are its own. A drafter's own layers have no ends: no embedding, and no sampler.
     """
 
     def __init__(
@@ -41,6 +44,8 @@ class LayerRange:
         capacity_slots: int,
         *,
         for_drafter: bool = False,
+        taps: Sequence[int] = (),
+        has_ends: bool = True,
         poison: bool = False,
         processor: Processor = NATIVE,
     ) -> None:
@@ -51,18 +56,20 @@ class LayerRange:
         self.vocabulary, self.context = config.vocabulary, config.context
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
         self.efficient_rows = efficient_rows(config)
-        self.weights, self._matrices = load_weights(checkpoint, layers, processor)
+        self.taps = tuple(layer for layer in layers if layer in taps)
+        self._kept = list(dict.fromkeys([layers[-1], *self.taps]))
+        self.weights, self._matrices = load_weights(checkpoint, layers, self._kept, processor)
         cache = _kind_of_cache(config, layers)
-        self.cache = cache(config, layers, for_drafter, capacity_slots, poison)
+        self.cache = cache(config, layers, for_drafter, capacity_slots, poison, len(self._kept))
         self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor = processor
         self.rerun_rows = 0  # Those that were run again, for a recurrent state that had been lost.
         keep_scratch_between_steps()
         # The ends of the model need these, and must not wait for the disk in their first step.
-        if layers.start == 0:
+        if has_ends and layers.start == 0:
             _ = self._embedding
-        if layers.stop == config.layers:
+        if has_ends and layers.stop == config.layers:
             _ = self.sampler
 
     @cached_property
@@ -109,8 +116,8 @@ class LayerRange:
     def settle(self, sequence: int, slot: int) -> None:
         self.cache.settle(sequence, slot)
 
-    def run(self, rows: Rows, states: Floats) -> Floats:
-        rows = kernel_rows(rows)
+    def run(self, rows: Rows, states: Floats, mixer_input: Floats | None = None) -> Floats:
+        rows, read = kernel_rows(rows), _no_input(states) if mixer_input is None else mixer_input
         assert states.shape == (len(rows.slots), self.width), states.shape
         outputs = np.array(states, np.float32, order="C")
         self.cache.reach(rows)
@@ -122,7 +129,9 @@ class LayerRange:
             if isinstance(self.cache, HybridCache):
                 outputs[some] = self._run_hybrid(self.cache, part, outputs[some])
             else:
-                forward(self.weights, self.cache.slots, NO_RECURRENCE, part, outputs[some], threads())
+                forward(
+                    self.weights, self.cache.slots, NO_RECURRENCE, part, outputs[some], read[some], threads()
+                )
         return outputs
 
     def _run_hybrid(self, cache: HybridCache, rows: Rows, x: Floats) -> Floats:
@@ -136,11 +145,15 @@ class LayerRange:
         if inputs:
             self.rerun_rows += len(inputs)
             rows, x = kernel_rows(Rows(*np.hstack([lost, rows]))), np.vstack([inputs, x])
-        forward(self.weights, cache.slots, cache.plan(rows), rows, x, threads())
+        forward(self.weights, cache.slots, cache.plan(rows), rows, x, _no_input(x), threads())
         return x[len(inputs) :]
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         return self.cache.recall(sequence, start, stop)
+
+    def read_taps(self, sequences: Ints, slots: Ints) -> Bytes:
+        outputs = (self.cache.kept_outputs(sequences, slots, self._kept.index(tap)) for tap in self.taps)
+        return np.hstack([np.empty((len(slots), 0), np.uint8), *map(encode_taps, outputs)])
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         self.cache.rewind(sequence, length, moved)
@@ -168,6 +181,10 @@ def _kind_of_cache(config: Config, layers: range) -> type[PagedCache]:
     if any(map(config.is_recurrent, layers)):
         return HybridCache
     return WindowCache if any(map(config.is_windowed, layers)) else PagedCache
+
+
+def _no_input(x: Floats) -> Floats:
+    return np.empty((len(x), 0), np.float32)
 
 
 def kernel_rows(rows: Rows) -> Rows:

@@ -84,7 +84,7 @@ def draw_tokens(
     }
     adjust(logits, draws)
     allowed = {
-        row: mask for row, draw in enumerate(draws) if (mask := _allowed(draw, vocabulary)) is not None
+        row: mask for row, draw in enumerate(draws) if (mask := allowed_tokens(draw, vocabulary)) is not None
     }
     for row, mask in allowed.items():
         np.putmask(logits[row, :vocabulary], ~mask, -np.inf)
@@ -126,7 +126,7 @@ def adjust(logits: Floats, draws: Sequence[Draw]) -> None:
             _penalise(logits[row], draw)
 
 
-def _allowed(draw: Draw, vocabulary: int) -> NDArray[np.bool_] | None:
+def allowed_tokens(draw: Draw, vocabulary: int) -> NDArray[np.bool_] | None:
     """Which tokens may be drawn. None if all may."""
     too_soon = draw.position < draw.sampling.stop_from
     if draw.allowed is None and not too_soon:

@@ -68,13 +68,13 @@ class Table:
 
         stored = weight_cache.cached(key, tensor.loaded_bytes, pieces, resident=False)
         self._kind, self._scale, self._width = tensor.kind, scale or np.float32(1), tensor.shape[1]
-        self._rows = stored.reshape(tensor.shape[0], -1)
+        self.rows = stored.reshape(tensor.shape[0], -1)
         small = tensor.kind not in FORMATS and math.prod(tensor.shape) <= MAX_WIDENED_WEIGHTS
-        self._widened = to_floats(self._kind, self._rows) * self._scale if small else None
+        self._widened = to_floats(self._kind, self.rows) * self._scale if small else None
 
     def __getitem__(self, tokens: Ints) -> Floats:
         if self._widened is not None:
             return self._widened.take(tokens, axis=0)
         if not len(tokens):
             return np.empty((0, self._width), np.float32)
-        return to_floats(self._kind, self._rows.take(tokens, axis=0)) * self._scale
+        return to_floats(self._kind, self.rows.take(tokens, axis=0)) * self._scale

@@ -31,8 +31,13 @@ ATTENTION_ROLES = "attn_q", "attn_k", "attn_v", "attn_gate", "attn_output"
 DELTA_NET_ROLES = "attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "ssm_out"
 
 
-def load_weights(checkpoint: Checkpoint, layers: range, processor: Processor) -> tuple[Weights, list[Matrix]]:
-    """Returns the weights and their matrices. Keep both: the weights hold only the matrices' addresses."""
+def load_weights(
+    checkpoint: Checkpoint, layers: range, kept: list[int], processor: Processor
+) -> tuple[Weights, list[Matrix]]:
+    """Returns the weights and their matrices. Keep both: the weights hold only the matrices' addresses.
+
+    The outputs of the layers in `kept` are written to the cache, in that order.
+    """
     config, experts = checkpoint.config, checkpoint.config.experts
     places = {
         name: (index, place)
@@ -60,6 +65,8 @@ def load_weights(checkpoint: Checkpoint, layers: range, processor: Processor) ->
         matrices=records,
         recurrent=np.array([layer in recurrent for layer in layers]),
         places=_places([layer in recurrent for layer in layers]),
+        kept_at=np.array([kept.index(layer) if layer in kept else 0 for layer in layers]),
+        is_kept=np.array([layer in kept for layer in layers]),
         mixer_gains=_vectors(checkpoint, layers, "attn_norm.weight"),
         post_mixer_gains=_vectors(checkpoint, layers, "post_attention_norm.weight"),
         mlp_gains=_vectors(checkpoint, layers, "ffn_norm.weight"),

@@ -31,9 +31,15 @@ class WindowCache(PagedCache):
     attachments: Attachments
 
     def __init__(
-        self, config: Config, layers: range, for_drafter: bool, capacity_slots: int, poison: bool
+        self,
+        config: Config,
+        layers: range,
+        for_drafter: bool,
+        capacity_slots: int,
+        poison: bool,
+        outputs: int = 1,
     ) -> None:
-        super().__init__(config, layers, for_drafter, capacity_slots, poison)
+        super().__init__(config, layers, for_drafter, capacity_slots, poison, outputs)
         assert config.window
         self._span = -(
             -(config.window.positions - 1) // PAGE_SLOTS

@@ -36,7 +36,7 @@ def serve(
         terminal.wait(f"Opening {model}")
         from relay.agent import startup
         from relay.agent.agent import run_agent
-        from relay.agent.preflight import check_api, check_serving, find_model
+        from relay.agent.preflight import check_api, check_serving, find_draft_model, find_model
         from relay.control.joining.messages import Layout
         from relay.transport.tls import Credentials
 
@@ -45,6 +45,7 @@ def serve(
         check_api(api)
         checkpoint, hub_id = find_model(model, terminal)
         serving = replace(serving, served_model_name=serving.served_model_name or hub_id)
+        serving = replace(serving, draft_model=find_draft_model(serving.draft_model, terminal))
         check_serving(checkpoint, serving, layout.stages, terminal.say)
         credentials = Credentials.load(etcd_tls_dir) if etcd_tls_dir else None
         work = None if no_worker else compute

@@ -23,7 +23,8 @@ from relay.control.planner.footprint import footprint_of
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
-from relay.model.checkpoint import Checkpoint, open_checkpoint
+from relay.model.checkpoint import Checkpoint
+from relay.model.draft_model import usable_draft_model
 from relay.model.drafter import fitted_layers
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
@@ -257,7 +258,9 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
     if settings.stages > config.layers:
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
     speculating = settings.speculating
-    draft_model = open_checkpoint(settings.draft_model) if settings.draft_model else None
+    draft_model = (
+        None if settings.drafter else usable_draft_model(settings.draft_model, checkpoint, log.warning)
+    )
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,

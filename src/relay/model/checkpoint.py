@@ -2,7 +2,8 @@
 
 import hashlib
 import mmap
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -29,7 +30,7 @@ class Checkpoint:
         self.tensors = source.tensors
         self.header_extents = source.header_extents
         self.chat_template = source.chat_template
-        self.special_tokens = source.special_tokens
+        self.special_tokens, self.has_head = source.special_tokens, source.has_head
         # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
         self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
@@ -88,10 +89,17 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
     Given another copy's `digests`, the files may have holes in place of the tensors that are never read.
     """
     path = TOY if path is None else path.expanduser().absolute()
+    with reading(path):
+        return Checkpoint(path, _read(path), digests)
+
+
+@contextmanager
+def reading(path: Path) -> Iterator[None]:
+    """Whatever goes wrong with a stranger's files becomes a CheckpointError."""
     if not path.exists():
         raise CheckpointError(f"there is no model at {path}")
     try:
-        return Checkpoint(path, _read(path), digests)
+        yield
     except CheckpointError:
         raise
     except Exception as error:  # A field of the wrong type can raise almost anything.

@@ -106,6 +106,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
     gated_attention: bool = False  # Attention's output is multiplied by a sigmoid of another projection.
     delta_net: DeltaNet | None = None
     recurrent_layers: tuple[Layer, ...] = ()  # These have `delta_net` in place of attention.
+    head: Literal["eagle3", "mtp"] | None = None  # This is no whole model: see `draft_model`.
 
     def __post_init__(self) -> None:
         for field in msgspec.structs.fields(self):
@@ -158,8 +159,9 @@ class Config(Struct, frozen=True, omit_defaults=True):
     @property
     def _attention_shapes(self) -> Shapes:
         outputs = {"q": self.query_width, "k": self.key_width, "v": self.key_width}
+        inputs = self.width * (2 if self.head == "eagle3" else 1)
         return {
-            **{f"attn_{name}.weight": (size, self.width) for name, size in outputs.items()},
+            **{f"attn_{name}.weight": (size, inputs) for name, size in outputs.items()},
             **{f"attn_{name}.bias": (size,) for name, size in outputs.items() if self.qkv_bias},
             **{f"attn_{name}_norm.weight": (self.head_width,) for name in "qk" if self.qk_norm},
             **({"attn_gate.weight": (self.query_width, self.width)} if self.gated_attention else {}),
@@ -200,6 +202,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
     def shapes_of(self, layers: range, *, ends: bool = False) -> Shapes:
         """The tensors that these layers need. `ends` adds the embedding and the LM head, for a drafter."""
         first, last = ends or 0 in layers, ends or self.layers - 1 in layers
+        first, last = first and not self.head, last and not self.head
         table = self.vocabulary, self.width
         return {
             **({EMBEDDING: table} if first else {}),

@@ -1,21 +1,194 @@
-"""Whether one checkpoint can draft for another, as `--draft-model` asks."""
+"""Opens a trained drafter: a model's own MTP head, an EAGLE-3 head, or a *sibling*, a small model of its family.
 
+Each is a checkpoint of ordinary layers. A *head* is one layer, whose input is made from a token and the served
+model's state at the token before. That state is the output of the layers that the head *taps*. A head that
+lacks an embedding or an output matrix uses the served model's.
+"""
+
+import re
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
-from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
+from msgspec.structs import replace
+
+from relay.model import gguf_file, hugging_face
+from relay.model.architectures import for_gguf, for_hugging_face
+from relay.model.architectures.architecture import Fields
+from relay.model.architectures.llama import LLAMA
+from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, reading
+from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
+from relay.model.fused import Tensors, unfuse
+from relay.model.stored import TOKEN_IDS, Source
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
 MIN_SHARED_VOCABULARY = 0.99
 
+FUSE, FUSE_NORM, STATE_NORM = "fc.weight", "enc.output_norm.weight", "blk.0.attn_norm_2.weight"
+MTP_FUSE, MTP_TOKEN_NORM, MTP_STATE_NORM = (
+    f"blk.0.nextn.{role}.weight" for role in ("eh_proj", "enorm", "hnorm")
+)
 
-def open_draft_model(path: Path, served: Checkpoint) -> Checkpoint:
-    """Raises CheckpointError unless the two number their tokens alike."""
-    draft = open_checkpoint(path)
+# Our names, for what llama.cpp and Hugging Face folders call a head's tensors.
+_MTP_GGUF = {
+    "blk.0.nextn.shared_head_norm.weight": OUTPUT_NORM,
+    "blk.0.nextn.shared_head_head.weight": OUTPUT,
+    "blk.0.nextn.embed_tokens.weight": EMBEDDING,
+}
+_MTP_FOLDER = {
+    "mtp.fc.weight": MTP_FUSE,
+    "mtp.pre_fc_norm_embedding.weight": MTP_TOKEN_NORM,
+    "mtp.pre_fc_norm_hidden.weight": MTP_STATE_NORM,
+    "mtp.norm.weight": OUTPUT_NORM,
+}
+_EAGLE_LAYER = re.compile(r"^(midlayer|layers\.0)\.")
+_EAGLE_FOLDER = {
+    "fc.weight": FUSE,
+    "input_norm.weight": FUSE_NORM,
+    "model.layers.0.hidden_norm.weight": STATE_NORM,
+    "norm.weight": OUTPUT_NORM,
+    "lm_head.weight": OUTPUT,
+    "embed_tokens.weight": EMBEDDING,
+    "d2t": TOKEN_IDS,
+}
+
+
+class DraftModel(NamedTuple):
+    checkpoint: Checkpoint
+    taps: tuple[int, ...] = ()  # A sibling has none.
+    norms_residual: bool = False  # EAGLE-3's `norm_before_residual`.
+    ids_are_offsets: bool = False  # In a folder, `TOKEN_IDS` holds each token less its index.
+
+    def describe(self) -> str:
+        kinds = {None: "draft model", "eagle3": "EAGLE-3 head", "mtp": "MTP head of"}
+        return f"the {kinds[self.checkpoint.config.head]} {self.checkpoint.name}"
+
+
+def open_draft_model(path: Path | None, served: Checkpoint) -> DraftModel | None:
+    """The one at `path`, or else the served model's own head, if it has one. Raises CheckpointError."""
+    if path is None and not served.has_head:
+        return None
+    path = path.expanduser().absolute() if path else served.path
+    with reading(path):
+        head = (_head_in_folder if path.is_dir() else _head_in_gguf)(path, served)
+    return head or _sibling(open_checkpoint(path), served)
+
+
+def usable_draft_model(
+    path: Path | None, served: Checkpoint, tell: Callable[[str], object]
+) -> DraftModel | None:
+    """A drafter decides no token, so one that cannot be opened is reported, and the ring does without."""
+    try:
+        return open_draft_model(path, served)
+    except CheckpointError as error:
+        tell(f"passing over the draft model: {error}")
+        return None
+
+
+def _sibling(draft: Checkpoint, served: Checkpoint) -> DraftModel:
     ours, theirs = served.tokenizer().get_vocab(), draft.tokenizer().get_vocab()
     shared = len(ours.items() & theirs.items()) / len(ours)
-    if shared < MIN_SHARED_VOCABULARY:
+    _require(
+        shared >= MIN_SHARED_VOCABULARY, draft.path, served, f"they share only {shared:.0%} of their tokens"
+    )
+    return DraftModel(draft)
+
+
+def _head_in_gguf(path: Path, served: Checkpoint) -> DraftModel | None:
+    """A file with an MTP head drafts with it only if it is the served model, or has no other layers."""
+    fields, tensors, _ = gguf_file.read_parts(path)
+    name = fields["general.architecture"]
+    shape = gguf_file.under(f"{name}.", fields)
+    if name != "eagle3" and path != served.path and "blk.0.attn_norm.weight" in tensors:
+        return None
+    config = gguf_file.common_config(shape, gguf_file.under("tokenizer.ggml.", fields), tensors)
+    if name == "eagle3":
+        divisors = tensors.pop(gguf_file.ROPE_DIVISORS, None)
+        config = gguf_file.with_divisors(config, divisors) if divisors else config
+        return _eagle3(path, served, config, gguf_file.with_adjacent_pairs(tensors), shape)
+    architecture, prefix = for_gguf(name), f"blk.{config.layers}."
+    own = {
+        f"blk.0.{key.removeprefix(prefix)}": each for key, each in tensors.items() if key.startswith(prefix)
+    }
+    own = {
+        _MTP_GGUF.get(key, key): each for key, each in gguf_file.own_layers(own, architecture, 1, 1).items()
+    }
+    config = _as_mtp(path, served, architecture.from_gguf(config, shape))
+    return _mtp(path, served, config, unfuse(config, own))
+
+
+def _head_in_folder(path: Path, served: Checkpoint) -> DraftModel | None:
+    fields = hugging_face.read_json(path / "config.json")
+    if path != served.path and "draft_vocab_size" not in fields:
+        return None
+    if not any(path.glob("*.safetensors")):
+        raise CheckpointError(f"{path} has no safetensors; convert it with llama.cpp's convert_hf_to_gguf.py")
+    listing = hugging_face.list_folder(path)
+    if path == served.path:
+        config = _as_mtp(path, served, served.config)
+        extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in _MTP_FOLDER.items()}
+        extras = {name: each._replace(less_one=name != MTP_FUSE) for name, each in extras.items()}
+        layer = {name.replace("mtp.", "model.", 1): each for name, each in listing.items() if "mtp." in name}
+        tensors = hugging_face.find_all(layer, for_hugging_face(fields["model_type"]), config)
+        return _mtp(path, served, config, tensors | extras)
+    fields = {**fields, **fields.get("transformer_layer_config", {}), **fields.get("eagle_config", {})}
+    config = replace(hugging_face.read_config({**fields, "model_type": "llama"}, ()), head="eagle3")
+    listing = {_EAGLE_LAYER.sub("model.layers.0.", name): each for name, each in listing.items()}
+    found = (pair for pair in _EAGLE_FOLDER.items() if pair[0] in listing)
+    extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in found}
+    layers = served.config.layers
+    inputs = fields.get("eagle_aux_hidden_state_layer_ids") or [2, layers // 2, layers - 3]
+    tensors = hugging_face.find_all(listing, LLAMA, config) | extras
+    head = _eagle3(path, served, config, tensors, {**fields, "target_layers": inputs})
+    return head._replace(ids_are_offsets=True)
+
+
+def _eagle3(path: Path, served: Checkpoint, config: Config, tensors: Tensors, fields: Fields) -> DraftModel:
+    """Its files name the layers whose inputs it reads."""
+    model, taps = served.config, tuple(int(layer) - 1 for layer in fields["target_layers"])
+    _require(
+        all(0 <= tap < model.layers for tap in taps), path, served, "it reads layers that the model lacks"
+    )
+    _require(config.vocabulary == model.vocabulary, path, served, "their vocabularies differ")
+    tapped, width = len(taps) * model.width, config.width
+    listed = tensors[TOKEN_IDS].shape[0] if TOKEN_IDS in tensors else model.vocabulary
+    needed = {FUSE: (width, tapped), STATE_NORM: (width,), OUTPUT_NORM: (width,)}
+    needed |= {FUSE_NORM: (tapped,)} if fields.get("norm_before_fc") else {}
+    needed |= {TOKEN_IDS: (listed,), OUTPUT: (listed, width)} if TOKEN_IDS in tensors else {}
+    checkpoint = _head(path, served, replace(config, head="eagle3"), tensors, needed)
+    return DraftModel(checkpoint, taps, bool(fields.get("norm_before_residual")))
+
+
+def _as_mtp(path: Path, served: Checkpoint, config: Config) -> Config:
+    """An MTP head is one of its model's attention layers."""
+    sizes = [(each.layers, each.width, each.vocabulary) for each in (config, served.config)]
+    _require(sizes[0] == sizes[1], path, served, "it is the head of a model of another size")
+    return replace(config, layers=1, recurrent_layers=(), delta_net=None, head="mtp")
+
+
+def _mtp(path: Path, served: Checkpoint, config: Config, tensors: Tensors) -> DraftModel:
+    norms = dict.fromkeys((MTP_TOKEN_NORM, MTP_STATE_NORM, OUTPUT_NORM), (config.width,))
+    needed = {MTP_FUSE: (config.width, 2 * config.width), **norms}
+    return DraftModel(_head(path, served, config, tensors, needed), (served.config.layers - 1,))
+
+
+def _head(path: Path, served: Checkpoint, config: Config, tensors: Tensors, needed: Shapes) -> Checkpoint:
+    """Kernels check no index, so every tensor's shape is checked here, the borrowed ones' included."""
+    model, table = served.config, (served.config.vocabulary, config.width)
+    shapes = {EMBEDDING: table, OUTPUT: table} | config.shapes | needed
+    borrowed = {EMBEDDING: served.tensors[EMBEDDING], OUTPUT: served.tensors[model.output_name]}
+    for name, shape in shapes.items():
+        found = tensors.get(name) or borrowed.get(name)
+        complaint = f"its {name} is {found.shape if found else 'missing'}, not {shape}"
+        _require(found is not None and found.shape == shape, path, served, complaint)
+    own = {name: tensors[name] for name in shapes if name in tensors}
+    config = replace(config, context=model.context, tied=False)
+    return Checkpoint(path, Source(config, own, (), served.tokenizer, None, {}))
+
+
+def _require(condition: bool, path: Path, served: Checkpoint, complaint: str) -> None:
+    if not condition:
         raise CheckpointError(
-            f"{draft.name} cannot draft for {served.name}: they share only {shared:.0%} of their tokens. "
-            "Give --draft-model a small model of the same family"
+            f"{path.name} cannot draft for {served.name}: {complaint}. "
+            "Give --draft-model a head that was trained for this model, or a small model of its family"
         )
-    return draft

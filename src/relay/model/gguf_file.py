@@ -15,7 +15,7 @@ from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
 from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
-from relay.model.stored import Source, StoredTensor
+from relay.model.stored import Extent, Source, StoredTensor
 
 # Chat models end a turn with these, which their files do not always list as end-of-text.
 END_OF_TURN = {"<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<end_of_turn>"}
@@ -31,17 +31,15 @@ def model_name(path: Path) -> str:
 
 def read_gguf(path: Path) -> Source:
     """`path` may be any of the parts."""
-    headers = _headers(path)
-    fields, first = headers[0].fields, headers[0].extent.file
-    tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
+    fields, tensors, header_extents = read_parts(path)
     architecture = for_gguf(fields["general.architecture"])
-    shape, tokenizer_fields = _under(f"{architecture.gguf_name}.", fields), _under("tokenizer.ggml.", fields)
-    config = architecture.from_gguf(_config(shape, tokenizer_fields, tensors), shape)
-    header_extents = tuple(header.extent for header in headers)
+    shape, tokenizer_fields = under(f"{architecture.gguf_name}.", fields), under("tokenizer.ggml.", fields)
+    config = architecture.from_gguf(common_config(shape, tokenizer_fields, tensors), shape)
     if divisors := tensors.pop(ROPE_DIVISORS, None):
-        config = replace(config, rope=Rope(config.rope.theta, _read_divisors(divisors)))
+        config = with_divisors(config, divisors)
         header_extents += divisors.extents
-    tensors = unfuse(config, _of_own_layers(tensors, architecture, config.layers, shape["block_count"]))
+    has_head = f"blk.{config.layers}.nextn.eh_proj.weight" in tensors
+    tensors = unfuse(config, own_layers(tensors, architecture, config.layers, shape["block_count"]))
     # A tensor that we would not use means arithmetic that we do not have.
     if extra := tensors.keys() - config.shapes.keys():
         raise unsupported(f"a model with the tensor {min(extra)}")
@@ -50,18 +48,31 @@ def read_gguf(path: Path) -> Source:
     if architecture.gguf_adjacent_pairs:
         if config.rotary_width:
             raise unsupported("rotating only part of a head")
-        rotated = (name for name in tensors if ".attn_q." in name or ".attn_k." in name)
-        tensors |= {name: tensors[name]._replace(adjacent_pairs=True) for name in rotated}
+        tensors = with_adjacent_pairs(tensors)
 
     def tokenizer() -> Tokenizer:
         # Read again: a vocabulary is tens of megabytes of strings, and workers never need it.
-        return build_tokenizer(_under("tokenizer.ggml.", read_header(first).fields))
+        return build_tokenizer(under("tokenizer.ggml.", read_header(header_extents[0].file).fields))
 
     template = fields.get("tokenizer.chat_template")
-    return Source(config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields))
+    return Source(
+        config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields), has_head
+    )
 
 
-def _of_own_layers(tensors: Tensors, architecture: Architecture, layers: int, blocks: int) -> Tensors:
+def read_parts(path: Path) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
+    """The model's metadata, all its parts' tensors, and where their headers lie."""
+    headers = _headers(path)
+    tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
+    return headers[0].fields, tensors, tuple(header.extent for header in headers)
+
+
+def with_adjacent_pairs(tensors: Tensors) -> Tensors:
+    rotated = (name for name in tensors if ".attn_q." in name or ".attn_k." in name)
+    return tensors | {name: tensors[name]._replace(adjacent_pairs=True) for name in rotated}
+
+
+def own_layers(tensors: Tensors, architecture: Architecture, layers: int, blocks: int) -> Tensors:
     """Under our names, and without the blocks after the last layer. Those are heads for drafting."""
     kept = {}
     for name, tensor in tensors.items():
@@ -88,11 +99,11 @@ def _headers(path: Path) -> list[Header]:
     return [header if part == path else read_header(part) for part in parts]
 
 
-def _under(prefix: str, fields: Fields) -> dict[str, Any]:
+def under(prefix: str, fields: Fields) -> dict[str, Any]:
     return {name.removeprefix(prefix): value for name, value in fields.items() if name.startswith(prefix)}
 
 
-def _config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, StoredTensor]) -> Config:
+def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, StoredTensor]) -> Config:
     """What all architectures have in common."""
     heads, tokens = shape["attention.head_count"], tokenizer_fields["tokens"]
     head_width = shape.get("attention.key_length", shape["embedding_length"] // heads)
@@ -124,9 +135,9 @@ def _rope(shape: Fields) -> Rope:
     return Rope(shape.get("rope.freq_base", 10_000.0), (factor,) if factor and kind == "linear" else None)
 
 
-def _read_divisors(tensor: StoredTensor) -> tuple[float, ...]:
+def with_divisors(config: Config, tensor: StoredTensor) -> Config:
     if tensor.kind != "F32":
         raise unsupported(f"{ROPE_DIVISORS} in {tensor.kind}")
     contents = bytearray(tensor.size_bytes)
     tensor.extents[0].read_into(memoryview(contents))
-    return struct.unpack(f"<{tensor.shape[0]}f", contents)
+    return replace(config, rope=Rope(config.rope.theta, struct.unpack(f"<{tensor.shape[0]}f", contents)))

@@ -18,11 +18,18 @@ _QUANTIZATION = re.compile(r"(?<![A-Z0-9])(?:UD-)?(?:[IT]?Q\d|B?FP?\d\d|[A-Z]{2}
 def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
     """With a quantization, as in `owner/name:Q4_K_M`, that GGUF file. Raises CheckpointError."""
     with suppress(CheckpointError):  # An interrupted download leaves part of a model in the cache.
-        return _open(repository, quantization, offline=True)
-    return _open(repository, quantization, offline=False)
+        return open_checkpoint(_fetch(repository, quantization, offline=True))
+    return open_checkpoint(_fetch(repository, quantization, offline=False))
 
 
-def _open(repository: str, quantization: str | None, *, offline: bool) -> Checkpoint:
+def fetch_from_hub(repository: str, quantization: str | None) -> Path:
+    """Likewise, for files that need not be a whole model."""
+    with suppress(CheckpointError):
+        return _fetch(repository, quantization, offline=True)
+    return _fetch(repository, quantization, offline=False)
+
+
+def _fetch(repository: str, quantization: str | None, *, offline: bool) -> Path:
     spellings = {quantization, quantization.lower(), quantization.upper()} if quantization else set()
     patterns = [f"*{each}[.-]*gguf" for each in spellings] or FOLDER_FILES
     try:
@@ -37,11 +44,11 @@ def _open(repository: str, quantization: str | None, *, offline: bool) -> Checkp
             raise CheckpointError(
                 f"{repository} has no safetensors; for a GGUF file, say {repository}:Q4_K_M"
             )
-        return open_checkpoint(folder)
+        return folder
     files = [file for file in folder.rglob("*.gguf") if _is_in(quantization, file.name)]
     if not files:
         raise CheckpointError(f"{repository} has no GGUF file in exactly {quantization}; check its name")
-    return open_checkpoint(min(files, key=lambda file: (len(file.name), file.name)))  # The first part.
+    return min(files, key=lambda file: (len(file.name), file.name))  # The first part.
 
 
 def _is_in(quantization: str, name: str) -> bool:

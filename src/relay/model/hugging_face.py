@@ -29,27 +29,31 @@ Listing = dict[str, tuple[Extent, Fields]]  # By a tensor's name, its file's hea
 
 
 def read_folder(folder: Path) -> Source:
-    fields, tokenizer_fields = _json(folder / "config.json"), _json(folder / "tokenizer_config.json")
+    fields, tokenizer_fields = read_json(folder / "config.json"), read_json(folder / "tokenizer_config.json")
     if not fields:
         raise unsupported(f"{folder}, which has no config.json,")
     architecture = for_hugging_face(fields.get("model_type"))
-    ends = _end_of_text(fields, fields.get("text_config", {}), _json(folder / "generation_config.json"))
+    ends = _end_of_text(fields, fields.get("text_config", {}), read_json(folder / "generation_config.json"))
     config = read_config(fields, ends)
-    shards = _json(folder / INDEX).get("weight_map", {})
-    files = tuple(folder / name for name in sorted(set(shards.values())) or ["model.safetensors"])
-    for needed in (*files, folder / "tokenizer.json"):
-        if not needed.is_file():
-            raise unsupported(f"{folder}, which has no {needed.name},")
-    listing = {name: entry for file in files for name, entry in _list_tensors(file).items()}
+    listing = list_folder(folder, "tokenizer.json")
     small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
-        _find_all(listing, architecture, config),
+        find_all(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
         lambda: _tokenizer(folder / "tokenizer.json"),
         _chat_template(folder, tokenizer_fields),
         {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
+        has_head="mtp.fc.weight" in listing,
     )
+
+
+def list_folder(folder: Path, *also_needed: str) -> Listing:
+    shards = sorted(set(read_json(folder / INDEX).get("weight_map", {}).values())) or ["model.safetensors"]
+    for name in (*shards, *also_needed):
+        if not (folder / name).is_file():
+            raise unsupported(f"{folder}, which has no {name},")
+    return {name: entry for shard in shards for name, entry in _list_tensors(folder / shard).items()}
 
 
 def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
@@ -96,7 +100,7 @@ def _list_tensors(file: Path) -> Listing:
     return {name.replace("language_model.", "", 1): (header, entry) for name, entry in entries.items()}
 
 
-def _find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
+def find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
     fused = (
         f"blk.{layer}.{role}.weight" for layer in range(config.layers) for role in fusions(config, layer)
     )
@@ -113,17 +117,17 @@ def _find(listing: Listing, architecture: Architecture, config: Config, name: st
         theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
-        tensor = _locate(listing, theirs) if theirs in listing else None
+        tensor = locate(listing, theirs) if theirs in listing else None
         return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
     assert config.experts
-    experts = [_locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
+    experts = [locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
     if len({(expert.kind, expert.shape) for expert in experts}) > 1:
         raise unsupported(f"experts of several types or shapes in {name}")
     extents = tuple(extent for expert in experts for extent in expert.extents)
     return StoredTensor(experts[0].kind, (len(experts), *experts[0].shape), extents)
 
 
-def _locate(listing: Listing, name: str) -> StoredTensor:
+def locate(listing: Listing, name: str) -> StoredTensor:
     if name not in listing:
         raise CheckpointError(f"the model lacks the tensor {name}")
     header, entry = listing[name]
@@ -131,7 +135,7 @@ def _locate(listing: Listing, name: str) -> StoredTensor:
     return stored_at(name, entry["dtype"], tuple(entry["shape"]), header.file, start)
 
 
-def _json(file: Path) -> dict[str, Any]:
+def read_json(file: Path) -> dict[str, Any]:
     return dict(json.loads(file.read_bytes())) if file.is_file() else {}
 
 

@@ -11,6 +11,7 @@ from relay.model.config import Config
 from relay.model.errors import CheckpointError
 
 MAX_DIMENSIONS = 8
+TOKEN_IDS = "d2t"  # The one tensor of integers: which tokens an EAGLE-3 head can draft.
 
 
 class Block(NamedTuple):
@@ -82,14 +83,16 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
     """A tensor in one piece. Raises CheckpointError."""
     if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
-    block = KINDS.get(kind) or _decodable_block(name, kind)
+    block = (
+        Block(1, 8) if (name, kind) == (TOKEN_IDS, "I64") else KINDS.get(kind) or _decodable_block(name, kind)
+    )
     if shape[-1] % block.weights or (len(shape) == 1 and block.weights > 1):
         raise CheckpointError(f"the rows of {name} in {file} cannot be blocks of {kind}")
     stop = start + math.prod(shape) // block.weights * block.size_bytes
     if stop > file.stat().st_size:
         raise cut_short(file)
     tensor = StoredTensor(kind, shape, (Extent(file, start, stop),))
-    return tensor if kind in KINDS else tensor._replace(kind=WIDENED_TO, widened_from=kind)
+    return tensor if kind in KINDS or kind == "I64" else tensor._replace(kind=WIDENED_TO, widened_from=kind)
 
 
 def _decodable_block(name: str, kind: str) -> Block:
@@ -117,3 +120,4 @@ class Source(NamedTuple):
     tokenizer: Callable[[], Tokenizer]
     chat_template: str | None
     special_tokens: dict[str, str]  # Such as `eos_token`: the variables that a chat template expects.
+    has_head: bool = False  # Its files also hold an MTP head: see `draft_model`.

@@ -5,7 +5,7 @@ import math
 from relay.backend.interface import Layers, Logprobs, Sampling
 from relay.fields import Tokens
 from relay.ring.messages import Batch, Commits, ProtocolError, Submit, Verdicts
-from relay.speculation.windows import Window
+from relay.speculation.windows import MAX_LEAD_IN_ROWS, Window
 
 SPARE_SLOTS = 128  # Slots that a sequence may use beyond its length, for its draft tree's branches.
 MAX_LOGPROBS = 20
@@ -54,6 +54,10 @@ def _check_window(window: Window, layers: Layers) -> None:
         _require(len(parent_offsets) == len(window.tokens), "backs do not match the tokens")
         for slot, back in enumerate(parent_offsets, window.start):
             _require(back == 1 or back <= slot - window.committed_slots + 1, "a parent outside the tree")
+    if window.tapped_from is not None:
+        tapped = len(window.tapped_slots)
+        _require(0 < tapped <= len(window.tokens) + MAX_LEAD_IN_ROWS, "taps of too many rows, or of none")
+        _require(len(window.taps) % tapped == 0, "taps do not match the rows")
     if moved := window.rollback:
         _require(list(moved) == sorted(set(moved)), "moved slots do not ascend")
         _require(0 <= window.start - len(moved) <= moved[0], "slots move only towards the start")

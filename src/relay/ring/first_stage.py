@@ -47,6 +47,9 @@ class FirstStage:
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
         self._speculation = speculation
+        # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
+        slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
+        self._slowest_layers = cache.layers.count * (slowest_s / own_s if own_s else 1)
         self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
@@ -63,7 +66,8 @@ class FirstStage:
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
-        self._scheduler.policy = self._speculation.policy(drafter, self._cache.layers.count)
+        self._scheduler.policy = self._speculation.policy(drafter, self._slowest_layers)
+        self._scheduler.lead_in_rows = drafter.lead_in_rows if drafter and drafter.taps else None
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
         self._drafter_description = self._speculation.describe(drafter)
 
@@ -92,7 +96,7 @@ class FirstStage:
             raise ProtocolError("the first stage takes no windows")
         check_verdicts(message, self._cache.layers)
         if message.serial > self._scheduler.budget.answered:
-            self._runner.absorb(message)
+            self._runner.absorb(message, list(map(self._scheduler.text_to_feed, message.verified)))
         return [*self._scheduler.on_verdicts(message, now_s)]
 
     def step(self, now_s: float) -> Step | None:

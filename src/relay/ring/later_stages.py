@@ -8,6 +8,7 @@ import math
 
 from relay.backend.constraint import Constraints
 from relay.ring.batch_queue import BatchQueue, MergedBatches
+from relay.ring.feedback import feed_back, with_taps
 from relay.ring.interface import Effect, Forward, Step
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Batch, Cost, Gap, Load, Verdicts
@@ -61,7 +62,9 @@ class MiddleStage(LaterStage):
             merged.serial,
             sent_s=now_s,
             step_rows=last.step_rows,
-            windows=tuple(window for _, window, _ in merged.admitted),
+            windows=tuple(
+                with_taps(self._cache.layers, state.handle, window) for state, window, _ in merged.admitted
+            ),
             states=self._cache.layers.encode_rows(ran.outputs),
             ended=tuple(sequence for batch in merged.batches for sequence in batch.ended),
             live_sequences=next(
@@ -110,12 +113,25 @@ class LastStage(LaterStage):
         self._load_meter.observe_drafts(merged.rows - prompt_rows, prompt_rows, now_s - began_s)
         loads = (*merged.batches[-1].loads, self._load_meter.load(self._cache, now_s))
         latest = max(merged.batches, key=lambda batch: batch.serial)
-        return [Forward(answer(latest, verification, tuple(merged.gaps), loads))]
+        return [
+            Forward(
+                answer(
+                    latest,
+                    verification,
+                    tuple(merged.gaps),
+                    loads,
+                    feed_back(self._cache, verification.tapped),
+                )
+            )
+        ]
 
 
-def answer(batch: Batch, found: Verification, gaps: tuple[Gap, ...], loads: tuple[Load, ...]) -> Verdicts:
+def answer(
+    batch: Batch, found: Verification, gaps: tuple[Gap, ...], loads: tuple[Load, ...], feedback: bytes = b""
+) -> Verdicts:
     """The message that answers `batch`, and any earlier batches that were merged with it."""
-    verdicts, verified, feedback, spoiled, too_costly = found
+    verdicts, tapped, spoiled, too_costly = found
+    verified = tuple(row for _, row in tapped)
     return Verdicts(
         batch.generation, batch.serial, verdicts, verified, feedback, gaps, loads, spoiled, too_costly
     )

@@ -120,7 +120,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     serial: Id
     verdicts: tuple[Verdict, ...]
     verified: tuple[Verified, ...]
-    feedback: bytes  # For the drafter: the final hidden state of each row in `verified`.
+    feedback: bytes  # For the drafter: the later stages' taps of each row in `verified`.
     gaps: tuple[Gap, ...]
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.

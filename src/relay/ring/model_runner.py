@@ -1,16 +1,17 @@
 """Runs the first stage's layers, and its drafter, over a step that the scheduler has decided."""
 
-from contextlib import suppress
+from collections.abc import Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.feedback import decode_taps
 from relay.backend.interface import Ints
 from relay.ring.messages import Verdicts
 from relay.ring.scheduler import StepPlan
 from relay.ring.stage_cache import StageCache, StepOutput, StepRows, pick
-from relay.speculation.interface import Candidates, Drafter
+from relay.speculation.interface import Candidates, Drafter, Feedback
 from relay.speculation.tree.queries import Queries
 from relay.speculation.windows import Window
 
@@ -56,23 +57,30 @@ class ModelRunner:
         assert len(candidates.tokens) == len(candidates.chances) == len(at), drafter.description
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)
 
-    def absorb(self, verdicts: Verdicts) -> None:
-        """Hand the last stage's feedback to the drafter.
+    def absorb(self, verdicts: Verdicts, texts: Sequence[Sequence[int] | None]) -> None:
+        """Hand the drafter the taps of those of `verdicts.verified` that have a text.
 
-        Feedback names slots, so it is dropped if its epoch is over. It is also dropped for pages that came
-        from the prefix cache, which already hold the feedback of the sequence that wrote them.
+        One with no lead-in keeps them in the stage's pages. Those from the prefix cache already have theirs.
         """
-        sequences, kept = self._cache.sequences, []
-        for index, verified in enumerate(verdicts.verified):
-            state = sequences.get(verified.sequence)
-            if state and state.epoch == verified.epoch and state.found_slots <= verified.slot < state.length:
-                kept.append((index, state.handle, verified.slot))
-        if not kept or not self._drafter:
+        drafter, layers, kept = self._drafter, self._cache.layers, []
+        if not drafter or not drafter.taps:
             return
-        indices, handles, slots = np.array(kept, np.int32).T
-        with suppress(ValueError):  # Feedback that makes no sense may cost speed, and no more.
-            feedback = np.frombuffer(verdicts.feedback, np.uint8).reshape(len(verdicts.verified), -1)
-            self._drafter.absorb(handles, slots, feedback[indices].tobytes())
+        for index, (row, text) in enumerate(zip(verdicts.verified, texts, strict=True)):
+            state = self._cache.sequences.get(row.sequence)
+            if text and state and (drafter.lead_in_rows or state.found_slots <= row.slot):
+                kept.append((index, state.handle, row.slot, row.position))
+        if not kept:
+            return
+        indices, handles, slots, positions = np.array(kept, np.int32).T
+        try:
+            later = np.frombuffer(verdicts.feedback, np.uint8).reshape(len(verdicts.verified), -1)[indices]
+            taps = np.hstack([layers.read_taps(handles, slots), later]) if layers.taps else later
+            states = decode_taps(taps, len(set(drafter.taps)), layers.width)
+        except ValueError:  # Feedback that makes no sense may cost speed, and no more.
+            return
+        drafter.absorb(
+            Feedback(handles, slots, states, [texts[at] or () for at in indices], positions.tolist())
+        )
 
 
 def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:

@@ -45,7 +45,7 @@ from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
-from relay.speculation.windows import Verdict, Window
+from relay.speculation.windows import MAX_LEAD_IN_ROWS, Verdict, Verified, Window
 
 
 class StepPlan(NamedTuple):
@@ -80,6 +80,7 @@ class Scheduler:
         self.kv, self.preempted = KvBudget(capacity_pages, cache.layers.max_sequences), Preempted()
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
+        self.lead_in_rows: int | None = None  # See `Drafter`. None if no taps are wanted.
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
@@ -209,7 +210,7 @@ class Scheduler:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
         drafts = self._forest.drafts_down_to(queries)
-        return [Path(each.text, each.keys(), own) for each, own in zip(sequences, drafts, strict=True)]
+        return [Path(each.text, own) for each, own in zip(sequences, drafts, strict=True)]
 
     def _plan_drafts(self, roots: dict[int, int], room: int, waiting_rows: int, now_s: float) -> DraftPlan:
         if not self.policy:
@@ -239,10 +240,15 @@ class Scheduler:
         """A window for each sequence with committed `rows` or drafts, and whether the drafter notes it."""
         drafts, _, noting, wants_feedback = drafting
         windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
+        tap_room = MAX_LEAD_IN_ROWS
         for number in {**rows, **drafts}:
             sequence, speculating = self._sequences[number], number in drafts or number in self._forest
             committed, own = rows.get(number, 0), drafts.get(number, no_drafts)
-            windows.append(sequence.cut_window(committed, own, speculating and wants_feedback, now_s))
+            tapped_from = None
+            if speculating and wants_feedback and self.lead_in_rows is not None:
+                tapped_from = sequence.tap(committed, self.lead_in_rows, tap_room)
+                tap_room -= 0 if tapped_from is None else max(len(sequence.text) - 1 - tapped_from, 0)
+            windows.append(sequence.cut_window(committed, own, tapped_from, now_s))
             noted.append(speculating and noting)
             sequence.last_serial = serial
         return tuple(windows), tuple(noted)
@@ -251,6 +257,19 @@ class Scheduler:
         """Record a plan that has been run. The drafter's `candidates` compete for the next step."""
         if plan.queries and candidates:
             self._forest.take_candidates(plan.queries, candidates)
+
+    def text_to_feed(self, row: Verified) -> list[int] | None:
+        """The text of a row whose taps have come. None if the drafter is to do without them.
+
+        They name a slot, so they are dropped if its epoch is over. A head takes them only in order.
+        """
+        sequence = self._sequences.get(row.sequence)
+        if not sequence or sequence.epoch != row.epoch or row.slot >= sequence.slots:
+            return None
+        if self.lead_in_rows and row.position != sequence.next_tapped:
+            return None
+        sequence.next_tapped = row.position + 1
+        return sequence.text
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Reply]:
         self.budget.on_answer(message.serial, message.loads, now_s)

@@ -43,6 +43,8 @@ class Sequence:
         self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
         self.can_wait = submit.can_wait
+        self.next_tapped = 0  # The position whose taps would continue those that have come.
+        self._was_tapped = self._has_lead_in = False
         self._has_root = False
         self._trace: list[TraceEvent] = []
         self._tally, self._began_s = tally, now_s
@@ -111,7 +113,25 @@ class Sequence:
         # they are read. So go back to the count of keys at which that epoch began, and send the rest again.
         self._keys_sent, self._keys_sent_before = self._keys_sent_before, self._keys_sent
 
-    def cut_window(self, committed: int, drafts: Drafts, wants_feedback: bool, now_s: float) -> Window:
+    def tap(self, committed: int, lead_in_rows: int, room: int) -> int | None:
+        """From which slot the next window is to ask for taps, if it takes `committed` rows.
+
+        A head needs an unbroken run of them. So a window with a new root asks for the earlier rows that are
+        lacking, if there is `room`. The first does not, since that would delay the first token.
+        """
+        if not committed or committed < self.unsent:
+            return None if committed else self.slots
+        root = len(self.text) - 1
+        if not self._was_tapped:
+            self._was_tapped, self.next_tapped = True, root
+            return root
+        first = max(self.next_tapped if self._has_lead_in else 0, root - lead_in_rows)
+        if not 0 <= root - first <= room:
+            return root
+        self._has_lead_in, self.next_tapped = True, first
+        return first
+
+    def cut_window(self, committed: int, drafts: Drafts, tapped_from: int | None, now_s: float) -> Window:
         """Make the next window: `committed` of the waiting rows, and then the `drafts`."""
         first_slot, position, tokens, offsets = drafts
         start, count = self.slots, len(tokens)
@@ -133,7 +153,7 @@ class Sequence:
             header=self._header() if self._header_due else None,
             keys_from=keys_from if keys_from < len(keys) else 0,
             keys=tuple(keys[keys_from:]),
-            wants_feedback=wants_feedback,
+            tapped_from=tapped_from,
             root=(start + committed if committed else self.reach) - 1,
         )
         self._tally.windows += count > 0

@@ -7,7 +7,7 @@ one row may bring a long prompt's page keys, its text and a grammar.
 from relay.backend.interface import Sampling
 from relay.ring.messages import Batch, Pages, Submit
 
-# The limit on a step's committed rows. Drafts may add 60%, and a header a few megabytes. The sum must fit in
+# The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes. The sum must fit in
 # a frame of 32 MiB.
 MAX_STEP_BYTES = 8 * 2**20
 
@@ -27,7 +27,7 @@ def message_bytes(message: object) -> int:
         case Batch():
             headers = ((w.header, len(w.keys)) for w in message.windows if w.header)
             extra = sum(header_bytes(each.sampling, len(each.text), keys) for each, keys in headers)
-            return _MESSAGE_BYTES + len(message.states) + extra
+            return _MESSAGE_BYTES + len(message.states) + extra + sum([len(w.taps) for w in message.windows])
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)
         case Submit(job=job):

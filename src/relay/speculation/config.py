@@ -14,8 +14,8 @@ class SpeculationConfig(NamedTuple):
     mode: Literal["adaptive", "off", "fixed"] = "adaptive"
     depth: int | None = None  # If fixed.
 
-    def policy(self, drafter: Drafter | None, layers: int) -> DraftPolicy | None:
-        """The policy for a first stage that holds `layers` layers. None if speculation is off."""
+    def policy(self, drafter: Drafter | None, layers: float) -> DraftPolicy | None:
+        """The policy for a ring whose slowest stage costs as much as `layers` layers. None if speculation is off."""
         if self.depth:
             return FixedDepth(self.depth)
         if self.mode == "off":

@@ -17,7 +17,6 @@ class Path(NamedTuple):
     """All the tokens that lead to a row, its own included: `text`, and then `drafts`."""
 
     text: Sequence[int]  # The committed tokens. It is the same list, growing, for all the sequence's life.
-    keys: Sequence[bytes]  # The prefix-cache keys of the text's pages.
     drafts: Sequence[int]
 
 
@@ -40,10 +39,22 @@ class Candidates(NamedTuple):
     extra_rows: int = 0
 
 
+class Feedback(NamedTuple):
+    """The served model's true states at some committed rows. Each field has an entry for each row."""
+
+    sequences: Ints  # With `slots`, its place in the first stage's KV cache.
+    slots: Ints
+    states: Floats  # The outputs of the drafter's `taps`, as `[row, tap, column]` in the layers' order.
+    texts: Sequence[Sequence[int]] = ()  # As in `Path`.
+    positions: Sequence[int] = ()
+
+
 class Drafter(ABC):
     """Only `draft` is required. The other methods are for a drafter with a KV cache of its own."""
 
     description = "a drafter"  # Shown by `relay status`.
+    taps: tuple[int, ...] = ()  # The layers whose outputs `absorb` is to be given.
+    lead_in_rows = 0  # For how many of a prompt's last rows it wants them too.
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0
@@ -73,5 +84,5 @@ class Drafter(ABC):
     def skip(self, rows: Rows) -> None:
         """Called instead of `note` when the ring is too busy. Later drafts must do without these rows."""
 
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        """Take the final hidden states of accepted rows. Raises ValueError if their size is wrong."""
+    def absorb(self, feedback: Feedback) -> None:
+        """Take the states of rows that have been accepted."""

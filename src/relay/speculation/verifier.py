@@ -13,7 +13,6 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from relay.backend.constraint import Constraint, Constraints
-from relay.backend.feedback import encode_feedback
 from relay.backend.grammar import GrammarError
 from relay.backend.interface import Draw, Floats, Layers, Logprobs, NonFiniteError, Sampling
 from relay.backend.nan_guard import NanGuard
@@ -51,8 +50,7 @@ class Verification(NamedTuple):
     """The result of one step. `relay.ring.messages.Verdicts` describes the fields."""
 
     verdicts: tuple[Verdict, ...]
-    verified: tuple[Verified, ...]
-    feedback: bytes
+    tapped: list[tuple[Window, Verified]]  # The accepted rows whose taps go back to the drafter.
     spoiled: tuple[int, ...]
     too_costly: tuple[int, ...]
 
@@ -71,7 +69,7 @@ class Verifier:
         self._too_costly: list[int] = []
         self._rows: list[_Row] = []  # The selected rows at which to sample.
         self._draws: list[Draw] = []  # One for each of `_rows`.
-        self._fed: list[_Row] = []  # Accepted rows whose final hidden states go back to the drafter.
+        self._tapped: list[tuple[Window, Verified]] = []
 
     def keep_only(self, sequences: Container[int]) -> None:
         self._progress = {
@@ -187,10 +185,9 @@ class Verifier:
                 row.progress.prompt_logprobs[row.slot :] = [report]
         groups = self._accept(tokens)
         verdicts = tuple(self._verdict(group, tokens, logprobs) for group in groups)
-        verified, feedback = self._feed_back(outputs)
-        too_costly = tuple(self._too_costly)
+        tapped, too_costly = self._tapped, tuple(self._too_costly)
         self._begin_step()
-        return Verification(verdicts, verified, feedback, tuple(spoiled), too_costly)
+        return Verification(verdicts, tapped, tuple(spoiled), too_costly)
 
     def _sample(self, states: Floats) -> tuple[list[int], list[Logprobs | None]]:
         return self._nan_guard.sample(self._layers, states, self._draws) if self._rows else ([], [])
@@ -221,8 +218,7 @@ class Verifier:
             progress.awaited, progress.position = (row.slot, token), draw.position
             if progress.text:
                 progress.text[draw.position :] = [token]
-            if row.window.wants_feedback:
-                self._fed.append(row)
+            self._tap(row, draw.position - 1)
         return groups
 
     def _verdict(self, group: list[int], tokens: list[int], logprobs: list[Logprobs | None]) -> Verdict:
@@ -235,6 +231,11 @@ class Verifier:
             tuple(first.progress.prompt_logprobs) if position == first.progress.header.prompt_length else (),
         )
 
-    def _feed_back(self, outputs: Floats) -> tuple[tuple[Verified, ...], bytes]:
-        verified = tuple(Verified(row.window.sequence, row.window.epoch, row.slot) for row in self._fed)
-        return verified, encode_feedback(outputs[[row.output for row in self._fed]]) if verified else b""
+    def _tap(self, row: _Row, position: int) -> None:
+        """A committed row brings the wanted rows before it too, which are in place."""
+        window = row.window
+        if window.tapped_from is not None and window.tapped_from <= row.slot:
+            for slot in range(row.slot if row.draft else window.tapped_from, row.slot + 1):
+                self._tapped.append(
+                    (window, Verified(window.sequence, window.epoch, slot, position + slot - row.slot))
+                )

@@ -13,6 +13,7 @@ from relay.backend.interface import Logprobs, Sampling
 from relay.fields import Count, Id, Tokens
 
 ParentOffset = Annotated[int, Meta(ge=1, lt=2**31)]
+MAX_LEAD_IN_ROWS = 256  # The most rows of earlier steps whose taps one step may ask for.
 
 
 class SequenceHeader(Struct, frozen=True, array_like=True):
@@ -48,8 +49,16 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
     header: SequenceHeader | None = None
     keys_from: Count = 0
     keys: tuple[bytes, ...] = ()  # Prefix-cache hashes of committed pages, from page `keys_from` on.
-    wants_feedback: bool = False  # The drafter wants the final hidden states of the rows that are accepted.
+    # The drafter wants the taps of the accepted rows from this slot on: see `relay.ring.feedback`.
+    tapped_from: Count | None = None
     root: Count = 0  # The slot of the newest committed token that has been sent. Later rows descend from it.
+    taps: bytes = b""  # For each of `tapped_slots`, those of the middle stages that it has passed.
+
+    @property
+    def tapped_slots(self) -> range:
+        return (
+            range(0) if self.tapped_from is None else range(self.tapped_from, self.start + len(self.tokens))
+        )
 
 
 class Verdict(Struct, frozen=True, array_like=True, gc=False):
@@ -67,8 +76,9 @@ class Verdict(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Verified(Struct, frozen=True, array_like=True, gc=False):
-    """Names an accepted row whose final hidden state is being sent back to the drafter."""
+    """Names an accepted row whose taps are being sent back to the drafter."""
 
     sequence: Id
     epoch: Count
     slot: Count
+    position: Count

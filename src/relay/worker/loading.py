@@ -1,7 +1,6 @@
 """Loads what a stage needs: its layers, and on the first stage the drafter."""
 
 import time
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -13,13 +12,13 @@ from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
-from relay.model.draft_model import open_draft_model
+from relay.model.draft_model import DraftModel, usable_draft_model
 from relay.model.drafter import DrafterFile
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.ring.messages import Cost
 from relay.speculation.drafters.distilled import DistilledDrafter
-from relay.speculation.drafters.draft_model import DraftModel
+from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter
 
@@ -48,30 +47,28 @@ def load(
     poison: bool = False,
 ) -> Loaded:
     """Load a stage. `file` is the model's distilled drafter, if it has one."""
-    is_first_of_several = layers.start == 0 and layers.stop < checkpoint.config.layers
-    drafts = is_first_of_several and serving.speculation == "adaptive"
-    for_drafter = drafts and not serving.draft_model  # A draft model has a KV cache of its own.
+    config = checkpoint.config
+    speculates = len(layers) < config.layers and serving.speculation == "adaptive"
+    drafts = speculates and layers.start == 0
+    has_choice = speculates and not serving.drafter
+    draft = usable_draft_model(serving.draft_model, checkpoint, log.warning) if has_choice else None
+    for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
     checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
+    taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
     loaded = LayerRange(
-        checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, poison=poison
+        checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, taps=taps, poison=poison
     )
-    return Loaded(loaded, make_drafter(serving, loaded, file) if drafts else None)
+    return Loaded(loaded, make_drafter(draft, loaded, file) if drafts else None)
 
 
-def make_drafter(serving: ServingOptions, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
+def make_drafter(draft: DraftModel | None, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
     """Choose a first stage's drafter. A new kind of drafter is one more branch here."""
-    if serving.draft_model:
-        return _draft_model(serving.draft_model, layers)
-    return DistilledDrafter(file, layers) if file else RetrievalDrafter(layers)
-
-
-def _draft_model(path: Path, layers: LayerRange) -> DraftModel | None:
-    """A drafter decides no token, so one that cannot be used is logged, and the stage does without."""
-    served = layers.checkpoint
+    if not draft:
+        return DistilledDrafter(file, layers) if file else RetrievalDrafter(layers)
     try:
-        return DraftModel(open_draft_model(path, served), served.config, layers.capacity_pages)
-    except CheckpointError as error:
-        log.warning("passing over the draft model", reason=str(error))
+        return TrainedDrafter(draft, layers.checkpoint, layers.capacity_pages)
+    except CheckpointError as error:  # A drafter decides no token, so the stage does without.
+        log.warning(f"passing over the draft model: {error}")
         return None
 
 

@@ -14,18 +14,18 @@ import numpy as np
 import relay
 from relay.backend import prefault, probe
 from relay.backend.cores import cores
-from relay.backend.feedback import encode_feedback
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
+from relay.backend.shortlist import Shortlist
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
 from relay.model.drafter import read_drafter
 from relay.processes import ProcessGroup
 from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
-from relay.speculation.interface import Drafter, Hints
+from relay.speculation.interface import Drafter, Feedback, Hints
 from relay.speculation.tree import warm as draft_trees
 
 
@@ -70,7 +70,7 @@ def _warm_drafter(make: Callable[[LayerRange], Drafter]) -> None:
     drafter.skip(rows)
     drafter.note(rows, zero, states)
     drafter.draft(rows, zero, states, Hints(zero, zero), [Draw(Sampling(seed=0), 1)])
-    drafter.absorb(rows.sequences, rows.slots, encode_feedback(states))
+    drafter.absorb(Feedback(rows.sequences, rows.slots, states[:, None]))
 
 
 def _warm_distilled() -> None:
@@ -78,5 +78,18 @@ def _warm_distilled() -> None:
         _warm_drafter(partial(DistilledDrafter, file))
 
 
+def _warm_shortlist() -> None:
+    shortlist, zero = Shortlist("F32", np.zeros((1, 64), np.uint8), 1), np.zeros(1, np.int32)
+    shortlist.top_k(
+        np.zeros((1, 16), np.float32), zero, zero.astype(np.float32), [Draw(Sampling(seed=0), 1)], 1
+    )
+
+
 # They share few kernels.
-PARTS = (probe.warm, draft_trees.warm, _warm_distilled, partial(_warm_drafter, RetrievalDrafter))
+PARTS = (
+    probe.warm,
+    draft_trees.warm,
+    _warm_distilled,
+    _warm_shortlist,
+    partial(_warm_drafter, RetrievalDrafter),
+)

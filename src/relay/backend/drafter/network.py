@@ -18,7 +18,6 @@ from relay.backend.drafter.correction import Correction, correct, learn
 from relay.backend.drafter.memory import Layout, clear
 from relay.backend.drafter.parts import Bank, load_bank, normed, project
 from relay.backend.drafter.readout import Columns, Readout, ReadoutInputs, top_k
-from relay.backend.feedback import decode_feedback
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.rowwise import add
@@ -99,10 +98,9 @@ class Network:
     def skip(self, rows: Rows) -> None:
         clear(self._layers.cache.slots, kernel_rows(rows))
 
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        if len(feedback) != len(slots) * self._layers.width:
-            raise ValueError(f"{len(feedback)} bytes are not the feedback of {len(slots)} rows")
-        truths = decode_feedback(feedback, self._layers.width)
+    def absorb(self, sequences: Ints, slots: Ints, finals: Floats) -> None:
+        assert finals.shape == (len(slots), self._layers.width), finals.shape
+        truths = normed(np.array(finals, np.float32, order="C"))
         sequences, slots = np.array([sequences, slots], np.int32)
         learn(self._layout, self._layers.cache.slots, sequences, slots, truths * self._vectors.final_scale)
 

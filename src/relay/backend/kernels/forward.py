@@ -51,6 +51,8 @@ class Weights(NamedTuple):
     matrices: Matrices
     recurrent: NDArray[np.bool_]  # Whether its mixer is `delta_net`.
     places: NDArray[np.int64]  # Its index among the range's layers with that mixer.
+    kept_at: NDArray[np.int64]  # The place of its output among a slot's `outputs`, if it is...
+    is_kept: NDArray[np.bool_]  # ...the last layer, or one that a drafter taps.
     mixer_gains: Floats
     post_mixer_gains: Floats
     mlp_gains: Floats
@@ -65,6 +67,9 @@ class Step(NamedTuple):
     rows: Rows
     x: Floats
     projected: Floats
+    mixer_input: (
+        Floats  # An EAGLE-3 head's mixer reads this, and not the normed row. Otherwise it has no columns.
+    )
 
 
 class _Scratch(NamedTuple):
@@ -110,9 +115,10 @@ def _new_scratch(weights: Weights, count: int, width: int) -> _Scratch:
 @kernel
 def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threads: int) -> None:
     """As far as writing the rows' keys and values, which other rows' attention must wait for."""
-    cache, _, rows, x, projected = step
+    cache, _, rows, x, projected, mixer_input = step
     _norm(row_threads(x, threads), len(x), (x, weights.mixer_gains[layer], weights.epsilon, normed))
-    multiply(weights.matrices[layer, :MIXER_OUT], normed, plain_routes(len(x)), projected, threads)
+    read = mixer_input if mixer_input.shape[1] else normed
+    multiply(weights.matrices[layer, :MIXER_OUT], read, plain_routes(len(x)), projected, threads)
     if not weights.recurrent[layer]:
         arguments = weights.attention, weights.places[layer], cache, rows, projected
         store_keys(row_threads(projected, threads), len(x), arguments)
@@ -120,7 +126,7 @@ def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threa
 
 @kernel
 def _finish_layer(weights: Weights, layer: int, step: Step, scratch: _Scratch, threads: int) -> None:
-    cache, recurrence, rows, x, projected = step
+    cache, recurrence, rows, x, projected, _ = step
     normed, change, attended, recurred, plain, routed = scratch
     count, epsilon, few, matrices = len(x), weights.epsilon, row_threads(x, threads), weights.matrices[layer]
     if weights.recurrent[layer]:
@@ -134,32 +140,31 @@ def _finish_layer(weights: Weights, layer: int, step: Step, scratch: _Scratch, t
     feed_forward(weights.feed_forward, layer, matrices[FEED_FORWARD:], normed, change, plain, routed, threads)
     # A range may end after any layer, so every layer rounds its output as the wire would.
     _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
+    for row in range(count if weights.is_kept[layer] else 0):
+        page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
+        write_output(cache, page, offset, weights.kept_at[layer], x[row])
 
 
 @kernel
 def _advance(weights: Weights, layers: range, step: Step, threads: int) -> None:
-    """For each of `layers`, finish the layer before it, and begin it. One past the last writes the output."""
-    cache, rows, x = step.cache, step.rows, step.x
-    scratch = _new_scratch(weights, len(x), x.shape[1])
+    """For each of `layers`, finish the layer before it, and begin it."""
+    scratch = _new_scratch(weights, len(step.x), step.x.shape[1])
     for layer in layers:
         if layer > 0:
             _finish_layer(weights, layer - 1, step, scratch, threads)
         if layer < len(weights.matrices):
             _begin_layer(weights, layer, step, scratch.normed, threads)
-        else:
-            for row in range(len(x)):
-                page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-                write_output(cache, page, offset, x[row])
 
 
 @together
 def _advance_slices(weights: Weights, layer: int, step: Step, slice_rows: int, tickets: Tickets) -> None:
-    cache, recurrence, rows, x, projected = step
+    cache, recurrence, rows, x, projected, mixer_input = step
     start = take_tickets(tickets, slice_rows)
     while start < len(x):
         own = slice(start, start + slice_rows)
         some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
-        _advance(weights, range(layer, layer + 1), Step(cache, recurrence, some, x[own], projected[own]), 1)
+        part = Step(cache, recurrence, some, x[own], projected[own], mixer_input[own])
+        _advance(weights, range(layer, layer + 1), part, 1)
         start = take_tickets(tickets, slice_rows)
 
 
@@ -183,10 +188,18 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
 
 @kernel
 def forward(
-    weights: Weights, cache: Slots, recurrence: Recurrence, rows: Rows, x: Floats, threads: int
+    weights: Weights,
+    cache: Slots,
+    recurrence: Recurrence,
+    rows: Rows,
+    x: Floats,
+    mixer_input: Floats,
+    threads: int,
 ) -> None:
     """Turn the rows' inputs `x` into their outputs."""
-    step = Step(cache, recurrence, rows, x, np.empty((len(x), weights.projected_width), np.float32))
+    step = Step(
+        cache, recurrence, rows, x, np.empty((len(x), weights.projected_width), np.float32), mixer_input
+    )
     link_rows(cache, rows, len(weights.attention.rotary))
     layers, slice_rows = range(len(weights.matrices) + 1), _slice_rows(weights, len(x), threads)
     if slice_rows < len(x):

@@ -44,6 +44,9 @@ GREEDY_BELOW = 1e-5  # A lower temperature means argmax, as in vLLM.
 LOGIT_LIMIT = 1e30
 BISECTIONS = 300  # Enough to separate any two floats.
 THREADED_LOGITS = 80_000
+CUT_OFF_MARGIN = (
+    1.0  # To a drafter, a token that `top_p` and its like rule out is this far below the drawn one.
+)
 
 
 @inline
@@ -152,7 +155,8 @@ def _best_above(scores: Floats, noisy: Floats, floor: float) -> int:
 
 
 @inner
-def _draw_one(scores: Floats, noisy: Floats, vocabulary: int, setting: np.void) -> int:
+def _draw_one(scores: Floats, noisy: Floats, vocabulary: int, ids: Ints, setting: np.void) -> int:
+    """`ids` are the tokens that the scores are of, as in a drafter's shortlist. Empty if they are of all."""
     top = _clean(scores, vocabulary)
     if not setting["temperature"] >= GREEDY_BELOW:
         return _best_above(scores, scores, -np.inf)
@@ -160,7 +164,8 @@ def _draw_one(scores: Floats, noisy: Floats, vocabulary: int, setting: np.void) 
     for at in range(0, len(scores), LANES):
         score = (load(scores, at, LANES) - top) * sharpness
         store(scores, at, score)
-        store(noisy, at, score + noise_lanes(key, at))
+        tokens = load(ids, at, LANES) if len(ids) else lane_numbers() + at
+        store(noisy, at, score + gumbel_of(uniform_lanes(key, tokens)))
     floor = -128.0  # The noise spans less than this, so nothing lower can win.
     if setting["min_p"] > 0:
         floor = min(np.float64(lane(log(splat(max(setting["min_p"], 1e-37), LANES)), 0)), -1e-30)
@@ -177,10 +182,10 @@ def _draw_one(scores: Floats, noisy: Floats, vocabulary: int, setting: np.void) 
 
 @together
 def _draw_tasks(logits: Floats, vocabulary: int, settings: Settings, tokens: Ints, tickets: Tickets) -> None:
-    noisy = np.empty(logits.shape[1], np.float32)
+    noisy, no_ids = np.empty(logits.shape[1], np.float32), np.empty(0, np.int32)
     row = take_ticket(tickets)
     while row < len(logits):
-        tokens[row] = _draw_one(logits[row], noisy, vocabulary, settings[row])
+        tokens[row] = _draw_one(logits[row], noisy, vocabulary, no_ids, settings[row])
         row = take_ticket(tickets)
 
 
@@ -189,6 +194,46 @@ def draw(logits: Floats, vocabulary: int, settings: Settings, tokens: Ints, thre
     """Draw a token from each row of `logits`, which are padded to whole vectors and are overwritten."""
     worthwhile = len(logits) > 1 and logits.size >= THREADED_LOGITS
     _draw_tasks(threads if worthwhile else 1, (logits, vocabulary, settings, tokens, np.zeros(1, np.int64)))
+
+
+@inner
+def _rank_one(
+    scores: Floats, noisy: Floats, count: int, ids: Ints, setting: np.void, tokens: Ints, chances: Floats
+) -> None:
+    """The served model's logits differ from a drafter's by about one, so a softmax of the scores is about right."""
+    place, is_greedy = (
+        _draw_one(scores, noisy, count, ids, setting),
+        not setting["temperature"] >= GREEDY_BELOW,
+    )
+    noisy, scale = (scores, 1.0) if is_greedy else (noisy, min(setting["temperature"], 10.0))
+    drawn = noisy[place]
+    for at in range(0, len(scores), LANES):
+        behind = (load(noisy, at, LANES) - drawn) * scale
+        store(scores, at, if_above(behind, 0.0, -CUT_OFF_MARGIN, behind))
+    total = _mass_above(scores, -np.inf, 0.0)
+    for rank in range(len(tokens)):
+        tokens[rank], chances[rank] = ids[place], np.exp(scores[place]) / total
+        scores[place] = -np.inf
+        place = _best_above(scores, scores, -np.inf)
+
+
+@together
+def _rank_tasks(
+    logits: Floats, count: int, ids: Ints, settings: Settings, tokens: Ints, chances: Floats, tickets: Tickets
+) -> None:
+    noisy, row = np.empty(logits.shape[1], np.float32), take_ticket(tickets)
+    while row < len(logits):
+        _rank_one(logits[row], noisy, count, ids, settings[row], tokens[row], chances[row])
+        row = take_ticket(tickets)
+
+
+@kernel
+def rank(
+    logits: Floats, count: int, ids: Ints, settings: Settings, tokens: Ints, chances: Floats, threads: int
+) -> None:
+    """For a drafter: the token that `draw` would give from the `count` of `ids`, and then the runners-up."""
+    arguments = logits, count, ids, settings, tokens, chances, np.zeros(1, np.int64)
+    _rank_tasks(min(threads, len(logits)), arguments)
 
 
 @kernel

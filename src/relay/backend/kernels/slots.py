@@ -19,7 +19,7 @@ class Slots(NamedTuple):
     # [page, layer * key heads + head, VALUES or KEYS, the bytes of PAGE_SLOTS * head width numbers].
     # Values lie slot by slot. Keys lie dimension by dimension, so that one vector scores a page.
     kv: Bytes
-    outputs: Bytes  # [page, slot, the row as it goes on the wire]
+    outputs: Bytes  # [page, slot, the row as it goes on the wire, and then each tapped layer's likewise]
     number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
     drafter_keys: Floats  # [page, word, slot]. See `backend.drafter.memory`.
     drafter_values: Floats  # [page, slot, word]
@@ -71,8 +71,8 @@ def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats
 
 
 @inner
-def write_output(cache: Slots, page: int, offset: int, row: Floats) -> None:
-    out = cache.outputs[page, offset]
+def write_output(cache: Slots, page: int, offset: int, place: int, row: Floats) -> None:
+    out = cache.outputs[page, offset, place * len(row) * cache.number_bytes :]
     for at in range(0, len(row), LANES):
         if cache.number_bytes == 2:
             store(out, 2 * at, low_halves(to_bits(load(row, at, LANES)) >> 16))

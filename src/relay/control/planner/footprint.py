@@ -6,12 +6,13 @@ from relay.backend.footprint import (
     end_bytes,
     layer_bytes,
     least_state_bytes,
-    model_bytes,
     multiplied_weights,
+    row_bytes,
     slot_bytes,
     work_in_layers,
 )
 from relay.model.checkpoint import Checkpoint, Config
+from relay.model.draft_model import DraftModel
 
 PROCESS_BYTES = 400 * 10**6
 DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter, the draft trees and scheduling.
@@ -58,24 +59,26 @@ class Footprint(NamedTuple):
 
 
 def footprint_of(
-    checkpoint: Checkpoint, stages: int, *, speculating: bool = True, draft_model: Checkpoint | None = None
+    checkpoint: Checkpoint, stages: int, *, speculating: bool = True, draft_model: DraftModel | None = None
 ) -> Footprint:
     config = checkpoint.config
     embedding_bytes, output_bytes = end_bytes(checkpoint)
     first, last = End(embedding_bytes), End(output_bytes, work_in_layers=_output_work(config))
     if speculating and stages > 1:
-        drafting = _draft_model(draft_model, config) if draft_model else _distilled(checkpoint, stages)
+        drafting = _draft_model(draft_model, checkpoint) if draft_model else _distilled(checkpoint, stages)
         first = drafting._replace(weight_bytes=embedding_bytes + drafting.weight_bytes)
     if config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
     # From one layer to three, since a page's count of heads is rounded up to an odd number.
     layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
+    # Any stage may come to hold a tapped layer. The last layer's output is kept anyway.
+    tap_bytes = row_bytes(config) * bool(draft_model and set(draft_model.taps) - {config.layers - 1})
     return Footprint(
         layer_bytes=tuple(
             layer_bytes(checkpoint, at) + least_state_bytes(config, at) for at in range(config.layers)
         ),
         layer_slot_bytes=layer_slot_bytes,
-        stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes,
+        stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes + tap_bytes,
         process_bytes=PROCESS_BYTES,
         first=first,
         last=last,
@@ -88,9 +91,11 @@ def _output_work(config: Config) -> float:
     return OUTPUT_SHARE * config.vocabulary * config.width / layer_weights
 
 
-def _draft_model(draft: Checkpoint, served: Config) -> End:
-    config = draft.config
-    return End(model_bytes(draft), slot_bytes(config, config.layers), work_in_layers(config, served))
+def _draft_model(draft: DraftModel, served: Checkpoint) -> End:
+    config, tensors = draft.checkpoint.config, draft.checkpoint.tensors
+    borrowed_bytes = 0 if config.output_name in tensors else end_bytes(served)[1]
+    weight_bytes = sum(tensor.size_bytes for tensor in tensors.values()) + borrowed_bytes
+    return End(weight_bytes, slot_bytes(config, config.layers), work_in_layers(config, served.config))
 
 
 def _distilled(checkpoint: Checkpoint, stages: int) -> End:

@@ -9,7 +9,7 @@ from relay.backend.drafter.network import Network
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
 from relay.model.drafter import DrafterFile
-from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Feedback, Hints
 
 
 class DistilledDrafter(Drafter):
@@ -19,6 +19,7 @@ class DistilledDrafter(Drafter):
         self.network = Network(file, layers)
         self.forget = layers.cache.forget_drafter_memory
         self.note_share, self.draft_share, self.pattern_share = file.shares(layers.checkpoint.config)
+        self.taps = (layers.checkpoint.config.layers - 1,)
         self.description = file.label.describe(layers.count)
 
     def draft(
@@ -33,5 +34,5 @@ class DistilledDrafter(Drafter):
     def skip(self, rows: Rows) -> None:
         self.network.skip(rows)
 
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        self.network.absorb(sequences, slots, feedback)
+    def absorb(self, feedback: Feedback) -> None:
+        self.network.absorb(feedback.sequences, feedback.slots, feedback.states[:, 0])

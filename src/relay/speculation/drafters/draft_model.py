@@ -1,7 +1,7 @@
-"""`--draft-model`: a small model of the same family drafts, with no training.
+"""A drafter that was trained elsewhere: an MTP head, an EAGLE-3 head, or a sibling. See `model.draft_model`.
 
-It samples under the request's own noise, so it picks the served model's token wherever the two models nearly
-agree. It reads tokens and nothing else, so it suits any split, and has no use for `note` or for feedback.
+It samples under the request's own noise, so it picks the served model's token wherever the two nearly agree.
+It has a KV cache of its own, so it suits any split.
 """
 
 from collections import deque
@@ -10,14 +10,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.draft_network import load_network
 from relay.backend.footprint import work_in_layers
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
-from relay.backend.layers import LayerRange
-from relay.model.checkpoint import Checkpoint, Config
-from relay.speculation.drafters.draft_model_cache import PathCache
-from relay.speculation.drafters.draft_model_readout import DraftModelReadout
-from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints, Path
+from relay.model.checkpoint import Checkpoint
+from relay.model.draft_model import DraftModel
+from relay.speculation.drafters.path_cache import PathCache
+from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Feedback, Hints, Path
 from relay.speculation.prompt_lookup.ngram import EVEN_MATCH
+from relay.speculation.windows import MAX_LEAD_IN_ROWS
 
 MAX_PENDING_HINTS = 4096
 LEARNING_RATE = 0.004
@@ -62,30 +63,58 @@ class HintBoost:
             self._pending.popleft()
 
 
-class DraftModel(Drafter):
-    def __init__(self, draft: Checkpoint, served: Config, capacity_pages: int) -> None:
-        self.description = f"the draft model {draft.name}"
-        self.draft_share = work_in_layers(draft.config, served)
-        self._layers = LayerRange(draft, range(draft.config.layers), capacity_pages * PAGE_SLOTS)
-        self._paths, self.boost = PathCache(self._layers), HintBoost()
-        self._readout = DraftModelReadout(self._layers.sampler, served.vocabulary)
+class TrainedDrafter(Drafter):
+    def __init__(self, draft: DraftModel, served: Checkpoint, capacity_pages: int) -> None:
+        """Raises CheckpointError."""
+        self.description, self.draft_share = (
+            draft.describe(),
+            work_in_layers(draft.checkpoint.config, served.config),
+        )
+        self.taps, self.lead_in_rows = draft.taps, MAX_LEAD_IN_ROWS if draft.taps else 0
+        self._network = load_network(draft, served, capacity_pages * PAGE_SLOTS)
+        self._paths, self.boost = PathCache(self._network), HintBoost()
+
+    def absorb(self, feedback: Feedback) -> None:
+        states = self._network.state_of(feedback.states)
+        for text, position, state in zip(feedback.texts, feedback.positions, states, strict=True):
+            self._paths.absorb(text, position, state)
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
-        """Rows that the draft model has not caught up with yet keep prompt lookup's hint."""
+        """Rows that the network has not caught up with yet keep prompt lookup's hint."""
         chosen = np.repeat(hints.tokens[:, None], CANDIDATES, axis=1)
         chances = np.zeros(chosen.shape, np.float32)
         chances[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
         paths = hints.get_paths()
         reached, finals, rows_run = self._paths.run(paths)
         if reached:
-            self.boost.learn()
-            hinted, strengths = hints.tokens[reached], np.log2(1 + hints.lengths[reached].astype(np.float32))
-            boosts, asked = np.float32(self.boost.logits) * strengths, [draws[row] for row in reached]
-            listed = self._readout.top_k(finals, hinted, boosts, asked, CANDIDATES)
-            chosen[reached], chances[reached] = listed.tokens, listed.chances
-            firsts = (listed.tokens[:, 0] == hinted).tolist()
-            for row, *hint in zip(reached, hinted.tolist(), strengths.tolist(), firsts, strict=True):
-                self.boost.expect(paths[row], *hint)
+            own = Hints(
+                hints.tokens[reached], hints.lengths[reached], lambda: [paths[row] for row in reached]
+            )
+            chosen[reached], chances[reached] = self._read_out(
+                np.array(finals), own, [draws[row] for row in reached]
+            )
         return Candidates(chosen, chances, extra_rows=rows_run - len(draws))
+
+    def _read_out(self, states: Floats, hints: Hints, draws: Sequence[Draw]) -> tuple[Ints, Floats]:
+        shortlist, hinted = self._network.shortlist, hints.tokens
+        self.boost.learn()
+        shortlist.admit(hinted)
+        is_listed = shortlist.lists(hinted)
+        strengths = np.log2(1 + hints.lengths * is_listed, dtype=np.float32)
+        boosts = np.float32(self.boost.logits) * strengths
+        tokens, chances = shortlist.top_k(
+            self._network.for_readout(states), hinted, boosts, draws, CANDIDATES
+        )
+        firsts = (tokens[:, 0] == hinted).tolist()
+        for path, *hint in zip(hints.get_paths(), hinted.tolist(), strengths.tolist(), firsts, strict=True):
+            self.boost.expect(path, *hint)
+        # A head cannot name a token outside its shortlist, so there the hint stands on its own match.
+        for row in np.flatnonzero(hints.lengths * (1 - is_listed)).tolist():
+            chance = hints.lengths[row] / (hints.lengths[row] + EVEN_MATCH)
+            chances[row] *= 1 - chance
+            tokens[row, -1], chances[row, -1] = hinted[row], chance
+            order = np.argsort(-chances[row])
+            tokens[row], chances[row] = tokens[row, order], chances[row, order]
+        return tokens, chances

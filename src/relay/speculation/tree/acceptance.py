@@ -1,8 +1,8 @@
 """Calibrates the chance that a draft token is accepted, from the verdicts so far.
 
-A drafter's own stated chance, its *claim*, is corrected by how its claims have fared in this request. An
-n-gram match's chance is corrected twice: by how matches of that length have fared on this ring, and then by
-how all matches have fared in this request.
+Each chance is corrected twice: by how its like have fared on this ring, and then by how its source has fared in
+this request. N-gram matches are alike if they are as long. A drafter's stated chances, its *claims*, are alike
+if they are as deep in the tree, since a head grows worse with each level that it drafts from its own states.
 """
 
 from bisect import bisect_right
@@ -15,7 +15,7 @@ from relay.backend.interface import Sampling
 from relay.backend.kernels.jit import inline
 
 _MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
-_MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths, in buckets.
+_MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths and depths, in buckets.
 _TEMPERATURE_STEPS = (0.1, 0.35, 0.7, 1.25)  # Temperatures, in buckets.
 _TRUST = 4.0  # The prior: a claim weighs as much as this many observed hits and misses.
 _RING_FADE, _REQUEST_FADE = 0.999, 0.98  # The counts decay by these with each draft.
@@ -29,19 +29,21 @@ class AcceptanceStats(NamedTuple):
     """The counts that one request reads and updates."""
 
     by_length: NDArray[np.void]  # By match length. Shared by the ring's requests of a like temperature.
+    by_depth: NDArray[np.void]  # Likewise, for the drafter's first and second choice at each depth.
+    totals: NDArray[np.int64]  # The ring's hits and trials, of the drafter's first choice.
     by_source: NDArray[np.void]  # This request's own: for n-gram matches, and for the drafter.
 
 
 class MatchTable:
-    """How often the n-gram index is right on this ring, by temperature and match length."""
+    """How often the n-gram index and the drafter are right on this ring."""
 
     def __init__(self) -> None:
-        self._counts = np.zeros((len(_TEMPERATURE_STEPS) + 1, len(_MATCH_STEPS)), _COUNTS)
+        self._counts = np.zeros((len(_TEMPERATURE_STEPS) + 1, 3, len(_MATCH_STEPS)), _COUNTS)
+        self.totals = np.zeros(2, np.int64)
 
     def for_request(self, sampling: Sampling) -> AcceptanceStats:
-        return AcceptanceStats(
-            self._counts[bisect_right(_TEMPERATURE_STEPS, sampling.temperature)], np.zeros(2, _COUNTS)
-        )
+        counts = self._counts[bisect_right(_TEMPERATURE_STEPS, sampling.temperature)]
+        return AcceptanceStats(counts[0], counts[1:], self.totals, np.zeros(2, _COUNTS))
 
 
 @inline
@@ -59,14 +61,30 @@ def observe_match(acceptance: AcceptanceStats, length: int, prior: float, hit: b
 
 
 @inline
-def chance_of_claim(acceptance: AcceptanceStats, claim: float) -> float:
+def chance_of_claim(acceptance: AcceptanceStats, depth: int, claim: float) -> float:
     """The calibrated chance of the drafter's best candidate."""
-    return _correct(acceptance.by_source[_DRAFTER], claim)
+    on_ring = _correct(acceptance.by_depth[0, _bucket_of(depth + 1)], claim)
+    return _correct(acceptance.by_source[_DRAFTER], on_ring)
 
 
 @inline
-def observe_claim(acceptance: AcceptanceStats, claim: float, hit: bool) -> None:
-    _observe(acceptance.by_source[_DRAFTER], claim, hit, _REQUEST_FADE)
+def observe_claim(acceptance: AcceptanceStats, depth: int, claim: float, hit: bool) -> None:
+    bucket = acceptance.by_depth[0, _bucket_of(depth + 1)]
+    _observe(acceptance.by_source[_DRAFTER], _correct(bucket, claim), hit, _REQUEST_FADE)
+    _observe(bucket, claim, hit, _RING_FADE)
+    acceptance.totals[0] += hit
+    acceptance.totals[1] += 1
+
+
+@inline
+def chance_of_second(acceptance: AcceptanceStats, depth: int, share: float) -> float:
+    """The calibrated chance of a runner-up if the best is wrong. It claims this `share` of what the best leaves."""
+    return _correct(acceptance.by_depth[1, _bucket_of(depth + 1)], share)
+
+
+@inline
+def observe_second(acceptance: AcceptanceStats, depth: int, share: float, hit: bool) -> None:
+    _observe(acceptance.by_depth[1, _bucket_of(depth + 1)], share, hit, _RING_FADE)
 
 
 @inline

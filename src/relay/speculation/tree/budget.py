@@ -6,6 +6,7 @@ stays shallow, and a close call sends both candidates, with no setting for any o
 the drafter is run on fewer rows, and finally not at all.
 """
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
@@ -22,6 +23,9 @@ _NOTE_PRICE = 0.9
 # that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
+# A drafter that is right less often than this is run only at lower prices, in proportion. Its record fades, and
+# is then made up of a few imagined hits. So one that has been rested is tried again, a few rows a second.
+_GOOD_HIT_RATE, _IMAGINED_HITS, _RECORD_SPAN_S = 0.25, 1.0, 20.0
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 
@@ -59,6 +63,7 @@ class DraftBudget:
         """Drafting after one row costs as much as `query_rows` rows of the stage. None means no drafter."""
         self._query_rows = query_rows
         self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
+        self._hits = self._trials = self._recorded_s = 0.0
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         terms = Terms(
@@ -72,10 +77,11 @@ class DraftBudget:
             now_s=float(conditions.now_s),
             rules=RULES,
         )
+        query_price = _QUERY_PRICE * min(self._hit_rate(forest, terms.now_s) / _GOOD_HIT_RATE, 1)
         # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
         # look at the price that the slowest one would pay.
-        price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
-        may_query = self._query_rows is not None and price < _QUERY_PRICE
+        price = forest.least_price(terms) if terms.price >= query_price else terms.price
+        may_query = self._query_rows is not None and price < query_price
         terms = terms._replace(has_drafter=may_query and self._surplus > 0)
         if price < 1 and terms.room > 0:
             forest.grow_best_first(terms)
@@ -85,6 +91,18 @@ class DraftBudget:
             noting=price < _NOTE_PRICE,
             wants_feedback=may_query,
         )
+
+    def _hit_rate(self, forest: Forest, now_s: float) -> float:
+        (hits, trials), fade = (
+            forest.take_drafter_record(),
+            math.exp(min(self._recorded_s - now_s, 0) / _RECORD_SPAN_S),
+        )
+        self._hits, self._trials, self._recorded_s = (
+            self._hits * fade + hits,
+            self._trials * fade + trials,
+            now_s,
+        )
+        return (self._hits + _IMAGINED_HITS) / (self._trials + _IMAGINED_HITS)
 
     def _queries(self, forest: Forest, terms: Terms, fixed_rows: float) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""

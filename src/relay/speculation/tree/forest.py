@@ -70,6 +70,12 @@ class Forest:
     def __contains__(self, sequence: int) -> bool:
         return sequence in self._samplings
 
+    def take_drafter_record(self) -> list[int]:
+        """How often the drafter's first choice has been right since the last call, and how often tested."""
+        record: list[int] = self._matches.totals.tolist()
+        self._matches.totals[:] = 0
+        return record
+
     def add(self, sequence: int, info: SequenceInfo) -> None:
         tree = nodes.make_tree(info, self._matches.for_request(info.sampling))
         if self._trees is None:

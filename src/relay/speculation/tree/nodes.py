@@ -35,8 +35,10 @@ from relay.speculation.tree.acceptance import (
     AcceptanceStats,
     chance_of_claim,
     chance_of_match,
+    chance_of_second,
     observe_claim,
     observe_match,
+    observe_second,
 )
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
@@ -59,6 +61,8 @@ _NODE = np.dtype(
         ("follower", "i4"),  # The likeliest of the tokens that have followed any match...
         ("prior", "f4"),  # ...and its chance, before `acceptance` has calibrated it.
         ("claim", "f4"),  # The drafter's stated chance for its best candidate, or zero.
+        ("second_share", "f4"),  # The share of the rest that it gave its second.
+        ("claim_depth", "i2"),  # The node's depth when the drafter was run on it.
         ("children", "i2"),
         ("candidates", "i2"),  # How many entries the next three fields hold.
         ("tokens", "i4", CANDIDATES),
@@ -305,13 +309,19 @@ def doubt(node: Node) -> float:
 @inner
 def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
     """Replace the node's candidates with the drafter's. Passing on prompt lookup's hint is up to it."""
-    best = chance_of_claim(tree.acceptance, claims[0])
-    rest = (1 - best) / (1 - claims[0]) if claims[0] < 1 else 0
-    node.claim, node.candidates, node.forced = claims[0], 0, 0
+    node.claim, node.claim_depth, node.candidates, node.forced = claims[0], depth(tree, node), 0, 0
+    best, rest = (
+        chance_of_claim(tree.acceptance, node.claim_depth, claims[0]),
+        max(1 - claims[0], _MIN_CHANCE),
+    )
     _add_candidate(node, tokens[0], best)
     for rank in range(1, len(tokens)):
         if claims[rank] >= _MIN_CHANCE:
-            _add_candidate(node, tokens[rank], claims[rank] * rest)
+            share = min(claims[rank] / rest, 1 - _MIN_DOUBT)
+            node.second_share = share if node.candidates == 1 else node.second_share
+            _add_candidate(
+                node, tokens[rank], (1 - best) * chance_of_second(tree.acceptance, node.claim_depth, share)
+            )
 
 
 @inner
@@ -345,4 +355,6 @@ def _learn(tree: Tree, node: Node, token: int) -> None:
     if node.matched:
         observe_match(tree.acceptance, node.matched, node.prior, node.follower == token)
     if node.claim:
-        observe_claim(tree.acceptance, node.claim, node.tokens[0] == token)
+        observe_claim(tree.acceptance, node.claim_depth, node.claim, node.tokens[0] == token)
+        if node.candidates > 1 and node.tokens[0] != token:
+            observe_second(tree.acceptance, node.claim_depth, node.second_share, node.tokens[1] == token)

@@ -38,13 +38,11 @@ class Answers:
 
 class OracleDrafter(Drafter):
     description = "an oracle"
+    taps = (0,)  # So that taps are asked for.
     note_share = draft_share = SHARE
 
     def __init__(self, answers: Answers) -> None:
         self._answers = answers
-
-    def absorb(self, sequences: Ints, slots: Ints, feedback: bytes) -> None:
-        assert len(sequences) == len(slots)
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]

@@ -1,0 +1,210 @@
+"""A trained drafter's KV cache: runs its network along paths of the draft tree, each token about once.
+
+It is never told of a rollback, a preemption or an ending, and any step of the ring may skip it. It runs
+whatever it lacks of a path when it is asked for that path. So while drafting does not pay, it costs nothing.
+It starts near the end of a prompt, so neither does a long one cost it more than a short one.
+
+A head's committed rows are run on the served model's true states, and the rows of its tree on its own.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from relay.backend.draft_network import DraftNetwork
+from relay.backend.interface import PAGE_SLOTS, Floats, Rows
+from relay.speculation.interface import Path
+
+CATCH_UP_ROWS = 256  # The most committed rows in one pass, so that a new prompt holds up no step.
+LEAD_IN_ROWS = 512  # How much of a prompt a sibling reads, and the most true states that may wait for a head.
+MAX_SIBLING_ROWS = (
+    4096  # Past this a sibling starts again, since its attention would cost as much as a stage's.
+)
+MAX_TREE_SLOTS = 512  # Past half of this, a tree is dropped, and its live drafts are run again.
+MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long is taken to have ended.
+MAX_WAVES = (
+    8  # A head's row needs its parent's output, so a pass takes one *wave* for each level that it lacks.
+)
+# True states that come while drafts are still being accepted would cost a wave for each level of the live tree.
+# So they wait for a reject, unless that tree is this shallow, or there are this many.
+SHALLOW_DEPTH, MAX_WAITING_STATES = 2, 32
+
+
+class Pass(NamedTuple):
+    answered: list[int]  # Indices of the paths that were reached.
+    states: list[Floats]  # The network's state at the end of each of those.
+    rows: int  # How many were run.
+
+
+@dataclass(slots=True, eq=False)
+class _Branches:
+    """One sequence's slots: first `in_place` committed tokens in order, and then a tree."""
+
+    text: Sequence[int]
+    handle: int
+    start: int  # The position of the token in slot zero.
+    in_place: int = 0
+    waiting: list[Floats] = field(default_factory=list)  # The true states for the slots from `in_place` on.
+    children: dict[tuple[int, int], int] = field(default_factory=dict)  # By parent slot and token.
+    states: dict[int, Floats] = field(default_factory=dict)  # By slot: of the last in place, and of the tree.
+    last_pass: int = 0
+
+    @property
+    def tail(self) -> Sequence[int]:
+        """The committed tokens that are not in place."""
+        return self.text[self.start + self.in_place :]
+
+    @property
+    def most_pages(self) -> int:
+        return (len(self.text) - self.start + MAX_TREE_SLOTS) // PAGE_SLOTS + 1
+
+    def follow(self, tokens: Sequence[int]) -> list[int]:
+        """The tree's slots along `tokens`, as far as it has them."""
+        slots, slot = [], self.in_place - 1
+        for token in tokens:
+            if (child := self.children.get((slot, token))) is None:
+                break
+            slots.append(slot := child)
+        return slots
+
+
+class _Row(NamedTuple):
+    wave: int
+    handle: int
+    slot: int
+    parent: int
+    token: int
+    branches: _Branches
+    true_state: Floats | None = None
+
+
+class PathCache:
+    def __init__(self, network: DraftNetwork) -> None:
+        self._network, self._layers = network, network.layers
+        # A sequence's text is one list for all its life, so that list names it. The least recent is first.
+        self._sequences: dict[int, _Branches] = {}
+        self._passes = 0
+        self._rows: dict[tuple[int, int], _Row] = {}  # This pass's, by handle and slot.
+
+    def absorb(self, text: Sequence[int], position: int, state: Floats) -> None:
+        """Give a head the served model's state at a position. After a gap, its context starts again there."""
+        held = self._sequences.get(id(text))
+        if not held or held.start + held.in_place + len(held.waiting) != position + 1:
+            held = self._open(text, position + 1)
+            self._evict()
+        held.waiting.append(state)
+        if len(held.waiting) > LEAD_IN_ROWS:
+            kept = held.waiting[LEAD_IN_ROWS // 2 :]
+            self._open(text, position + 2 - len(kept)).waiting = kept
+
+    def run(self, paths: Sequence[Path]) -> Pass:
+        self._passes, self._rows = self._passes + 1, {}
+        depths = {self._find(path.text): len(path.drafts) for path in sorted(paths, key=_depth)}
+        self._evict()
+        asked = (each for each in depths if each and id(each.text) in self._sequences)
+        ready = {each for each in sorted(asked, key=_lag) if self._catch_up(each, depths[each])}
+        ends = {}
+        for index, path in enumerate(paths):
+            branches = self._sequences.get(id(path.text))
+            if branches in ready and (slot := self._extend(branches, path.drafts)) is not None:
+                ends[index] = branches, slot
+        for _, wave in groupby(sorted(self._rows.values()), key=lambda row: row.wave):
+            self._run_wave(list(wave))
+        return Pass(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
+
+    def _find(self, text: Sequence[int]) -> _Branches | None:
+        branches, most_rows = (
+            self._sequences.get(id(text)),
+            min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4),
+        )
+        if not self._network.is_head and (not branches or len(text) - branches.start > most_rows):
+            branches = self._open(text, max(len(text) - min(LEAD_IN_ROWS, most_rows // 2), 0))
+        if branches:
+            self._sequences[id(text)], branches.last_pass = self._sequences.pop(id(text)), self._passes
+        return branches
+
+    def _open(self, text: Sequence[int], start: int) -> _Branches:
+        if old := self._sequences.pop(id(text), None):
+            self._layers.close(old.handle)
+        if len(self._sequences) >= self._layers.max_sequences:
+            self._layers.close(self._sequences.pop(next(iter(self._sequences))).handle)
+        handle, _ = self._layers.open(self._layers.context + MAX_TREE_SLOTS, [])
+        self._sequences[id(text)] = _Branches(text, handle, start, last_pass=self._passes)
+        return self._sequences[id(text)]
+
+    def _evict(self) -> None:
+        pages = sum(branches.most_pages for branches in self._sequences.values())
+        for name, branches in list(self._sequences.items()):
+            if pages <= self._layers.capacity_pages and self._passes - branches.last_pass < MAX_IDLE_PASSES:
+                break
+            pages -= branches.most_pages
+            self._layers.close(self._sequences.pop(name).handle)
+
+    def _catch_up(self, branches: _Branches, depth: int) -> bool:
+        """Put committed rows in place, dropping the tree, if it is time to. False if some must wait."""
+        tail, is_head = branches.tail, self._network.is_head
+        kept = branches.follow(tail)
+        is_on_tree = len(kept) == len(tail) and len(branches.children) < MAX_TREE_SLOTS // 2
+        due = min(len(tail), len(branches.waiting)) if is_head else len(tail)
+        is_worth_it = is_head and (depth <= SHALLOW_DEPTH or due >= MAX_WAITING_STATES)
+        if not due or (is_on_tree and not is_worth_it):
+            return branches.in_place > 0
+        kept = [] if is_head else kept[: due - 1]
+        first = branches.in_place + len(kept)
+        count = min(due - len(kept), max(CATCH_UP_ROWS - len(self._rows), 1))
+        self._layers.rewind(branches.handle, first, kept)
+        self._layers.settle(branches.handle, first + count - 1)
+        for slot in range(first, first + count):
+            # A sibling is lost without the token that starts every text.
+            token = branches.text[branches.start + slot if slot or is_head else 0]
+            true_state = branches.waiting[slot - first] if is_head else None
+            self._add(_Row(0, branches.handle, slot, slot - 1, token, branches, true_state))
+        branches.in_place, branches.children, branches.states = first + count, {}, {}
+        del branches.waiting[:count]
+        return len(kept) + count == due
+
+    def _extend(self, branches: _Branches, drafts: Sequence[int]) -> int | None:
+        """Add the rows that the path lacks, and return its last slot. None if it is out of reach for now."""
+        tokens, is_head = [*branches.tail, *drafts], self._network.is_head
+        slots = [branches.in_place - 1, *branches.follow(tokens)]
+        parent, missing = slots[-1], tokens[len(slots) - 1 :]
+        wave = pending.wave + 1 if (pending := self._rows.get((branches.handle, parent))) else 0
+        if (
+            len(branches.children) + len(missing) > MAX_TREE_SLOTS
+            or branches.in_place + len(tokens) > self._layers.context
+            or (is_head and wave + len(missing) > MAX_WAVES)
+        ):
+            return None
+        for level, token in enumerate(missing, wave):
+            slot = branches.children[parent, token] = branches.in_place + len(branches.children)
+            self._add(_Row(level * is_head, branches.handle, slot, parent, token, branches))
+            parent = slot
+        return parent
+
+    def _add(self, row: _Row) -> None:
+        self._rows[row.handle, row.slot] = row
+
+    def _run_wave(self, rows: list[_Row]) -> None:
+        handles, slots, parents, tokens = np.array([row[1:5] for row in rows], np.int32).T
+        before = [
+            row.branches.states[row.parent] if row.true_state is None else row.true_state
+            for row in (rows if self._network.is_head else ())
+        ]
+        self._network.shortlist.admit(tokens)
+        states = self._network.run(
+            Rows(handles, slots, slots - parents), tokens, np.array(before, np.float32)
+        )
+        for row, state in zip(rows, states, strict=True):
+            if row.slot >= row.branches.in_place - 1:
+                row.branches.states[row.slot] = state.copy()
+
+
+def _depth(path: Path) -> int:
+    return len(path.drafts)
+
+
+def _lag(branches: _Branches) -> int:
+    return len(branches.text) - branches.start - branches.in_place
