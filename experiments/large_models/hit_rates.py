@@ -1,4 +1,4 @@
-"""How often is a trained drafter's first choice right, at each level of depth, and when fed another row's state?
+"""How often is a drafter's first choice right, at each level of depth, and when fed another row's state?
 
     python -m experiments.large_models.hit_rates MODEL.gguf DRAFTER.gguf ...
 

@@ -1,16 +1,16 @@
 """Writes GGUF files of real shapes, with a drafter whose hit rate is planted in its weights.
 
     python -m experiments.large_models.planted llama-8b LLAMA_CPP/models 8b.gguf
-    python -m experiments.large_models.planted llama-8b LLAMA_CPP/models eagle3.gguf --drafter eagle3 --hit-rate 0.75
+    python -m experiments.large_models.planted llama-8b LLAMA_CPP/models head.gguf --drafter eagle3
 
-They say what a hit rate buys, and never what a trained drafter's is. llama.cpp runs them too. One model serves
-all its drafters. Qwen3.6's holds an MTP head as well, and `--drafter mtp` writes another head alone.
+They say what a hit rate buys, and never what a trained drafter's is. llama.cpp runs them too. One model
+serves all its drafters. Qwen3.6's holds an MTP head as well, and `--drafter mtp` writes another head alone.
 
 The model is a random trigram model. A few narrow *lanes* of its rows are planted: one attention head copies
-the previous token's code into a lane, and the output matrix reads that and the token's own. All else is random,
-and costs what it would, but changes a row very little, since the embedding is so large.
-A drafter computes the same with an error of its own, which sets its hit rate. A head can learn of the previous
-token only from the state that it is given. The first 32,000 tokens are drawn 97% of the time.
+the previous token's code into a lane, and the output matrix reads that and the token's own. All else is
+random, and costs what it would, but changes a row very little, since the embedding is so large. A drafter
+computes the same with an error of its own, which sets its hit rate. A head can learn of the previous token
+only from the state that it is given. The first 32,000 tokens are drawn 97% of the time.
 """
 
 import argparse
@@ -25,8 +25,9 @@ from experiments.large_models import random_gguf
 from experiments.large_models.random_gguf import SHAPES, Shape, Tensor
 
 LANE = 64
-# The lanes, by their first columns. The output matrix reads TOKEN, PREVIOUS and CONSTANT. COPY repeats TOKEN, and
-# stays true where a drafter adds its ERROR to that. A head adds STEP to DRIFT at each level, and errs by that too.
+# The lanes, by their first columns. The output matrix reads TOKEN, PREVIOUS and CONSTANT. COPY repeats TOKEN,
+# and stays true where a drafter adds its ERROR to that. A head adds STEP to DRIFT at each level, and errs by
+# that too.
 TOKEN, PREVIOUS, CONSTANT, COPY, ERROR, DRIFT, STEP = 0, 64, 128, 192, 256, 320, 512
 SIZE = 512.0  # Of the embedding. A random layer adds one or two.
 COPYING_LAYER = 3
@@ -155,7 +156,7 @@ def mtp_head(shape: Shape, hit_rate: float, loss: float) -> tuple[list[Tensor], 
 
 
 def eagle3_head(shape: Shape, vocabulary: int, hit_rate: float, loss: float) -> tuple[list[Tensor], Planted]:
-    """The state is the residual, so attention to the row itself takes the old lanes out and puts the new in."""
+    """The state is the residual, so attention to the row itself swaps the old lanes for the new."""
     width, lanes, listed = shape.width, (TOKEN, PREVIOUS, COPY, DRIFT), min(vocabulary, COMMON_TOKENS)
     layer = [*random_gguf.attention_tensors(shape, Type.Q6_K), *random_gguf.mlp_tensors(shape, Type.Q6_K)]
     layer[1:4] = [each._replace(shape=(each.shape[0], 2 * width)) for each in layer[1:4]]

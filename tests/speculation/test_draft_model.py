@@ -17,6 +17,7 @@ from relay.options import ServingOptions
 from relay.ring.messages import Job
 from relay.speculation.drafters.draft_model import HintBoost, TrainedDrafter
 from relay.speculation.drafters.path_cache import CATCH_UP_ROWS, LEAD_IN_ROWS, PathCache
+from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Hints, Path
 from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
@@ -131,7 +132,8 @@ def test_a_model_of_another_family_is_refused_and_a_worker_does_without_it(tmp_p
 
     with pytest.raises(CheckpointError, match="share only"):
         open_draft_model(stranger, toy_checkpoint())
-    assert load(toy_checkpoint(), None, range(2), 64, ServingOptions(draft_model=stranger)).drafter is None
+    loaded = load(toy_checkpoint(), None, range(2), 64, ServingOptions(draft_model=stranger))
+    assert isinstance(loaded.drafter, RetrievalDrafter)
 
 
 def streaming_s(draft_model, *, crash: bool = False) -> float:

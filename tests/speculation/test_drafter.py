@@ -11,7 +11,7 @@ import pytest
 import torch
 from safetensors.numpy import load_file
 
-from relay.backend.feedback import decode_feedback, encode_feedback
+from relay.backend.feedback import decode_feedback, decode_taps, encode_feedback, encode_taps
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.layers import LayerRange
@@ -65,7 +65,8 @@ class Bench:
         return states
 
     def absorb(self, slots: Ints) -> None:
-        self.drafter.absorb(Feedback(self.rows(slots).sequences, slots, self.final[slots, None]))
+        states = decode_taps(encode_taps(self.final[slots]), 1, self.final.shape[1])
+        self.drafter.absorb(Feedback(self.rows(slots).sequences, slots, states))
 
     def draws(self, positions: Ints) -> list[Draw]:
         return [Draw(self.sampling, int(position) + 1) for position in positions]

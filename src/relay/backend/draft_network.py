@@ -35,7 +35,7 @@ class DraftNetwork:
         self._gains = {name: read_floats(own, name) for name in norms}
 
     def state_of(self, tapped: Floats) -> Floats:
-        """From the outputs of the served model's tapped layers, as `[row, tap, column]` in the layers' order."""
+        """From the tapped layers' outputs, as `[row, tap, column]` in the layers' order."""
         raise NotImplementedError
 
     def run(self, rows: Rows, tokens: Ints, before: Floats) -> Floats:

@@ -160,7 +160,10 @@ class Layers(Protocol):
         """What `run` returned for these slots, which are in place, without running them again."""
 
     def read_taps(self, sequences: Ints, slots: Ints) -> NDArray[np.uint8]:
-        """For each of these rows, which have been run, the outputs of `taps`. See `relay.backend.feedback`."""
+        """For each of these rows, which have been run, the outputs of `taps`.
+
+        See `relay.backend.feedback`.
+        """
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         """Roll back to `length` slots, all in place.

@@ -49,7 +49,10 @@ class PagedCache:
         poison: bool,
         outputs: int = 1,
     ) -> None:
-        """A slot keeps `outputs` layers' outputs. `poison`, for tests, fills with NaN what must not be read."""
+        """A slot keeps `outputs` layers' outputs.
+
+        `poison`, for tests, fills with NaN what must not be read.
+        """
         pages = capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))

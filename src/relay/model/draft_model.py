@@ -1,8 +1,8 @@
-"""Opens a trained drafter: a model's own MTP head, an EAGLE-3 head, or a *sibling*, a small model of its family.
+"""Opens a trained drafter: an MTP head, an EAGLE-3 head, or a *sibling*, a small model of the same family.
 
-Each is a checkpoint of ordinary layers. A *head* is one layer, whose input is made from a token and the served
-model's state at the token before. That state is the output of the layers that the head *taps*. A head that
-lacks an embedding or an output matrix uses the served model's.
+Each is a checkpoint of ordinary layers. A *head* is one layer, whose input is made from a token and the
+served model's state at the token before. That state is the output of the layers that the head *taps*. A head
+that lacks an embedding or an output matrix uses the served model's.
 """
 
 import re

@@ -7,8 +7,8 @@ one row may bring a long prompt's page keys, its text and a grammar.
 from relay.backend.interface import Sampling
 from relay.ring.messages import Batch, Pages, Submit
 
-# The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes. The sum must fit in
-# a frame of 32 MiB.
+# The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes.
+# The sum must fit in a frame of 32 MiB.
 MAX_STEP_BYTES = 8 * 2**20
 
 _TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15

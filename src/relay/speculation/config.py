@@ -15,7 +15,10 @@ class SpeculationConfig(NamedTuple):
     depth: int | None = None  # If fixed.
 
     def policy(self, drafter: Drafter | None, layers: float) -> DraftPolicy | None:
-        """The policy for a ring whose slowest stage costs as much as `layers` layers. None if speculation is off."""
+        """The policy for a ring whose slowest stage costs as much as `layers` layers.
+
+        None if speculation is off.
+        """
         if self.depth:
             return FixedDepth(self.depth)
         if self.mode == "off":

@@ -200,7 +200,7 @@ def draw(logits: Floats, vocabulary: int, settings: Settings, tokens: Ints, thre
 def _rank_one(
     scores: Floats, noisy: Floats, count: int, ids: Ints, setting: np.void, tokens: Ints, chances: Floats
 ) -> None:
-    """The served model's logits differ from a drafter's by about one, so a softmax of the scores is about right."""
+    """A drafter's logits are out by about one, so a softmax of its noisy scores is about its chances."""
     place, is_greedy = (
         _draw_one(scores, noisy, count, ids, setting),
         not setting["temperature"] >= GREEDY_BELOW,

@@ -28,8 +28,8 @@ MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long 
 MAX_WAVES = (
     8  # A head's row needs its parent's output, so a pass takes one *wave* for each level that it lacks.
 )
-# True states that come while drafts are still being accepted would cost a wave for each level of the live tree.
-# So they wait for a reject, unless that tree is this shallow, or there are this many.
+# True states that come while drafts are still being accepted would cost a wave for each level of the live
+# tree. So they wait for a reject, unless that tree is this shallow, or there are this many.
 SHALLOW_DEPTH, MAX_WAITING_STATES = 2, 32
 
 

@@ -1,8 +1,9 @@
 """Calibrates the chance that a draft token is accepted, from the verdicts so far.
 
-Each chance is corrected twice: by how its like have fared on this ring, and then by how its source has fared in
-this request. N-gram matches are alike if they are as long. A drafter's stated chances, its *claims*, are alike
-if they are as deep in the tree, since a head grows worse with each level that it drafts from its own states.
+Each chance is corrected twice: by how its like have fared on this ring, and then by how its source has fared
+in this request. N-gram matches are alike if they are as long. A drafter's stated chances, its *claims*, are
+alike if they are as deep in the tree, since a head grows worse with each level that it drafts from its own
+states.
 """
 
 from bisect import bisect_right
@@ -78,7 +79,10 @@ def observe_claim(acceptance: AcceptanceStats, depth: int, claim: float, hit: bo
 
 @inline
 def chance_of_second(acceptance: AcceptanceStats, depth: int, share: float) -> float:
-    """The calibrated chance of a runner-up if the best is wrong. It claims this `share` of what the best leaves."""
+    """The calibrated chance of a runner-up if the best is wrong.
+
+    It claims this `share` of what the best leaves.
+    """
     return _correct(acceptance.by_depth[1, _bucket_of(depth + 1)], share)
 
 

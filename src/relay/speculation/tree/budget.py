@@ -23,8 +23,8 @@ _NOTE_PRICE = 0.9
 # that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
-# A drafter that is right less often than this is run only at lower prices, in proportion. Its record fades, and
-# is then made up of a few imagined hits. So one that has been rested is tried again, a few rows a second.
+# A drafter that is right less often than this is run only at lower prices, in proportion. Its record fades,
+# and is then made up of a few imagined hits. So one that has been rested is tried again, a few rows a second.
 _GOOD_HIT_RATE, _IMAGINED_HITS, _RECORD_SPAN_S = 0.25, 1.0, 20.0
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
