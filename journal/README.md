@@ -80,8 +80,9 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   and not 0.741. More evidence gave nothing.
 - [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a
   client of a running cluster.
+- [Drafting with the heads that models ship with](heads.md). MTP, EAGLE-3 and siblings run on the ordinary layers, and
+  only accepted rows' states come back to them.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
-| [heads](heads.md) | How do the trained heads that models ship with draft across a ring? |
   drafting does not pay.
 - [Rows that look alike vote](retrieval.md). With no training, the signs of the first stage's states find what comes next:
   2 to 4 times off on real models.
