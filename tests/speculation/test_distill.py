@@ -16,7 +16,6 @@ from relay.model.drafter import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
 from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.distill.muon import Muon
-from relay.speculation.distill.pruning import Pruner
 from relay.speculation.distill.recipe import choose_shape
 from relay.speculation.drafters.distilled import DistilledDrafter
 from relay.testbed.random_model import write_random_checkpoint
@@ -67,17 +66,6 @@ def test_our_muon_takes_the_steps_that_pytorchs_does(shape: tuple[int, int]) -> 
         their_muon.step()
 
     assert (ours - theirs).norm() < 0.05 * (theirs - start).norm()
-
-
-def test_pruning_keeps_as_many_weights_as_asked_and_those_that_matter() -> None:
-    weights, prunable = torch.ones(100), torch.arange(100) < 90
-    pruner, steps = Pruner(prunable, kept=30), 200
-    for step in range(steps):
-        pruner.before_step(torch.where(torch.arange(100) % 3 == 0, 1.0, 0.01), step / steps)
-        pruner.after_step(weights, step / steps)
-
-    assert (pruner.finish(weights) != 0).tolist() == [at % 3 == 0 or at >= 90 for at in range(100)]
-    assert Pruner(prunable, kept=30).finish(torch.ones(100)).count_nonzero() == 40, "even with no step at all"
 
 
 def test_a_chat_model_is_prompted_both_in_its_template_and_bare() -> None:

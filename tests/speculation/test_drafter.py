@@ -242,15 +242,13 @@ def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, leas
 
 def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_runs(bench: Bench) -> None:
     stored = load_file(default_path(TOY))
-    patterns = sum(x.nbytes for name, x in stored.items() if name.endswith(".pattern")) / 2
     held = sum(x.size for x in stored.values() if x.dtype == np.float16)
     not_looked_up = sum(x.size - x.shape[1] for name, x in stored.items() if name.startswith("table."))
     charged = (bench.drafter.note_share + bench.drafter.draft_share) * TOY.config.layer_weights
 
     assert WEIGHT_LIMIT == 0.15
-    assert held + patterns + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
+    assert held + len(SHIPPED.tokens) <= WEIGHT_LIMIT * TOY.config.weights
     assert held - not_looked_up <= round(charged) <= held - not_looked_up + 2 * TOY.config.width
-    assert bench.drafter.pattern_share * TOY.config.layer_weights == pytest.approx(patterns)
 
 
 def test_a_row_gets_the_same_drafts_in_any_batch_and_on_any_thread(bench: Bench) -> None:

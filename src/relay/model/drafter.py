@@ -2,13 +2,10 @@
 
 `Shape.tensors` is the one list of a drafter's weights. Training builds its parameters from it, and loading
 checks a file against it, since the kernels that will index those tensors check nothing.
-
-A pruned matrix is stored as the weights that it has kept, and a *pattern* of one bit for each of its places.
 """
 
 import math
 import os
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
@@ -24,8 +21,6 @@ from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 
 FILE_NAME = "drafter.safetensors"
 WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
-BITS_A_WEIGHT = 16  # As stored. So this many bits of a pattern count as one weight.
-PRUNABLE = ("widen", "note", ".query", ".out", ".up", ".down")
 
 # Attention looks back over a sliding window. Half of a head's key comes from the row, and half from its
 # parent.
@@ -69,8 +64,6 @@ class Shape(Struct, frozen=True):
     coded_tokens: Size  # This many have a narrow code of their own,
     code_width: Size
     wide_tokens: Size  # and this many a full row and a gate as well.
-    stem: Size | None = None  # The width of an MLP that comes before the blocks.
-    kept: Size | None = None  # If it is pruned, its `PRUNABLE` matrices keep this many weights between them.
 
     def tensors(self, config: Config) -> dict[str, tuple[int, ...]]:
         """A matrix is `(outputs, inputs)`. A table's rows are looked up; its last is for all other tokens."""
@@ -94,32 +87,18 @@ class Shape(Struct, frozen=True):
             "calibration.odds": (TOP_K + 2, CALIBRATION_WIDTH),
             "calibration.odds_bias": (TOP_K + 2,),
         }
-        for block in range(len(self.mlps)):
+        for block, mlp in enumerate(self.mlps):
             shapes[f"block{block}.query"] = queries * HEAD_WIDTH, width
             shapes[f"block{block}.gate"] = queries, width
             shapes[f"block{block}.out"] = width, queries * HEAD_WIDTH
-        for name, mlp in [("stem", self.stem), *((f"block{n}", mlp) for n, mlp in enumerate(self.mlps))]:
-            if mlp:
-                shapes |= {
-                    f"{name}.up": (mlp, width),
-                    f"{name}.up_bias": (mlp,),
-                    f"{name}.down": (width, mlp),
-                }
+            shapes[f"block{block}.up"] = mlp, width
+            shapes[f"block{block}.up_bias"] = (mlp,)
+            shapes[f"block{block}.down"] = width, mlp
         return shapes
 
-    def is_pruned(self, name: str) -> bool:
-        return self.kept is not None and name.endswith(PRUNABLE)
-
-    def pattern_weights(self, config: Config) -> int:
-        places = sum(math.prod(size) for name, size in self.tensors(config).items() if self.is_pruned(name))
-        return -(-places // BITS_A_WEIGHT)
-
     def weights(self, config: Config) -> int:
-        """All that the file holds, the patterns and the list of tokens included."""
-        dense = sum(
-            math.prod(size) for name, size in self.tensors(config).items() if not self.is_pruned(name)
-        )
-        return dense + (self.kept or 0) + self.pattern_weights(config) + self.readout_tokens
+        """All that the file holds, the list of tokens included."""
+        return sum(map(math.prod, self.tensors(config).values())) + self.readout_tokens
 
 
 class Shares(NamedTuple):
@@ -127,7 +106,6 @@ class Shares(NamedTuple):
 
     note: float  # To note a row.
     draft: float  # To draft after a row.
-    pattern: float  # To read the pruned matrices' patterns, once a step.
 
 
 class Label(Struct, frozen=True):
@@ -151,15 +129,12 @@ class Label(Struct, frozen=True):
 class DrafterFile:
     label: Label
     tokens: NDArray[np.int32]  # Those of the readout, most frequent first. Tables follow this order.
-    tensors: Tensors  # Whole, with zeros where they are pruned.
+    tensors: Tensors
 
     def shares(self, config: Config) -> Shares:
-        shape, run = self.label.shape, {}
-        for name, tensor in self.tensors.items():
-            whole = tensor.shape[-1] if name.startswith("table.") else tensor.size
-            run[name] = int(np.count_nonzero(tensor)) if shape.is_pruned(name) else whole
+        run = {name: x.shape[-1] if name.startswith("table.") else x.size for name, x in self.tensors.items()}
         inputs = run["input_scale"] + run["token_gain"]  # Both passes run these.
-        counts = run["note"] + inputs, sum(run.values()) - run["note"], shape.pattern_weights(config)
+        counts = run["note"] + inputs, sum(run.values()) - run["note"]
         return Shares(*(count / config.layer_weights for count in counts))
 
     def save(self, path: Path) -> None:
@@ -167,9 +142,6 @@ class DrafterFile:
         contents: dict[str, NDArray[Any]] = {
             name: tensor.astype(np.float16) for name, tensor in self.tensors.items()
         }
-        for name in filter(self.label.shape.is_pruned, self.tensors):
-            kept = contents[name] != 0
-            contents |= {name: contents[name][kept], f"{name}.pattern": np.packbits(kept)}
         partial = path.with_name(f".{path.name}.{os.getpid()}")
         save_file(
             {**contents, "tokens": self.tokens}, partial, {"relay": msgspec.json.encode(self.label).decode()}
@@ -197,8 +169,6 @@ def read_drafter(checkpoint: Checkpoint, path: Path | None = None) -> DrafterFil
         raise CheckpointError(f"cannot read the drafter at {path}: {error!r}") from error
     if label.model != checkpoint.digest():
         raise CheckpointError(f"{path} was fitted to other weights than {checkpoint.name}'s")
-    with suppress(KeyError, TypeError, ValueError):  # Whatever is left packed is found unsound below.
-        _unpack(tensors, label.shape, checkpoint.config)
     drafter = DrafterFile(
         label, tokens, {name: tensor.astype(np.float32) for name, tensor in tensors.items()}
     )
@@ -214,16 +184,6 @@ def fitted_layers(checkpoint: Checkpoint, path: Path | None) -> int | None:
     except CheckpointError:
         return None  # Workers say why.
     return drafter.label.shape.first_layers if drafter else None
-
-
-def _unpack(tensors: dict[str, NDArray[Any]], shape: Shape, config: Config) -> None:
-    """Put the pruned matrices' weights where their patterns say."""
-    for name, size in shape.tensors(config).items():
-        if shape.is_pruned(name):
-            places = np.unpackbits(tensors.pop(f"{name}.pattern"))[: math.prod(size)].reshape(size)
-            whole = np.zeros(size, np.float32)
-            whole[places == 1] = tensors[name]
-            tensors[name] = whole
 
 
 def _is_sound(drafter: DrafterFile, config: Config) -> bool:

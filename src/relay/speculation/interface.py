@@ -58,9 +58,6 @@ class Drafter(ABC):
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0
-    # Only for the testbed's modelled cost. A pruned drafter also reads the bit masks that say which weights
-    # it kept, once a step. This is their size, as a share of one layer's.
-    pattern_share = 0.0
 
     @abstractmethod
     def draft(

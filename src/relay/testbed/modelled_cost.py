@@ -23,8 +23,7 @@ class ModelledCost(NamedTuple):
             return LeastTimes(layers_s, 0)
         noting_s = self._pass_s(drafter.note_share, step.noted)
         drafting_s = self._pass_s(drafter.draft_share, step.drafted)
-        pattern_s = drafter.pattern_share * self.layer.of(0) if step.noted or step.drafted else 0
-        return LeastTimes(layers_s, noting_s + drafting_s + pattern_s)
+        return LeastTimes(layers_s, noting_s + drafting_s)
 
     def _pass_s(self, layers: float, rows: int) -> float:
         return layers * self.layer.of(rows) if rows else 0

@@ -3,7 +3,7 @@
 The row's state, its token and the n-gram index's *hint* go through blocks of attention and an MLP. What comes
 out are *features*, which once corrected stand in for the model's own final state, and a *boost* for the
 hinted token's logit. Most of the weights are in tables, which cost nothing to run
-(journal/cheaper-drafter.md). It is all one kernel, so that threads wake once (journal/sparse-drafter.md).
+(journal/cheaper-drafter.md). It is all one kernel, so that threads wake once.
 """
 
 from collections.abc import Sequence
@@ -21,17 +21,14 @@ from relay.backend.drafter.readout import Columns, Readout, ReadoutInputs, top_k
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.rowwise import add
-from relay.backend.kernels.simd import LANES
 from relay.backend.kernels.slots import Slots
-from relay.backend.kernels.thread_pool import Tickets, take_tickets, threads, together
+from relay.backend.kernels.thread_pool import threads
 from relay.backend.layers import LayerRange, kernel_rows
 from relay.model.drafter import MATCH_STARTS, TOP_K, DrafterFile
 
 _MATCH_CLASSES = np.searchsorted(MATCH_STARTS, np.arange(MATCH_STARTS[-1] + 1), "right").astype(np.int32)
 
-# Rows go through the whole pass a few at a time. A pruned drafter is so small that each thread takes rows of
-# its own, which then stay in its core's cache. A dense one's threads share each product instead.
-FEWEST_PRUNED_ROWS, MOST_PRUNED_ROWS, DENSE_ROWS = LANES // 2, LANES, 96
+ROWS_AT_ONCE = 96  # Rows go through the whole pass this many at a time, and so stay in the cache.
 
 
 class _Vectors(NamedTuple):
@@ -89,7 +86,6 @@ class Network:
         bank, self._dense = load_bank(file)
         self._weights = _Weights(self._vectors, tables, bank, Correction(self._layout, *gains))
         self._readout = Readout(layers.checkpoint, file.tokens, layers.output_rows)
-        self._pruned = file.label.shape.kept is not None
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
         cache, inputs = self._layers.cache.slots, self._inputs(tokens, states)
@@ -120,7 +116,7 @@ class Network:
         work = _Pass(
             kernel_rows(rows), inputs, readout.columns.ranks[tokens], matches, readout_inputs, *outputs
         )
-        _draft(self._weights, readout.columns, self._layers.cache.slots, work, self._pruned, threads())
+        _draft(self._weights, readout.columns, self._layers.cache.slots, work, threads())
         return Drafts(work.tokens, work.chances, work.expected)
 
     def _inputs(self, tokens: Ints, states: Floats) -> Floats:
@@ -138,37 +134,14 @@ def _inputs(vectors: _Vectors, states: Floats, token_rows: Floats) -> Floats:
 
 
 @kernel
-def _draft(
-    weights: _Weights, columns: Columns, cache: Slots, work: _Pass, pruned: bool, threads: int
-) -> None:
-    count, task_rows, side_by_side = len(work.inputs), DENSE_ROWS, 1
-    if pruned and count:
-        rounds = -(-count // (threads * MOST_PRUNED_ROWS))
-        task_rows = max(-(-count // (threads * rounds)), FEWEST_PRUNED_ROWS)
-        side_by_side = min(threads, -(-count // task_rows))
-    within = 1 if pruned else threads
-    _draft_tasks(side_by_side, (weights, columns, cache, work, task_rows, within, np.zeros(1, np.int64)))
-
-
-@together
-def _draft_tasks(
-    weights: _Weights,
-    columns: Columns,
-    cache: Slots,
-    work: _Pass,
-    task_rows: int,
-    threads: int,
-    tickets: Tickets,
-) -> None:
-    bank, vectors, first = weights.bank, weights.vectors, take_tickets(tickets, task_rows)
-    while first < len(work.inputs):
-        some = slice(first, first + task_rows)
+def _draft(weights: _Weights, columns: Columns, cache: Slots, work: _Pass, threads: int) -> None:
+    bank, vectors = weights.bank, weights.vectors
+    for first in range(0, len(work.inputs), ROWS_AT_ONCE):
+        some = slice(first, first + ROWS_AT_ONCE)
         rows = Rows(work.rows.sequences[some], work.rows.slots[some], work.rows.parent_offsets[some])
         x, matches = work.inputs[some], work.matches[some]
         _blend(weights, work.ranks[some], matches, work.readout_inputs.hinted_rows[some], x)
-        if bank.firsts[parts.STEM_UP] < bank.firsts[parts.STEM_DOWN]:
-            _add_mlp(bank, parts.STEM_UP, x, threads)
-        for block in range(parts.BLOCKS, len(bank.dense), parts.BLOCK_MATRICES):
+        for block in range(parts.BLOCKS, len(bank.matrices), parts.BLOCK_MATRICES):
             add_attention(bank, block, cache, rows, x, threads)
             _add_mlp(bank, block + parts.UP, x, threads)
         features, expected = normed(x), work.expected[some]
@@ -179,7 +152,6 @@ def _draft_tasks(
                 expected[row, at] = features[row, at] * vectors.output_gain[at] / vectors.final_scale[at]
         listed, signals = top_k(columns, work.readout_inputs, first, expected, boosts, threads)
         choose(bank, expected, listed, signals, work.tokens[some], work.chances[some])
-        first = take_tickets(tickets, task_rows)
 
 
 @kernel

@@ -1,7 +1,7 @@
 """Matrices and norms, as the drafter's kernels use them.
 
 All the matrices lie in one `Bank`, and are known by their numbers. So one compiled pass serves a drafter of
-any depth, dense or pruned.
+any depth.
 """
 
 from typing import NamedTuple
@@ -9,11 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.drafter.constants import EPSILON
-from relay.backend.drafter.sparse import Sparse, multiply_sparse
 from relay.backend.formats import BLOCK, to_q8_0
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import kernel
-from relay.backend.kernels.products import MATRIX, Matrices, multiply_plain
+from relay.backend.kernels.products import Matrices, multiply_plain
 from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
 from relay.model.drafter import DrafterFile
@@ -21,38 +20,32 @@ from relay.model.drafter import DrafterFile
 ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept in eight bits, and is then twice as quick.
 
 # The matrices' numbers. The blocks' come last, each block's counted from its own first.
-NOTE, WIDEN, KNOBS, DOUBTS, HIDDEN, ODDS, STEM_UP, STEM_DOWN, BLOCKS = range(9)
+NOTE, WIDEN, KNOBS, DOUBTS, HIDDEN, ODDS, BLOCKS = range(7)
 QUERY, GATE, OUT, UP, DOWN, BLOCK_MATRICES = range(6)
-_NAMES = (
-    "note widen correction.knobs calibration.doubts calibration.hidden calibration.odds stem.up stem.down"
-)
+_NAMES = "note widen correction.knobs calibration.doubts calibration.hidden calibration.odds"
 _BLOCK_NAMES = "query gate out up down"
 
 
 class Bank(NamedTuple):
-    firsts: Ints  # Where each matrix's outputs begin in `biases` and in `sparse`, and where the last's end.
+    firsts: Ints  # Where each matrix's outputs begin in `biases`, and where the last's end.
     biases: Floats
-    dense: Matrices  # The record of a pruned matrix is blank,
-    sparse: Sparse  # and here a dense one has no weights.
+    matrices: Matrices
 
 
 def load_bank(file: DrafterFile) -> tuple[Bank, list[Matrix]]:
-    """Returns the bank and its dense matrices. Keep both: the bank holds only their addresses."""
-    shape, tensors, absent = file.label.shape, file.tensors, np.zeros((0, 0), np.float32)
-    blocks = [f"block{block}.{name}" for block in range(len(shape.mlps)) for name in _BLOCK_NAMES.split()]
-    records, packed, biases, pruned = [], [], [], []
-    for name in _NAMES.split() + blocks:
-        weights = np.ascontiguousarray(tensors.get(name, absent), np.float32)
-        biases.append(tensors.get(f"{name}_bias", np.zeros(len(weights), np.float32)))
-        if shape.is_pruned(name) or name not in tensors:
-            records.append(np.zeros(1, MATRIX))
-            pruned.append(weights)
-        else:
-            packed.append(pack_dense(weights, rounded=weights.size >= ROUNDED_WEIGHTS))
-            records.append(packed[-1].record)
-            pruned.append(weights[:, :0])
+    """Returns the bank and its matrices. Keep both: the bank holds only their addresses."""
+    blocks = (
+        f"block{block}.{name}" for block in range(len(file.label.shape.mlps)) for name in _BLOCK_NAMES.split()
+    )
+    weights = {
+        name: np.ascontiguousarray(file.tensors[name], np.float32) for name in (*_NAMES.split(), *blocks)
+    }
+    biases = [
+        file.tensors.get(f"{name}_bias", np.zeros(len(each), np.float32)) for name, each in weights.items()
+    ]
+    packed = [pack_dense(each, rounded=each.size >= ROUNDED_WEIGHTS) for each in weights.values()]
     firsts = np.cumsum([0, *map(len, biases)], dtype=np.int32)
-    return Bank(firsts, np.concatenate(biases), np.concatenate(records), Sparse.of(pruned)), packed
+    return Bank(firsts, np.concatenate(biases), np.concatenate([each.record for each in packed])), packed
 
 
 def pack_dense(weights: Floats, *, rounded: bool) -> Matrix:
@@ -65,10 +58,7 @@ def pack_dense(weights: Floats, *, rounded: bool) -> Matrix:
 def project(bank: Bank, matrix: int, x: Floats, threads: int) -> Floats:
     first, stop = bank.firsts[matrix], bank.firsts[matrix + 1]
     out, biases = np.empty((len(x), stop - first), np.float32), bank.biases[first:stop]
-    if bank.dense[matrix]["outputs"]:
-        multiply_plain(bank.dense[matrix : matrix + 1], x, out, threads)
-    else:
-        multiply_sparse(bank.sparse, first, x, out)
+    multiply_plain(bank.matrices[matrix : matrix + 1], x, out, threads)
     for row in range(len(out)):
         for at in range(out.shape[1]):
             out[row, at] += biases[at]

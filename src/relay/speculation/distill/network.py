@@ -71,8 +71,6 @@ class Network:
         inputs = inputs + normed(self._matrix[example.tokens].float()) * w["token_gain"]
         keys, values = self._note(inputs, example.noted)
         x = self._blend(example, inputs[-ROWS:])
-        if self._shape.stem:
-            x = x + self._mlp("stem", normed(x))
         for block in (f"block{number}" for number in range(len(self._shape.mlps))):
             x = x + self._attend(block, normed(x), keys, values)
             x = x + self._mlp(block, normed(x))

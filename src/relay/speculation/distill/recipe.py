@@ -25,13 +25,11 @@ from relay.speculation.distill.split import SplitModel
 from relay.speculation.distill.training import TrainingSpec, train
 
 COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
-PRUNED_COLLECTING_SHARE = 0.17  # A pruned drafter gains more from a longer training than from more samples.
 CALIBRATING_S = 10.0
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
 READOUT_TOKENS = 16_384
-KEPT_SQUARES = 5.0  # A pruned drafter keeps as many weights as this many square matrices. It starts with 15.
 # Of the split model, side by side; and the most that one's KV cache holds.
 MAX_COPIES, BATCH_SLOTS = (16, 2**16)
 FULL_BATCH = 32  # Samples. With fewer, a step's time goes on reading the weights.
@@ -54,19 +52,18 @@ class Job:
 
     @property
     def collecting_s(self) -> float:
-        return self.seconds * (PRUNED_COLLECTING_SHARE if self.shape.kept else COLLECTING_SHARE)
+        return self.seconds * COLLECTING_SHARE
 
 
 def choose_shape(config: Config, first_layers: int) -> Shape:
-    """Two dense blocks if the limit allows. If not, three pruned ones, and a table of the weights left."""
+    """Two blocks if the limit allows. If not, one, and a table of the weights left."""
     if config.context < 2 * ROWS:
         raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
     readout, limit = min(config.vocabulary, READOUT_TOKENS), WEIGHT_LIMIT * config.weights
     roomy = Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
     if roomy.weights(config) <= limit:
         return roomy
-    width, kept = config.width, int(KEPT_SQUARES * config.width**2)
-    tight = Shape(first_layers, (width,) * 3, readout, min(readout, 4096), 32, 1, stem=width, kept=kept)
+    tight = Shape(first_layers, (config.width,), readout, min(readout, 4096), 24, wide_tokens=1)
     if (spare := limit - tight.weights(config)) < 0:
         raise UserError(f"this model is too small for a drafter within {WEIGHT_LIMIT:.0%} of its weights")
     return replace(tight, wide_tokens=min(1 + int(spare / (2 * config.width)), readout))

@@ -22,12 +22,11 @@ from relay.speculation.distill.loss import Loss
 from relay.speculation.distill.muon import Muon
 from relay.speculation.distill.network import Network, Weights
 from relay.speculation.distill.orphans import end_with_parent
-from relay.speculation.distill.pruning import Pruner
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128
-# Muon's momentum and weight decay, and the share of the time over which the rates fall.
-DENSE_SCHEDULE, PRUNED_SCHEDULE = (0.95, 0.02, 0.9), (0.87, 0.035, 0.5)
+MOMENTUM, DECAY = 0.95, 0.02  # Muon's.
+COOLING_SHARE = 0.9  # Of the time, over which the rates fall.
 WARM_UP_STEPS, LAST_RATE_SHARE = 50, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
 # The states' scales are measured, not learned. Calibration is fitted afterwards.
@@ -58,11 +57,6 @@ class TrainingSpec(NamedTuple):
         parts = torch.split(vector, [int(np.prod(shape)) for shape in shapes.values()])
         return {name: part.view(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
 
-    def prunable(self) -> Tensor:
-        """For each weight in that vector, whether it is."""
-        shapes = self.shape.tensors(self.config).items()
-        return torch.cat([torch.full(size, self.shape.is_pruned(name)).flatten() for name, size in shapes])
-
 
 class _Shared(NamedTuple):
     """PyTorch moves a tensor to shared memory when it is sent to another process."""
@@ -89,7 +83,6 @@ def train(
     team = start_processes(_work, (spec, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
     gradient, end_s, started_s = torch.zeros_like(vector), time.monotonic() + seconds, None
     optimizer = _Optimizer(_trainable(spec.views(vector), spec.views(gradient)), spec)
-    pruner = Pruner(spec.prunable(), spec.shape.kept or 0)
     try:
         while started_s is None or time.monotonic() < end_s:
             for _ in range(max(4, workers)):
@@ -98,16 +91,14 @@ def train(
             started_s = started_s or time.monotonic()
             _take_gradient(shared, gradient)
             done = (time.monotonic() - started_s) / max(end_s - started_s, PATIENCE_S)
-            pruner.before_step(gradient, done)
             optimizer.step(done)
-            pruner.after_step(vector, done)
-            torch.mul(vector, pruner.shown, out=shared.weights)
+            shared.weights.copy_(vector)
             report(float(shared.agreement))
     finally:
         for process in team.processes:
             process.kill()
             process.join()
-    return spec.views(pruner.finish(vector))
+    return spec.views(vector)
 
 
 def _take_gradient(shared: _Shared, gradient: Tensor) -> None:
@@ -157,7 +148,6 @@ class _Optimizer:
     """Muon for the matrices and Adam for the rest, warmed up by the step and cooled by the clock."""
 
     def __init__(self, weights: Weights, spec: TrainingSpec) -> None:
-        momentum, decay, self._cooling = PRUNED_SCHEDULE if spec.shape.kept else DENSE_SCHEDULE
         matrices, vectors, tables = groups = list[Tensor](), list[Tensor](), list[Tensor]()
         for name, tensor in weights.items():
             if name in ("table.code", "table.wide"):
@@ -166,7 +156,7 @@ class _Optimizer:
                 matrices.append(tensor)
             else:
                 vectors.append(tensor)
-        self._muon, self._steps = Muon(matrices, decay, momentum), 0
+        self._muon, self._steps = Muon(matrices, DECAY, MOMENTUM), 0
         self._adam = torch.optim.Adam(
             [{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True
         )
@@ -174,7 +164,7 @@ class _Optimizer:
 
     def step(self, done: float) -> None:
         self._steps += 1
-        share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / self._cooling)
+        share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / COOLING_SHARE)
         for group, rate in zip(self._adam.param_groups, (VECTOR_RATE, TABLE_RATE), strict=True):
             group["lr"] = rate * share
         self._muon.step(self._matrix_rate * share)

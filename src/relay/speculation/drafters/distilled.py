@@ -18,7 +18,7 @@ class DistilledDrafter(Drafter):
     def __init__(self, file: DrafterFile, layers: LayerRange) -> None:
         self.network = Network(file, layers)
         self.forget = layers.cache.forget_drafter_memory
-        self.note_share, self.draft_share, self.pattern_share = file.shares(layers.checkpoint.config)
+        self.note_share, self.draft_share = file.shares(layers.checkpoint.config)
         self.taps = (layers.checkpoint.config.layers - 1,)
         self.description = file.label.describe(layers.count)
 
