@@ -22,7 +22,7 @@ true final state, a trip later ──> [ this request's earlier rows: key, and e
 
 It runs 0.04 of a layer more. The feedback from the last stage doubled to 256 bytes a row, and the drafter's KV cache
 gained a second layer. To pay for the weights, the last stage's drafter had its MLP cut from 128 to 96. The code is now
-`backend/drafter/correction.py`.
+`speculation/drafters/distilled/kernels/correction.py`.
 
 ## What was tried
 

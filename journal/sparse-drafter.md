@@ -33,7 +33,7 @@ all the matrices, so the training itself decides where the weights go. A hidden 
 and may come back, until the last tenth.
 
 **How it is charged.** The rule is that a drafter pays for the weights that it runs, and the kernel
-(`backend/drafter/sparse.py`) multiplies only those that were kept, padded to fours. But something must say where they
+(`speculation/drafters/distilled/kernels/sparse.py`) multiplies only those that were kept, padded to fours. But something must say where they
 lie, which takes a bit for each place. We count sixteen of those bits as one weight, against the 15% limit and also in
 each step's fixed cost. That is 0.08 of a layer, and costs about 0.7% of speed. This is fair to a CPU, which is all that
 Relay runs on. An accelerator's matrix units cannot skip weights that lie anywhere, and there this drafter would cost

@@ -15,9 +15,9 @@ import typer
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import read_drafter
-from relay.speculation.distill.examples import MAX_LAG
-from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled.drafter import DistilledDrafter
+from relay.speculation.drafters.distilled.file import read_drafter
+from relay.speculation.drafters.distilled.training.examples import MAX_LAG
 from relay.speculation.interface import Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload

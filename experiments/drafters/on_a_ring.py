@@ -16,9 +16,9 @@ from experiments.traced.record import SEED, Trace
 from experiments.traced.ring import Ring
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import read_drafter
 from relay.ring.messages import Batch, Job, Submit
 from relay.speculation.config import SpeculationConfig
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.testbed.profile import load_profile
 from relay.testbed.traffic.synthetic import find_workload
 from relay.worker.loading import load

@@ -16,7 +16,7 @@ import numpy as np
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import read_drafter
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.interface import Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.traffic.synthetic import find_workload

@@ -17,8 +17,8 @@ from pathlib import Path
 from experiments.traced.record import read, record
 from experiments.traced.ring import Ring, Shares
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import read_drafter
 from relay.speculation.config import SpeculationConfig
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.tree import budget
 from relay.testbed.profile import load_profile
 
@@ -28,8 +28,8 @@ RATIOS = ("median", "middle", "slowest", "total", "easy", "hot")
 
 def shipped_shares() -> Shares:
     checkpoint = open_checkpoint()
-    note, draft, pattern = read_drafter(checkpoint).shares(checkpoint.config)
-    return Shares(draft + pattern, note)  # A little too much, as a pattern costs nothing by the row.
+    note, draft = read_drafter(checkpoint).shares(checkpoint.config)
+    return Shares(draft, note)
 
 
 def run(folder: Path, shares: Shares, case: str, arm: str) -> dict[str, float]:

@@ -23,11 +23,11 @@ from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
 from relay.model.architectures import ARCHITECTURES
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.drafter import default_path, read_drafter
 from relay.model.errors import SUPPORTED
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
 from relay.options import ServingOptions
+from relay.speculation.drafters.distilled.file import default_path, read_drafter
 from relay.testbed.random_model import write_random_checkpoint
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf

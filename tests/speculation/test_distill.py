@@ -12,12 +12,16 @@ from relay.backend.layers import LayerRange
 from relay.cli import app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import WEIGHT_LIMIT, default_path, read_drafter
-from relay.speculation.distill.agreement import AGREEMENT, CROSS_ENTROPY, replace_by_gradient
-from relay.speculation.distill.corpus import REQUEST, Prompts, read_corpus
-from relay.speculation.distill.muon import Muon
-from relay.speculation.distill.recipe import choose_shape
-from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled.drafter import DistilledDrafter
+from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, default_path, read_drafter
+from relay.speculation.drafters.distilled.training.agreement import (
+    AGREEMENT,
+    CROSS_ENTROPY,
+    replace_by_gradient,
+)
+from relay.speculation.drafters.distilled.training.corpus import REQUEST, Prompts, read_corpus
+from relay.speculation.drafters.distilled.training.muon import Muon
+from relay.speculation.drafters.distilled.training.recipe import choose_shape
 from relay.testbed.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100

@@ -12,10 +12,10 @@ import pytest
 from relay.backend.interface import Rows, Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.model.drafter import FILE_NAME
 from relay.processes import RELAY
-from relay.speculation.distill.cluster import ClusterTeacher
-from relay.speculation.distill.samples import ROWS, States
+from relay.speculation.drafters.distilled.file import FILE_NAME
+from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
+from relay.speculation.drafters.distilled.training.samples import ROWS, States
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.random_model import write_random_checkpoint

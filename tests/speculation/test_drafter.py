@@ -18,12 +18,19 @@ from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.backend.tensors import output_matrix
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
-from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape, default_path, read_drafter
-from relay.speculation.distill.calibration import Evaluator
-from relay.speculation.distill.examples import plain_example
-from relay.speculation.distill.network import Network, log_odds, normed
-from relay.speculation.distill.samples import ROWS, Sample, States
-from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled.drafter import DistilledDrafter
+from relay.speculation.drafters.distilled.file import (
+    WEIGHT_LIMIT,
+    DrafterFile,
+    Label,
+    Shape,
+    default_path,
+    read_drafter,
+)
+from relay.speculation.drafters.distilled.training.calibration import Evaluator
+from relay.speculation.drafters.distilled.training.examples import plain_example
+from relay.speculation.drafters.distilled.training.network import Network, log_odds, normed
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
 from relay.testbed.random_model import write_random_checkpoint

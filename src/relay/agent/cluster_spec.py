@@ -13,8 +13,8 @@ from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
 from relay.model.checkpoint import Checkpoint
-from relay.model.drafter import default_path
 from relay.options import ServingOptions
+from relay.speculation.drafters.distilled.file import default_path
 from relay.terminal import Terminal
 
 

@@ -9,10 +9,10 @@ from relay.errors import UserError
 from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model
-from relay.model.drafter import read_drafter
 from relay.model.stored import WIDENED_TO
 from relay.options import ApiOptions, ServingOptions
 from relay.speculation.config import SpeculationConfig
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.terminal import Terminal
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."

@@ -6,11 +6,11 @@ It needs no Numba, so planners use it.
 import math
 from typing import NamedTuple
 
+from relay.backend.drafter_slots import slot_words
 from relay.backend.formats import PANEL, panel_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, Config
-from relay.model.drafter import slot_words
 
 # Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
 MAX_FLOAT32_WIDTH = 128

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from relay.backend import wire_rows
 from relay.backend.attachments import Attachments
+from relay.backend.drafter_slots import slot_words
 from relay.backend.footprint import number_bytes, page_heads, row_bytes, slot_bytes
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
@@ -23,7 +24,6 @@ from relay.backend.memory import reserve
 from relay.backend.pages import PagePool
 from relay.backend.prefault import prefault_after
 from relay.model.config import Config
-from relay.model.drafter import slot_words
 
 POISON = 0xFF  # Repeated, it is a NaN in every type.
 # The prefix cache may make the process grow up to the larger of these: a share of the capacity, or a size.

@@ -54,11 +54,11 @@ def distill(
     from relay.backend.cores import cores as all_cores
     from relay.backend.layers import set_threads
     from relay.model.checkpoint import open_checkpoint
-    from relay.model.drafter import default_path
-    from relay.speculation.distill import recipe
-    from relay.speculation.distill.baseline import retrieval_hit_rate
-    from relay.speculation.distill.cluster import ClusterTeacher
-    from relay.speculation.distill.corpus import Prompts, read_corpus
+    from relay.speculation.drafters.distilled.file import default_path
+    from relay.speculation.drafters.distilled.training import recipe
+    from relay.speculation.drafters.distilled.training.baseline import retrieval_hit_rate
+    from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
+    from relay.speculation.drafters.distilled.training.corpus import Prompts, read_corpus
     from relay.worker.warm import warm
 
     checkpoint, cores = open_checkpoint(model), cores or all_cores()
@@ -127,7 +127,7 @@ def _check_writable(out: Path) -> None:
 def _chat_turn(checkpoint: "Checkpoint") -> str | None:
     """A user's request as the model's chat template lays it out, if it has one."""
     from relay.gateway.api.chat_template import ChatTemplate
-    from relay.speculation.distill.corpus import REQUEST
+    from relay.speculation.drafters.distilled.training.corpus import REQUEST
 
     if checkpoint.chat_template is None:
         return None

@@ -25,7 +25,6 @@ from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
-from relay.model.drafter import fitted_layers
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Reason, Record
@@ -34,6 +33,7 @@ from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.checks import check_commits
 from relay.ring.messages import Commits, Job, LinkReport, ProtocolError, RingStatus
 from relay.ring.stage_cache import pages_for
+from relay.speculation.drafters.distilled.file import fitted_layers
 
 log = structlog.get_logger()
 

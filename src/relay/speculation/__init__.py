@@ -6,5 +6,4 @@ Only the verifier can affect an answer. A bad draft token costs one row of compu
 - `tree` holds each sequence's draft tree on the first stage, and the budget that all of them share.
 - `prompt_lookup` gives every row its first candidates.
 - One of the `drafters` replaces those, on rows where it is worth running. All implement `interface`.
-- `distill` trains a drafter. It is the only code that needs PyTorch.
 """

@@ -11,7 +11,7 @@ from pathlib import Path
 import structlog
 
 from relay.model.checkpoint import Checkpoint, CheckpointError
-from relay.model.drafter import DrafterFile, default_path, read_drafter
+from relay.speculation.drafters.distilled.file import DrafterFile, default_path, read_drafter
 
 POLL_S = 1.0
 

@@ -9,10 +9,10 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 from relay.control.wire import ToStage
-from relay.model.drafter import DrafterFile
 from relay.ring.interface import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
+from relay.speculation.drafters.distilled.file import DrafterFile
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.delay_line import DelayLine
 from relay.worker.loading import Loaded, newly_distilled

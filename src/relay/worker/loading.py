@@ -13,11 +13,11 @@ from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.model.draft_model import DraftModel, usable_draft_model
-from relay.model.drafter import DrafterFile
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.ring.messages import Cost
-from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled.drafter import DistilledDrafter
+from relay.speculation.drafters.distilled.file import DrafterFile
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter

@@ -21,9 +21,9 @@ from relay.backend.layers import LayerRange
 from relay.backend.shortlist import Shortlist
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
-from relay.model.drafter import read_drafter
 from relay.processes import ProcessGroup
-from relay.speculation.drafters.distilled import DistilledDrafter
+from relay.speculation.drafters.distilled.drafter import DistilledDrafter
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter, Feedback, Hints
 from relay.speculation.tree import warm as draft_trees

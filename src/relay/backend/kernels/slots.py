@@ -21,7 +21,7 @@ class Slots(NamedTuple):
     kv: Bytes
     outputs: Bytes  # [page, slot, the row as it goes on the wire, and then each tapped layer's likewise]
     number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
-    drafter_keys: Floats  # [page, word, slot]. See `backend.drafter.memory`.
+    drafter_keys: Floats  # [page, word, slot]. See `speculation.drafters.distilled.kernels.memory`.
     drafter_values: Floats  # [page, slot, word]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when the row is in place.
     parent_offsets: Ints  # [page, slot]

@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.memory import clear
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
 from relay.backend.kernels.gumbel import Settings, noise_key, noise_lanes
 from relay.backend.kernels.jit import inline, inner, kernel
@@ -59,7 +58,8 @@ class RetrievalDrafter(Drafter):
         )
 
     def skip(self, rows: Rows) -> None:
-        clear(self._cache.slots, kernel_rows(rows))
+        cache, (pages, offsets) = self._cache.slots, np.divmod(rows.slots, PAGE_SLOTS)
+        cache.drafter_keys[cache.tables[rows.sequences, pages], :, offsets] = 0
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]

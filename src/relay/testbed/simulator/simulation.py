@@ -21,11 +21,11 @@ from relay.control.planner import Settings
 from relay.control.planner.footprint import Footprint
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
-from relay.model.drafter import read_drafter
 from relay.options import ServingOptions
 from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
+from relay.speculation.drafters.distilled.file import read_drafter
 from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream

@@ -15,14 +15,19 @@ from relay.backend.interface import PAGE_SLOTS, Floats
 from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config
-from relay.model.drafter import WEIGHT_LIMIT, DrafterFile, Label, Shape
-from relay.speculation.distill.calibration import Evaluator, calibrate, gather_trials
-from relay.speculation.distill.collecting import BATCH_TIME_SHARE, LONGEST_SAMPLE, Collection, Teacher
-from relay.speculation.distill.corpus import Prompts
-from relay.speculation.distill.network import Weights, initial_weights
-from relay.speculation.distill.samples import ROWS, Sample, studied_and_held_out
-from relay.speculation.distill.split import SplitModel
-from relay.speculation.distill.training import TrainingSpec, train
+from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, DrafterFile, Label, Shape
+from relay.speculation.drafters.distilled.training.calibration import Evaluator, calibrate, gather_trials
+from relay.speculation.drafters.distilled.training.collecting import (
+    BATCH_TIME_SHARE,
+    LONGEST_SAMPLE,
+    Collection,
+    Teacher,
+)
+from relay.speculation.drafters.distilled.training.corpus import Prompts
+from relay.speculation.drafters.distilled.training.network import Weights, initial_weights
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, studied_and_held_out
+from relay.speculation.drafters.distilled.training.split import SplitModel
+from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
 COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
 CALIBRATING_S = 10.0

@@ -10,17 +10,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.constants import (
-    EDGE,
-    ENTROPY,
-    HINTED,
-    LIKELIHOOD,
-    MARGIN,
-    SHORT_CONTEXT,
-    TEMPERATURE,
-    UNIT,
-)
-from relay.backend.drafter.parts import pack_dense
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.kernels.gumbel import (
     GREEDY_BELOW,
@@ -54,7 +43,18 @@ from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
 from relay.backend.sampler import padded, settings, unpack_mask
 from relay.backend.tensors import output_gains
 from relay.model.checkpoint import Checkpoint
-from relay.model.drafter import SIGNALS, TOP_K
+from relay.speculation.drafters.distilled.file import SIGNALS, TOP_K
+from relay.speculation.drafters.distilled.kernels.constants import (
+    EDGE,
+    ENTROPY,
+    HINTED,
+    LIKELIHOOD,
+    MARGIN,
+    SHORT_CONTEXT,
+    TEMPERATURE,
+    UNIT,
+)
+from relay.speculation.drafters.distilled.kernels.parts import pack_dense
 
 LOGIT_LIMIT = 1e4
 REACH = 20.0  # Logits further apart than this are all alike: hopeless.

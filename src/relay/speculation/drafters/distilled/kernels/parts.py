@@ -8,14 +8,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.constants import EPSILON
 from relay.backend.formats import BLOCK, to_q8_0
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.products import Matrices, multiply_plain
 from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
-from relay.model.drafter import DrafterFile
+from relay.speculation.drafters.distilled.file import DrafterFile
+from relay.speculation.drafters.distilled.kernels.constants import EPSILON
 
 ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept in eight bits, and is then twice as quick.
 

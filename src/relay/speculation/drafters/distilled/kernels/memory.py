@@ -12,12 +12,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.drafter_slots import HEAD_WIDTH, attention_heads, correction_key_width, error_words
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.simd import Vector, from_bits, to_bits
 from relay.backend.kernels.slots import Slots, locate
 from relay.model.config import Config
-from relay.model.drafter import HEAD_WIDTH, attention_heads, correction_key_width, error_words
 
 HEAD_WORDS = HEAD_WIDTH // 2
 HALF_BITS = 16

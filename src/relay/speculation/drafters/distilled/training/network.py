@@ -1,4 +1,4 @@
-"""The drafter in PyTorch: the same network as `backend.drafter`, run over a whole example at once.
+"""The drafter in PyTorch: the same network as `kernels`, run over a whole example at once.
 
 Masks hide what a ring would not yet have told each draft. This is also the kernels' test oracle.
 """
@@ -10,7 +10,11 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from relay.backend.drafter.constants import (
+from relay.backend.drafter_slots import HEAD_WIDTH, attention_heads, correction_key_width
+from relay.backend.interface import Ints
+from relay.model.config import Config
+from relay.speculation.drafters.distilled.file import TOP_K, WINDOW, Shape
+from relay.speculation.drafters.distilled.kernels.constants import (
     EPSILON,
     GATE,
     MARGIN,
@@ -23,11 +27,8 @@ from relay.backend.drafter.constants import (
     SHARPNESS,
     UNIT,
 )
-from relay.backend.interface import Ints
-from relay.model.config import Config
-from relay.model.drafter import HEAD_WIDTH, TOP_K, WINDOW, Shape, attention_heads, correction_key_width
-from relay.speculation.distill.examples import Example
-from relay.speculation.distill.samples import ROWS
+from relay.speculation.drafters.distilled.training.examples import Example
+from relay.speculation.drafters.distilled.training.samples import ROWS
 
 CHUNK_ROWS = 128  # Rows attend this many at a time, which spares most of the masked scores.
 MASKED = -1e4

@@ -12,10 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.constants import GATE, MAX_LOG_SHARPNESS, NOTHING, RECENCY, SHARPEN
-from relay.backend.drafter.memory import Layout, read, write
-from relay.backend.drafter.parts import KNOBS, Bank, project
-from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import largest, log
@@ -32,7 +28,24 @@ from relay.backend.kernels.simd import (
 )
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
-from relay.model.drafter import CORRECTION_WINDOW
+from relay.speculation.drafters.distilled.file import CORRECTION_WINDOW
+from relay.speculation.drafters.distilled.kernels.constants import (
+    GATE,
+    MAX_LOG_SHARPNESS,
+    NOTHING,
+    RECENCY,
+    SHARPEN,
+)
+from relay.speculation.drafters.distilled.kernels.memory import Layout, read, write
+from relay.speculation.drafters.distilled.kernels.parts import KNOBS, Bank, project
+from relay.speculation.drafters.distilled.kernels.scan import (
+    Scratch,
+    exponentiate,
+    mark_path,
+    mix,
+    new_scratch,
+    score,
+)
 
 DRAFTED, VERIFIED = 1.0, 2.0
 THREADED_NUMBERS = 2048  # Of features.

@@ -8,5 +8,6 @@
 - `parts` holds the matrices.
 - `memory` is the drafter's own KV cache, which lies in the stage's pages, and `scan` reads it.
 
-`relay.model.drafter` lists the weights. `relay.speculation.distill.network` is the same network in PyTorch.
+`relay.speculation.drafters.distilled.file` lists the weights.
+`relay.speculation.drafters.distilled.training.network` is the same network in PyTorch.
 """

@@ -1,14 +1,14 @@
 """The drafter that `relay distill` fits, which like EAGLE drafts from the model's own hidden states.
 
-Its forward pass is in `relay.backend.drafter`.
+Its forward pass is in `relay.speculation.drafters.distilled.kernels`.
 """
 
 from collections.abc import Sequence
 
-from relay.backend.drafter.network import Network
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.layers import LayerRange
-from relay.model.drafter import DrafterFile
+from relay.speculation.drafters.distilled.file import DrafterFile
+from relay.speculation.drafters.distilled.kernels.network import Network
 from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Feedback, Hints
 
 

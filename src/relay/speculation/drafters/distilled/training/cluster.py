@@ -17,9 +17,9 @@ from relay.backend.feedback import decode_feedback
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
-from relay.speculation.distill.collecting import LONGEST_SAMPLE
-from relay.speculation.distill.samples import ROWS, Sample, States
-from relay.speculation.distill.split import Stage
+from relay.speculation.drafters.distilled.training.collecting import LONGEST_SAMPLE
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
+from relay.speculation.drafters.distilled.training.split import Stage
 
 TENANT = "relay-distill"
 PATIENCE_S = 1200.0  # For one whole answer.

@@ -7,10 +7,10 @@ others, each weighted by how unlikely it was to be drawn (priority sampling), wh
 import torch
 from torch import Tensor
 
-from relay.speculation.distill.agreement import replace_by_gradient
-from relay.speculation.distill.examples import Example
-from relay.speculation.distill.network import Network
-from relay.speculation.distill.samples import ROWS
+from relay.speculation.drafters.distilled.training.agreement import replace_by_gradient
+from relay.speculation.drafters.distilled.training.examples import Example
+from relay.speculation.drafters.distilled.training.network import Network
+from relay.speculation.drafters.distilled.training.samples import ROWS
 
 TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
 SCORED_TOKENS, SCORED_SHARE = 1024, 1 / 8  # At least this many, and this share of the readout.

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from relay.speculation.distill.loss import training_dtype
+from relay.speculation.drafters.distilled.training.loss import training_dtype
 
 NEWTON_SCHULZ, ITERATIONS = (3.4445, -4.7750, 2.0315), 5
 ADAM_RMS = 0.2  # Updates are scaled to about the size of Adam's.

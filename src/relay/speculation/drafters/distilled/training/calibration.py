@@ -11,16 +11,21 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from relay.backend.drafter.constants import NONE
-from relay.backend.drafter.readout import Readout, top_k
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table
 from relay.model.checkpoint import Checkpoint
-from relay.speculation.distill.examples import Example, random_example
-from relay.speculation.distill.network import Network, Weights, log_odds
-from relay.speculation.distill.samples import ROWS, Sample, random_sampling, random_temperature
+from relay.speculation.drafters.distilled.kernels.constants import NONE
+from relay.speculation.drafters.distilled.kernels.readout import Readout, top_k
+from relay.speculation.drafters.distilled.training.examples import Example, random_example
+from relay.speculation.drafters.distilled.training.network import Network, Weights, log_odds
+from relay.speculation.drafters.distilled.training.samples import (
+    ROWS,
+    Sample,
+    random_sampling,
+    random_temperature,
+)
 
 OTHER_TEMPERATURE_SHARE = 0.05  # Of examples, tried at another temperature than they were written at.
 MAX_TRIAL_BYTES = 400 * 2**20

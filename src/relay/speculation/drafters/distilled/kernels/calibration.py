@@ -2,11 +2,17 @@
 
 import numpy as np
 
-from relay.backend.drafter.constants import MARGIN, MAX_LOG_SHARPNESS, NONE, SHARPNESS, UNIT
-from relay.backend.drafter.parts import DOUBTS, HIDDEN, ODDS, Bank, project
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inner, kernel
-from relay.model.drafter import TOP_K
+from relay.speculation.drafters.distilled.file import TOP_K
+from relay.speculation.drafters.distilled.kernels.constants import (
+    MARGIN,
+    MAX_LOG_SHARPNESS,
+    NONE,
+    SHARPNESS,
+    UNIT,
+)
+from relay.speculation.drafters.distilled.kernels.parts import DOUBTS, HIDDEN, ODDS, Bank, project
 
 
 @kernel

@@ -11,8 +11,13 @@ from typing import Protocol
 import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.speculation.distill.corpus import Prompts
-from relay.speculation.distill.samples import ROWS, Sample, random_sampling, random_temperature
+from relay.speculation.drafters.distilled.training.corpus import Prompts
+from relay.speculation.drafters.distilled.training.samples import (
+    ROWS,
+    Sample,
+    random_sampling,
+    random_temperature,
+)
 
 MEDIAN_PROMPT_TOKENS, PROMPT_SPREAD = 256, 0.8  # Lengths are log-normal, so that a few are very long.
 LONGEST_SAMPLE = 4096

@@ -16,12 +16,12 @@ from torch.multiprocessing.spawn import start_processes
 
 from relay.backend.interface import Ints
 from relay.model.config import Config
-from relay.model.drafter import Shape
-from relay.speculation.distill.examples import draw_example
-from relay.speculation.distill.loss import Loss
-from relay.speculation.distill.muon import Muon
-from relay.speculation.distill.network import Network, Weights
-from relay.speculation.distill.orphans import end_with_parent
+from relay.speculation.drafters.distilled.file import Shape
+from relay.speculation.drafters.distilled.training.examples import draw_example
+from relay.speculation.drafters.distilled.training.loss import Loss
+from relay.speculation.drafters.distilled.training.muon import Muon
+from relay.speculation.drafters.distilled.training.network import Network, Weights
+from relay.speculation.drafters.distilled.training.orphans import end_with_parent
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128

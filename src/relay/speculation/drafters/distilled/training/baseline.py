@@ -8,7 +8,12 @@ from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import Checkpoint
-from relay.speculation.distill.samples import KEPT_ROWS, ROWS, Sample, studied_and_held_out
+from relay.speculation.drafters.distilled.training.samples import (
+    KEPT_ROWS,
+    ROWS,
+    Sample,
+    studied_and_held_out,
+)
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Hints
 from relay.speculation.prompt_lookup.ngram import hints_along

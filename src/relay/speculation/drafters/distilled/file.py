@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save_file
 
+from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 
 FILE_NAME = "drafter.safetensors"
@@ -25,7 +26,6 @@ WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
 # Attention looks back over a sliding window. Half of a head's key comes from the row, and half from its
 # parent.
 WINDOW = 256
-HEAD_WIDTH, QUERIES_A_HEAD = 64, 2
 CORRECTION_WINDOW = 512  # In slots, give or take a page.
 KNOBS = 4  # The numbers that steer a row's residual correction.
 # N-gram matches are classed by length. Each of these begins a class; class 0 is no match.
@@ -35,26 +35,6 @@ SIGNALS, DOUBTS, CALIBRATION_WIDTH = 4 * TOP_K + 3, 8, 48
 
 Size = Annotated[int, Meta(ge=1, lt=2**24)]
 Tensors = dict[str, NDArray[np.float32]]
-
-
-def attention_heads(config: Config) -> int:
-    """It depends only on the model, as does `correction_key_width`, so any drafter fits the same pages."""
-    return min(max(config.width // (HEAD_WIDTH * QUERIES_A_HEAD), 1), 8)
-
-
-def correction_key_width(config: Config) -> int:
-    return 64 if config.width <= 256 else 128
-
-
-def error_words(config: Config) -> int:
-    """Two columns go in a word, and kernels read 32 words at a time."""
-    return -(-config.width // 64) * 32
-
-
-def slot_words(config: Config) -> tuple[int, int]:
-    """The words of keys, and of values, that a drafter keeps for each slot. See `backend.drafter.memory`."""
-    head_words = attention_heads(config) * HEAD_WIDTH // 2
-    return head_words + correction_key_width(config) // 2 + 1, head_words * 3 // 2 + error_words(config)
 
 
 class Shape(Struct, frozen=True):

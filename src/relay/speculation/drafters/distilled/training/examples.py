@@ -12,8 +12,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from relay.model.drafter import MATCH_STARTS, WINDOW
-from relay.speculation.distill.samples import ROWS, Sample
+from relay.speculation.drafters.distilled.file import MATCH_STARTS, WINDOW
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample
 from relay.speculation.prompt_lookup.ngram import hints_along
 
 MAX_LAG = 32

@@ -11,20 +11,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter import parts
-from relay.backend.drafter.attention import add_attention, note
-from relay.backend.drafter.calibration import choose
-from relay.backend.drafter.correction import Correction, correct, learn
-from relay.backend.drafter.memory import Layout, clear
-from relay.backend.drafter.parts import Bank, load_bank, normed, project
-from relay.backend.drafter.readout import Columns, Readout, ReadoutInputs, top_k
 from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.layers import LayerRange, kernel_rows
-from relay.model.drafter import MATCH_STARTS, TOP_K, DrafterFile
+from relay.speculation.drafters.distilled.file import MATCH_STARTS, TOP_K, DrafterFile
+from relay.speculation.drafters.distilled.kernels import parts
+from relay.speculation.drafters.distilled.kernels.attention import add_attention, note
+from relay.speculation.drafters.distilled.kernels.calibration import choose
+from relay.speculation.drafters.distilled.kernels.correction import Correction, correct, learn
+from relay.speculation.drafters.distilled.kernels.memory import Layout, clear
+from relay.speculation.drafters.distilled.kernels.parts import Bank, load_bank, normed, project
+from relay.speculation.drafters.distilled.kernels.readout import Columns, Readout, ReadoutInputs, top_k
 
 _MATCH_CLASSES = np.searchsorted(MATCH_STARTS, np.arange(MATCH_STARTS[-1] + 1), "right").astype(np.int32)
 

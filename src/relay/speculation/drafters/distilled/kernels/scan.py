@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.drafter.memory import unpack
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import exp
@@ -28,6 +27,7 @@ from relay.backend.kernels.simd import (
     sum_lanes,
 )
 from relay.backend.kernels.slots import Slots, locate
+from relay.speculation.drafters.distilled.kernels.memory import unpack
 
 NEGLIGIBLE = 3e-4  # A weight, as a share of its query's largest.
 PREFETCH_PAGES, PREFETCH_VALUES = 3, 24

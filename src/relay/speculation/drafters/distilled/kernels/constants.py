@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from relay.model.drafter import HEAD_WIDTH, TOP_K
+from relay.backend.drafter_slots import HEAD_WIDTH
+from relay.speculation.drafters.distilled.file import TOP_K
 
 EPSILON = 1e-5
 MAX_LOG_SHARPNESS = 4.0  # For the softmaxes that choose their own sharpness.

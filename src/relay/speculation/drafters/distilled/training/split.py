@@ -15,8 +15,8 @@ from relay.backend.footprint import max_sequences
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
-from relay.speculation.distill.orphans import end_with_parent
-from relay.speculation.distill.samples import ROWS, Sample, States
+from relay.speculation.drafters.distilled.training.orphans import end_with_parent
+from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 
 Result = TypeVar("Result")
 

@@ -6,17 +6,25 @@ drafter's blocks read the same keys and values. Each query has a gate on what it
 
 import numpy as np
 
-from relay.backend.drafter.constants import ROTARY_SPEEDS
-from relay.backend.drafter.memory import HEAD_WORDS, Layout, read, write
-from relay.backend.drafter.parts import GATE, NOTE, OUT, QUERY, Bank, normed, project
-from relay.backend.drafter.scan import Scratch, exponentiate, mark_path, mix, new_scratch, score
+from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.maths import largest
 from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
-from relay.model.drafter import HEAD_WIDTH, QUERIES_A_HEAD, WINDOW
+from relay.speculation.drafters.distilled.file import WINDOW
+from relay.speculation.drafters.distilled.kernels.constants import ROTARY_SPEEDS
+from relay.speculation.drafters.distilled.kernels.memory import HEAD_WORDS, Layout, read, write
+from relay.speculation.drafters.distilled.kernels.parts import GATE, NOTE, OUT, QUERY, Bank, normed, project
+from relay.speculation.drafters.distilled.kernels.scan import (
+    Scratch,
+    exponentiate,
+    mark_path,
+    mix,
+    new_scratch,
+    score,
+)
 
 HALF = HEAD_WIDTH // 2
 TASK_ROWS = 4  # Neighbouring rows often read the same pages, which then stay in one core's cache.
