@@ -36,6 +36,14 @@ It is not free. Over 6,602 random tokens of 150 schemas in SmolLM2's vocabulary,
 66 µs before, and 84, 92 and 127 after (one core of a busy machine). Every mask was the same. Forty seconds of five kinds of hostile
 grammar then grew a worker from 300 MB to 500, with compiled grammars. Keeping 16 of those, not 64, left it at 390 to 420.
 
+A reviewer then broke both guards. Python takes U+001C for a space and llguidance does not, so `<\x1c">` hid the rest of
+a grammar from the check of its features, and one request stalled another tenant for 57 s. The check now fails closed:
+whatever it cannot read is refused. And open streams kept 5.9 MB each, all within the limits: 300 took a worker from 690 MB
+to 1,146. Limiting a tenant's distinct grammars would refuse honest callers. But a grammar's state is a function of the
+text, so it is only a cache, and the costliest are now forgotten: the same attack takes a worker from 660 MB to 750, with
+its KV cache. The measure is processor time, since llguidance does not tell its memory. Quick work is not counted, so
+what it builds is bounded only by the size of a lexer.
+
 A first stage used to answer a job that failed its checks by dropping the gateway's link, and with it every tenant's
 streams. It now refuses that job.
 

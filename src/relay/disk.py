@@ -90,7 +90,7 @@ def remove_digests(folder: Path, *, but: Path | None = None) -> None:
 def adopt(state_dir: Path) -> None:
     """Make the folder if need be, and mark it as Relay's. Raises UserError if it is in other use."""
     is_ours = any((state_dir / name).exists() for name in (MARK, *_EARLIER_MARKS))
-    if not is_ours and any(files for _, _, files in os.walk(state_dir)):
+    if not is_ours and any(each.is_symlink() or not each.is_dir() for each in state_dir.rglob("*")):
         raise UserError(f"{state_dir} holds files that are not Relay's; give --state-dir an empty folder")
     state_dir.mkdir(parents=True, exist_ok=True)
     (state_dir / MARK).touch()

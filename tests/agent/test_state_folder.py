@@ -32,6 +32,14 @@ def test_a_folder_that_is_neither_empty_nor_relays_is_refused_untouched(name: st
     assert file.read_text() == "somebody else's"
 
 
+def test_a_folder_of_links_to_other_folders_is_not_empty(tmp_path: Path) -> None:
+    (tmp_path / "state").mkdir()
+    (tmp_path / "state" / "files").symlink_to(tmp_path, target_is_directory=True)
+
+    with pytest.raises(UserError, match="--state-dir"), claimed(tmp_path / "state"):
+        pass
+
+
 def test_an_unused_folder_is_removed_only_if_relay_made_it(tmp_path: Path) -> None:
     (tmp_path / "given").mkdir()
     (tmp_path / "disk" / "lost+found").mkdir(parents=True)

@@ -3,12 +3,13 @@
 import itertools
 import json
 import re
+import weakref
 
 import jsonschema_rs
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.constraint import Clocks, Constraints
+from relay.backend.constraint import MAX_KEPT_S, Clocks, Constraint, Constraints
 from relay.backend.grammar import GrammarError, choice_grammar, grammars_of, json_grammar, regex_grammar
 from relay.backend.interface import Sampling
 from relay.placement.record import Reason
@@ -107,6 +108,27 @@ def test_a_tenant_whose_grammars_are_slow_waits_and_nobody_else_does():
     assert [stream.tokens for stream in sim.streams] == [sim.unsplit(stream.job) for stream in sim.streams]
     assert other.arrivals_s[0] - other.sent_s < 0.5
     assert max(stream.arrivals_s[-1] for stream in slow) > 60 * 0.05 / 0.25  # Under a quarter of the time.
+
+
+def test_much_quick_work_makes_a_tenant_wait_too():
+    ticks = itertools.count()  # Each piece of work seems to take 0.2 ms, and no time passes.
+    constraints = Constraints(TOY, Clocks(lambda: 0, lambda: 0.0002 * next(ticks)))
+
+    places = [Constraint(constraints, "a", choice_grammar(["yes"]), 0).at([]) for _ in range(2000)]
+
+    assert places[0] and not places[-1]
+
+
+def test_open_streams_keep_a_bounded_amount_of_slow_work_and_rebuild_the_rest():
+    wall_s, ticks = itertools.count(), itertools.count()  # Each piece of work seems to take 50 ms.
+    constraints = Constraints(TOY, Clocks(lambda: next(wall_s), lambda: 0.05 * next(ticks)))
+    text = TOKENIZER.encode("abc").ids
+    streams = [Constraint(constraints, "a", regex_grammar(f"abc[d-z]{n}"), 0) for n in range(100)]
+
+    reached = [(weakref.ref(state := stream.at(text).state), state.mask) for stream in streams]
+
+    assert sum(kept() is not None for kept, _ in reached) <= MAX_KEPT_S / 0.1 + 1
+    assert [stream.at(text).state.mask for stream in streams] == [mask for _, mask in reached]
 
 
 def test_a_grammar_that_passes_a_limit_midway_ends_its_stream_alone():

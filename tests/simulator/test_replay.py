@@ -125,8 +125,9 @@ def test_a_mask_is_the_same_however_the_tokens_before_it_were_replayed(grammar, 
         "start: a\na[temperature=0.5]: /[a-z]*/",
         "start: <[100-200]>",
         '%llguidance {"no_forcing": false}\nstart: "a"',
+        'u: <\x1c">\nstart: t\nt[max_tokens=3]: /[a-z]+/\nv: <\x1c">',  # Only Python takes \x1c for a space.
     ],
-    ids=range(9),
+    ids=range(10),
 )
 def test_a_grammar_feature_that_is_not_known_to_replay_exactly_is_refused(grammar):
     with pytest.raises(GrammarError):

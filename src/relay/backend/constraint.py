@@ -1,20 +1,25 @@
-"""Follows one sequence's grammar along its committed tokens and its drafts, within its tenant's time.
+"""Follows one sequence's grammar along its committed tokens and its drafts, within its tenant's means.
 
-A stage works on grammars between its steps, so every stream waits for that work. Most of it takes
-microseconds, and is not charged. A hostile grammar can take a tenth of a second for each token, so slow work
-is charged to its tenant, and a tenant in debt waits. That only ever delays a token; it never changes one.
+A stage works on grammars between its steps, so every stream waits for that work. It mostly takes microseconds
+a token, but a hostile grammar can take a tenth of a second, and keep the megabytes that it built meanwhile.
+So work is charged to its tenant. One in debt waits, and one that holds too much has some of it forgotten, to
+be rebuilt from the text. That only ever delays a token; it never changes one.
 """
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from relay.backend.grammar import REPLAY_TOKENS, Grammars, GrammarState, grammars_of
 from relay.model.checkpoint import Checkpoint
 
-FREE_S = 0.0003  # This much of each piece of work is not charged.
-TENANT_SHARE = 0.2  # The share of a stage's time that one tenant's grammars may take.
-MAX_CREDIT_S = 0.1
+QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
+QUICK_SHARE, SLOW_SHARE = 0.5, 0.2  # The share of a stage's time that one tenant may take with each.
+MAX_DEBT_S = 0.3
+# The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
+# about 100 MB in a second.
+MAX_KEPT_S = 1.5
 
 
 class Clocks(NamedTuple):
@@ -36,6 +41,7 @@ class Constraints:
     def __init__(self, checkpoint: Checkpoint, clocks: Clocks) -> None:
         self._checkpoint, self._clocks = checkpoint, clocks
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
+        self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
 
     def prepare(self, layers: range) -> None:
         """Indexing the vocabulary takes seconds and up to 150 MB, so only the ends of a ring do it."""
@@ -46,9 +52,10 @@ class Constraints:
     def grammars(self) -> Grammars:
         return grammars_of(self._checkpoint)
 
-    def reach(self, tenant: str, work: Callable[[], GrammarState]) -> Place | None:
+    def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError."""
-        if tenant in self._repaid_s and self._is_in_debt(tenant):
+        now_s = self._clocks.wall_s()
+        if (repaid_s := max(now_s, self._repaid_s.get(constraint.tenant, now_s))) > now_s + MAX_DEBT_S:
             return None
         began_s = self._clocks.processor_s()
         try:
@@ -56,31 +63,46 @@ class Constraints:
             _ = state.mask, state.forced
             return Place(state)
         finally:
-            if (spent_s := self._clocks.processor_s() - began_s - FREE_S) > 0:
-                self._charge(tenant, spent_s)
+            spent_s = self._clocks.processor_s() - began_s
+            slow_s = max(0, spent_s - QUICK_S)
+            if constraint.tenant not in self._repaid_s:
+                self._repaid_s = {each: at_s for each, at_s in self._repaid_s.items() if at_s > now_s}
+            debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s / SLOW_SHARE
+            self._repaid_s[constraint.tenant] = repaid_s + debt_s
+            if slow_s:
+                self._keep(constraint, slow_s)
 
-    def _is_in_debt(self, tenant: str) -> bool:
-        return self._repaid_s[tenant] - self._clocks.wall_s() > MAX_CREDIT_S / TENANT_SHARE
-
-    def _charge(self, tenant: str, spent_s: float) -> None:
-        now_s = self._clocks.wall_s()
-        self._repaid_s = {each: at_s for each, at_s in self._repaid_s.items() if at_s > now_s}
-        self._repaid_s[tenant] = self._repaid_s.get(tenant, now_s) + spent_s / TENANT_SHARE
+    def _keep(self, constraint: "Constraint", slow_s: float) -> None:
+        """If its tenant now keeps too much, the costliest of its other sequences forget theirs."""
+        kept_s = self._kept_s
+        kept_s[constraint] = kept_s.get(constraint, 0) + slow_s
+        others = {each: cost_s for each, cost_s in kept_s.items() if each.tenant == constraint.tenant}
+        excess_s = sum(others.values()) - MAX_KEPT_S
+        del others[constraint]
+        while excess_s > 0 and others:
+            costliest = max(others, key=others.__getitem__)
+            excess_s -= others.pop(costliest)
+            del kept_s[costliest]
+            costliest.forget()
 
 
 class Constraint:
     """Its methods return None if the tenant must wait, and raise GrammarError if the grammar gives up."""
 
     def __init__(self, constraints: Constraints, tenant: str, grammar: str, prompt_length: int) -> None:
-        self._constraints, self._tenant, self._grammar = constraints, tenant, grammar
+        self._constraints, self.tenant, self._grammar = constraints, tenant, grammar
         self._prompt_length = self._length = prompt_length
         self._place: Place | None = None  # After the first `_length` tokens of the text.
+        self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
+
+    def forget(self) -> None:
+        self._place, self.by_slot = None, {}
 
     def at(self, text: Sequence[int]) -> Place | None:
         """The place after this text, prompt first. Work done before a wait is kept."""
         if self._place is None or len(text) < self._length:
             self._length, grammars = self._prompt_length, self._constraints.grammars
-            self._place = self._constraints.reach(self._tenant, lambda: grammars.start(self._grammar))
+            self._place = self._constraints.reach(self, lambda: grammars.start(self._grammar))
         while self._place and self._length < len(text):
             if place := self._place.children.get(text[self._length]):
                 self._length += 1
@@ -100,4 +122,4 @@ class Constraint:
         return place.children.get(token)
 
     def _after(self, place: Place, tokens: Sequence[int]) -> Place | None:
-        return self._constraints.reach(self._tenant, lambda: place.state.after(tokens))
+        return self._constraints.reach(self, lambda: place.state.after(tokens))

@@ -31,6 +31,8 @@ _COMPILED_GRAMMARS = 16  # Each keeps its lexers, which a hostile one fills with
 _FREE_TEXT = re.compile(r'"(?:\\.|[^"\\])*"|(?:#|//)[^\n]*|/(?:\\.|[^/\\])+/|<(?!\[)[^<>\s]+>', re.DOTALL)
 # A rule's options but those allowed here, tokens by number, and llguidance's own options and format.
 _REFUSED = re.compile(r"\b(?!(?:capture|stop_capture|suffix)\b)\w+\s*=|<\[|%llguidance(?!\s*\{\s*\})|\A\s*\{")
+# Outside free text, any of these means that llguidance may see free text elsewhere than we do.
+_UNREAD = re.compile(r'["/<\\]|[^ -~\t\r\n]')
 
 
 def json_grammar(schema: Mapping[str, object]) -> str:
@@ -119,8 +121,11 @@ class Grammars:
             raise GrammarError("this model has no end-of-text token, with which to finish")
         if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
             raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
-        if refused := _REFUSED.search(_FREE_TEXT.sub(" ", grammar)):
+        syntax = _FREE_TEXT.sub(" ", grammar)
+        if refused := _REFUSED.search(syntax):
             raise GrammarError(f"Relay does not support '{refused[0].strip()}' in a grammar")
+        if stray := _UNREAD.search(syntax):
+            raise GrammarError(f"it has a stray {stray[0]!r}")
         parser = Parser.start(lambda: self.matcher(grammar))
         state = GrammarState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
         if not any(state.mask):

@@ -17,7 +17,7 @@ from relay.transport.tls import holder_of
 
 HANDSHAKE_S, SHUTDOWN_S = 5.0, 2.0
 STRANGER_S = 12.0  # Where no certificate is needed, a connection without one lasts this long.
-MAX_STRANGERS = 1024
+MAX_STRANGERS = 256  # Each can make us hold half a megabyte before its handshake ends.
 STRANGERS_SHARE = 0.2  # Of the descriptors.
 
 

@@ -22,15 +22,18 @@ class GrammarGuide:
         """`text` is the sequence's own list, which grows as tokens are committed."""
         self._constraint, self._text = constraint, text
         self._state, self._nodes = tree.state[0], tree.nodes
-        # The grammar's state after each slot. A row has none, and no drafts, if its tenant had to wait.
-        self._places: dict[int, Place] = {}
+
+    @property
+    def _places(self) -> dict[int, Place]:
+        """The grammar's state after each slot. A row has none, and no drafts, if its tenant had to wait."""
+        return self._constraint.by_slot
 
     def mask(self, slot: int) -> bytes | None:
         return self._places[slot].state.mask if slot in self._places else None
 
     def plant(self) -> None:
         """The tree has a new root."""
-        root, self._places = int(self._state["root"]), {}
+        root, self._constraint.by_slot = int(self._state["root"]), {}
         with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
             if place := self._constraint.at(self._text):
                 self._places[root] = place
@@ -72,7 +75,7 @@ class GrammarGuide:
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
         if self._places and next(iter(self._places)) < root:
-            self._places = {slot: place for slot, place in self._places.items() if slot >= root}
+            self._constraint.by_slot = {slot: place for slot, place in self._places.items() if slot >= root}
             with suppress(GrammarError):
                 self._constraint.at(self._text)
 

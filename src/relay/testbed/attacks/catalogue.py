@@ -10,14 +10,14 @@ from tokenizers import Tokenizer
 from relay.model.checkpoint import open_checkpoint
 from relay.testbed.attacks.attacker import Attack
 
-KEY = "key-of-the-attacker"
+KEY, OPERATORS_KEY = "key-of-the-attacker", "key-of-an-operator"
 MIB = 2**20
 CHAT = "/v1/chat/completions"
 HELLO = [{"role": "user", "content": "hi"}]
 
 
-def head(line: str, *headers: str) -> bytes:
-    lines = [f"{line} HTTP/1.1", "Host: localhost", f"Authorization: Bearer {KEY}", *headers]
+def head(line: str, *headers: str, key: str = KEY) -> bytes:
+    lines = [f"{line} HTTP/1.1", "Host: localhost", f"Authorization: Bearer {key}", *headers]
     return "\r\n".join([*lines, "", ""]).encode()
 
 
@@ -139,5 +139,5 @@ ATTACKS = {
     "costly-grammars": Attack(16, _costly_grammars),
     "many-tools": Attack(40, _many_tools),
     "tiny-requests": Attack(1000, lambda: [post(prompt="a", max_tokens=1)]),
-    "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close")]),
+    "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close", key=OPERATORS_KEY)]),
 }

@@ -18,7 +18,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from relay.gateway.keys import own_headers
 from relay.testbed.attacks.attacker import carry_out
-from relay.testbed.attacks.catalogue import ATTACKS, KEY
+from relay.testbed.attacks.catalogue import ATTACKS, KEY, OPERATORS_KEY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -100,7 +100,7 @@ def _token_times(record: Record) -> list[float]:
 def _cluster_of_two_tenants(profile: str) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory() as folder:
         keys = Path(folder, "keys")
-        keys.write_text(f"{VICTIM_KEY} victim\n{KEY} attacker\n")
+        keys.write_text(f"{VICTIM_KEY} victim\n{KEY} attacker\n{OPERATORS_KEY} operator\n")
         with local_cluster(Options(profile=profile, spares=0, api_keys=keys)) as cluster:
             yield cluster
 
