@@ -13,6 +13,7 @@ from pathlib import Path
 
 import httpx
 import msgspec
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -195,6 +196,17 @@ def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> Non
 
     assert answer_to(joined.first.folder.registrar.client_context()) == TLS_HANDSHAKE
     assert answer_to(joined.second.folder.worker.registrar_context()) == b""
+
+
+def test_nor_does_it_on_etcds_own_machine(joined: Cluster) -> None:
+    words = (word for each in psutil.Process(joined.first.process.pid).children() for word in each.cmdline())
+    url = (
+        next(word for word in words if word.startswith("--listen-peer-urls=")).partition("=")[2] + "/members"
+    )
+
+    assert httpx.get(url, verify=joined.first.folder.registrar.client_context(), trust_env=False).is_success
+    with pytest.raises(httpx.TransportError):
+        httpx.get(url, verify=joined.second.folder.worker.registrar_context(), trust_env=False)
 
 
 def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -> None:
