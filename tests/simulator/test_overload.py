@@ -112,6 +112,17 @@ def test_a_flood_delays_only_its_own_tenant():
     assert wait_s(other) < 1 and wait_s(flood[-1]) > 15
 
 
+def test_a_tenant_whose_streams_take_all_of_a_ring_keeps_nobody_else_from_starting():
+    sim = cluster()
+    for _ in range(400):
+        sim.submit_job(job(sim.rng, "hog", prompt_tokens=2, max_tokens=400))
+    others = [sim.submit_job(job(sim.rng, "other", 8, 2), after_s=15 + 2 * number) for number in range(4)]
+
+    sim.run_until(lambda: all(stream.tokens for stream in others), limit_s=23)
+
+    assert max(map(wait_s, others)) < 1
+
+
 def test_a_request_that_waits_costs_its_ring_nothing():
     sim = cluster()
     streams = offer(sim, 1000, 0.2)

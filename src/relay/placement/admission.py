@@ -5,7 +5,7 @@ so one tenant's flood delays another's request by one of its own.
 """
 
 import math
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Sequence
 
 from relay.placement.record import Record
@@ -99,10 +99,19 @@ class Admission:
 
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
-    if now_s - ring.refused_s < HEARTBEAT_S / 2 or not (has_seat or ring.can_owe_more(record.lane)):
+    has_room = has_seat or ring.can_owe_more(record.lane) or _is_under_share(record, ring)
+    if not (has_room and ring.has_place_for(record.job.tenant)) or now_s - ring.refused_s < HEARTBEAT_S / 2:
         return False
     # A full ring is asked about one request at a time: it may make room, at the cost of its largest tenant.
     return not ring.unreported or ring.candidate().has_room(record.length)
+
+
+def _is_under_share(record: Record, ring: Ring) -> bool:
+    """Whether there would be room if no tenant were owed more than this one. So none can fill a window."""
+    by_tenant: defaultdict[str, float] = defaultdict(float)
+    for placement, owed_s in ring.owed_s[record.lane].items():
+        by_tenant[placement.record.job.tenant] += owed_s
+    return ring.can_owe_more(record.lane, by_tenant[record.job.tenant] - max(by_tenant.values()))
 
 
 def unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:

@@ -46,6 +46,7 @@ class Placements:
         self.lost.pop(record, None)
         rows = 0 if record.has_pages_on(ring) else record.length
         ring.placements[placement.ticket], ring.unreported[placement] = placement, rows
+        ring.streams[job.tenant] += 1
         _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
         job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
         can_wait = (purpose, lane) == ("recover", "spare")
@@ -101,6 +102,9 @@ class Placements:
         record, ring = placement.record, placement.ring
         record.placements.remove(placement)
         del ring.placements[placement.ticket]
+        ring.streams[record.job.tenant] -= 1
+        if not ring.streams[record.job.tenant]:
+            del ring.streams[record.job.tenant]
         ring.unreported.pop(placement, None)
         ring.owed_s[placement.lane].pop(placement, None)
         if record.last and not record.placements:

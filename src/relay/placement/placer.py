@@ -253,13 +253,17 @@ class Placer:
         effects: list[Effect] = []
         able = [ring for ring in self._rings.values() if ring.takes("start")]
         for lane, queue in self.admission.queues.items():
-            while able and (record := queue.head(self._crowded | unread_tenants(lane, able))):
+            passed = set(self._crowded)
+            while able and (record := queue.head(passed | unread_tenants(lane, able))):
                 if not any(record.length < ring.slots for ring in self._rings.values() if ring.is_open):
                     effects += self._fail_unplaced(record)
                     continue
                 ready = _best(r for r in able if record.length < r.slots and can_start(record, r, now_s))
                 if not ready:
-                    break
+                    if not any(record.job.tenant in ring.streams for ring in able):
+                        break  # Even a tenant that holds nothing must wait.
+                    passed.add(record.job.tenant)
+                    continue
                 queue.remove(record, ends_turn=True)
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
                 effects.append(self.placements.place(record, ring, "start", lane, now_s))

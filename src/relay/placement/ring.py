@@ -1,12 +1,12 @@
 """What one gateway knows of one generation of one ring: its state, and how much more it can take.
 
 Capacity is counted in seconds of the bottleneck stage's time, by the costs that the ring measures. A
-placement is *owed* that time from when it is sent until its first token is back. The first stage runs
-prompts only in the room that its streams leave, so limiting what is owed also limits the streams.
+placement is *owed* that time from when it is sent until its first token is back. The first stage gives
+prompts mostly the room that its streams leave, so a limit on what is owed slows admission as it fills.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from typing import TYPE_CHECKING, Literal
 
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
 from relay.placement.stragglers import Stragglers
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Load, RingStatus
-from relay.speculation.row_weight import row_weight
+from relay.speculation.row_weight import NEAR_SLOTS
 
 if TYPE_CHECKING:
     from relay.placement.record import Placement, Record
@@ -40,6 +40,7 @@ class Ring:
         loads = tuple(Load(spec.cost) for spec in plan.stages)
         self.status = RingStatus(plan.ring, plan.generation, capacity_pages=plan.capacity_pages, loads=loads)
         self.placements: dict[int, Placement] = {}  # By ticket.
+        self.streams: Counter[str] = Counter()  # Those placements, by tenant.
         self.owed_s: dict[Lane, dict[Placement, float]] = {"short": {}, "long": {}, "spare": {}}
         self.unreported: dict[Placement, int] = {}  # The rows of those that its status does not yet count.
         self.left: deque[tuple[float, Record]] = deque(maxlen=64)  # The latest to be cancelled, and when.
@@ -112,16 +113,24 @@ class Ring:
 
     def work_s(self, rows: int, length: int) -> float:
         """What the last `rows` of a text cost it. Opening a sequence counts as a page more."""
-        loads = self.status.loads
-        row_s = max(max(load.cost.row_s, load.link_row_s) for load in loads)
-        far_s = max(load.cost.far_slot_s for load in loads) * (row_weight(length - rows // 2, 1) - 1)
-        return min((rows + PAGE_SLOTS) * (row_s + far_s), LONGEST_TURN_S)
+        far_slots = max(length - rows // 2 - NEAR_SLOTS, 0)
+        far_s = far_slots * max(load.cost.far_slot_s for load in self.status.loads)
+        return min((rows + PAGE_SLOTS) * (self._row_s + far_s), LONGEST_TURN_S)
+
+    @property
+    def _row_s(self) -> float:
+        return max(max(load.cost.row_s, load.link_row_s) for load in self.status.loads)
 
     def can_owe_more(self, lane: Lane, work_s: float = 0) -> bool:
         """The one budget for hedges, moves and others' lost streams is the spare share of a timeout."""
         ours = min((len(self.placements) + 1) / (self.status.sequences + 1), 1)  # Gateways share it so.
         limit_s = ours * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
         return (sum(self.owed_s[lane].values(), work_s) if self.owed_s[lane] else 0) < limit_s
+
+    def has_place_for(self, tenant: str) -> bool:
+        """A row for each stream must fit in two timeouts. No tenant takes more places than are left."""
+        places = self.status.sequences + len(self.unreported) + self.streams[tenant]
+        return places * self._row_s < 2 * self.timeout_s
 
     def candidate(self) -> Candidate:
         """For the router: the first stage's last word, with what we have sent it since."""

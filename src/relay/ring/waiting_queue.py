@@ -17,6 +17,7 @@ from relay.speculation.row_weight import row_weight
 # The share of a step that decode rows may take while stalled streams wait to be prefilled again. Otherwise,
 # on a busy ring, the streams that have recovered would leave no room for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
+_PROMPT_SHARE = 0.2  # Of a step. Otherwise one tenant's streams could keep every other's prompts out.
 # How many times shorter a prompt must be to pass. With less, the longest waits on an overloaded ring grow by
 # a quarter.
 _MUCH_SHORTER = 8
@@ -91,7 +92,10 @@ class WaitingQueue:
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
-        rows, room = self._take_tokens(room, max_tokens, far_share)
+        streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
+        reserved = room * _PROMPT_SHARE if self._tenants.keys() - streaming and not resuming else 0
+        rows, room = self._take_tokens(room - reserved, max_tokens, far_share)
+        room += reserved
         kept = room * (1 - _NEARLY_RESUMED_SHARE)
         for sequence in resuming:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
