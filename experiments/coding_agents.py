@@ -26,9 +26,9 @@ from relay.testbed.cluster.options import Options
 
 COMMAND, ITS_OUTPUT = "expr 123456 + 654321", "777777"
 TASK = "Add 123456 and 654321 in the shell."
-PROFILE = "harbourline,layer_step_ms=0,layer_row_us=0"
+PROFILE = "harbourline,layer_step_ms=0,layer_row_us={}"
 TEMPLATE = "{% for m in messages %}# {{ m.role }}:\n{{ m.content }}\n{% endfor %}# assistant:\n"
-LIMIT_S = 900
+LIMIT_S = 3600
 
 
 class Agent(NamedTuple):
@@ -88,6 +88,7 @@ class Turn(NamedTuple):
     status: int
     has_result: bool
     seconds: float
+    characters: int
 
 
 def steer(body: dict[str, Any], path: str, agent: Agent, *, forces: bool) -> None:
@@ -121,7 +122,8 @@ async def run_agent(program: Path, agent: Agent, gateway: str) -> bool:
             await response.prepare(request)
             async for part in reply.content.iter_any():
                 await response.write(part)
-        turns.append(Turn(request.path, reply.status, has_result, round(time.monotonic() - began_s, 1)))
+        took_s = round(time.monotonic() - began_s, 1)
+        turns.append(Turn(request.path, reply.status, has_result, took_s, len(content)))
         return response
 
     app = web.Application(client_max_size=2**24)
@@ -168,12 +170,14 @@ def main(
     programs: Annotated[Path, typer.Option("--bin", help="The folder that has the agents' commands.")],
     model: Annotated[Path, typer.Option(help="It needs a context of 32,000 tokens.")],
     agent: Annotated[list[str] | None, typer.Option(help="May be repeated.", show_default="all")] = None,
+    layer_row_us: Annotated[int, typer.Option(help="A modelled cost, to make first tokens slow.")] = 0,
 ) -> None:
     with tempfile.NamedTemporaryFile("w") as template:  # A base model has none of its own.
         template.write(TEMPLATE)
         template.flush()
         names = {"served_model_name": "coder", "chat_template": Path(template.name)}
-        with local_cluster(Options(profile=PROFILE, model=model, spares=0, **names)) as cluster:
+        options = Options(profile=PROFILE.format(layer_row_us), model=model, spares=0, threads=1, **names)
+        with local_cluster(options) as cluster:
             runs = (
                 run_agent(programs.absolute() / name, AGENTS[name], cluster.url) for name in agent or AGENTS
             )
