@@ -3,14 +3,12 @@
 import platform
 
 import gguf
-import numba
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from relay.backend import specification
 from relay.backend.formats import FORMATS, to_floats
-from relay.backend.kernels.maths import float16_bits
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.matrix import Matrix
 from relay.backend.synthetic import QUANTIZED, RandomCheckpoint, random_rows
@@ -146,13 +144,28 @@ def test_a_broken_row_stays_broken_and_harms_no_earlier_one(name, bits):
     assert finite.tolist() == [True, True, False, False]
 
 
-def test_keys_and_values_are_rounded_to_float16_as_specified_at_any_size():
-    halves = np.arange(0x7C00, dtype=np.uint16).view(np.float16).astype(np.float32)
-    ties = (halves[1:] + halves[:-1]) / 2
-    x = np.concatenate([halves, ties, np.nextafter(ties, 0), np.nextafter(ties, 1e9), [1e9]]).astype(
-        np.float32
-    )
-    x = np.concatenate([x, -x])
-    convert = numba.njit(lambda x: np.array([float16_bits(each) for each in x]))
+@pytest.mark.parametrize("head_width", [10, 24, 80])
+@pytest.mark.parametrize("kind", ["alike", "random"])
+def test_integer_attention_is_as_specified_at_any_width_and_never_overflows(head_width, kind, processor):
+    """Rows that are all alike give even weights to equal values, whose sums are then the largest."""
+    config = replace(PLAIN, layers=1, width=160, mlp_width=32, heads=16, key_heads=2, head_width=head_width)
+    checkpoint = RandomCheckpoint(config, lambda _: "F32")
+    states = np.random.default_rng(0).standard_normal((35, 160), np.float32)
+    states[:] = states[0] if kind == "alike" else states
 
-    assert same_bits(convert(x).view(np.float16).astype(np.float32), specification.to_float16(x))
+    assert same_bits(run(checkpoint, states, processor), specified(checkpoint, states))
+
+
+@pytest.mark.parametrize("size", [1e-6, 1, 1e6])
+def test_integer_attention_is_close_to_the_true_one_despite_an_outlier(size):
+    queries, keys, values = np.random.default_rng(0).standard_normal((3, 600, 2, 128), np.float32)
+    keys[..., 0], queries[..., 0] = 100, 0.1
+    queries, keys, values = (
+        queries[0] / np.float32(11 * size),
+        keys * np.float32(size),
+        values * np.float32(size),
+    )
+
+    rounded, true = (specification.attend(queries, keys, values, 0, is_whole) for is_whole in (True, False))
+
+    assert np.linalg.norm(rounded - true) < 0.01 * np.linalg.norm(true)

@@ -26,7 +26,7 @@ LOG_ENTRIES_A_STATE = 16
 
 
 def is_16_bit(config: Config) -> bool:
-    """Whether rows between layers are bfloat16, and the KV cache float16."""
+    """Whether rows between layers are bfloat16, and the KV cache 16-bit integers."""
     return config.width > MAX_FLOAT32_WIDTH
 
 
@@ -36,6 +36,11 @@ def number_bytes(config: Config) -> int:
 
 def row_bytes(config: Config) -> int:
     return config.width * number_bytes(config)
+
+
+def head_bytes(config: Config) -> int:
+    """What one head's key takes, or its value. Integers have a scale."""
+    return config.head_width * number_bytes(config) + 4 * is_16_bit(config)
 
 
 def page_heads(config: Config, layer_count: int) -> int:
@@ -53,12 +58,7 @@ def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> i
     Each layer is allowed what full attention takes. A recurrent one spends that on states. One with a sliding
     window needs it all only while sequences are short, and its pages have spare heads of their own.
     """
-    kv_bytes = (
-        (page_heads(config, layer_count) + 2 * bool(config.window))
-        * 2
-        * config.head_width
-        * number_bytes(config)
-    )
+    kv_bytes = (page_heads(config, layer_count) + 2 * bool(config.window)) * 2 * head_bytes(config)
     # Each sequence keeps its rows' inputs since its last snapshot.
     inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
     words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from relay.backend import wire_rows
 from relay.backend.attachments import Attachments
 from relay.backend.drafter_slots import slot_words
-from relay.backend.footprint import number_bytes, page_heads, row_bytes, slot_bytes
+from relay.backend.footprint import head_bytes, number_bytes, page_heads, row_bytes, slot_bytes
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.slots import KEYS, VALUES, Slots, compact
@@ -56,13 +56,12 @@ class PagedCache:
         pages = capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
-        part = PAGE_SLOTS * config.head_width
         heads = page_heads(
             config, sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in layers)
         )
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
-            kv=reserve((pages, heads, 2, part * number_bytes(config)), np.uint8),
+            kv=reserve((pages, heads, 2, PAGE_SLOTS * head_bytes(config)), np.uint8),
             outputs=reserve((pages, PAGE_SLOTS, outputs * row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
@@ -242,6 +241,10 @@ class PagedCache:
 
 def poison_heads(heads: Bytes, size: int, offset: int) -> None:
     """One page's keys and values, whose numbers take `size` bytes, from the slot at `offset` on."""
-    width = heads.shape[2] // (PAGE_SLOTS * size)
-    heads[:, VALUES, offset * width * size :] = POISON
-    heads[:, KEYS].reshape(len(heads), width, PAGE_SLOTS * size)[..., offset * size :] = POISON
+    if size == 2:  # No integer is a NaN, so only their scales are poisoned.
+        heads[..., -4 * PAGE_SLOTS :][..., 4 * offset :] = POISON
+    else:
+        heads[:, VALUES, offset * heads.shape[2] // PAGE_SLOTS :] = POISON
+        heads[:, KEYS].reshape(len(heads), heads.shape[2] // (4 * PAGE_SLOTS), PAGE_SLOTS, 4)[
+            :, :, offset:
+        ] = POISON

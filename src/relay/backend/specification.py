@@ -4,12 +4,12 @@ It knows nothing of batches, pages, trees, tiles, threads or processors, so none
 """
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from relay.backend.footprint import is_16_bit
 from relay.backend.formats import BLOCK, FORMATS, Bytes, terms, to_floats
 from relay.backend.interface import Floats
-from relay.backend.kernels import maths
+from relay.backend.kernels import maths, rounding
 from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
 from relay.backend.kernels.simd import LANES
 from relay.backend.rotary import rotary
@@ -122,9 +122,34 @@ def rotate(x: Floats, config: Config, rope: Rope) -> Floats:
     return np.concatenate([a * cos - b * sin, b * cos + a * sin, rest], -1)
 
 
-def attend(queries: Floats, keys: Floats, values: Floats, first: int, segment: int) -> Floats:
+def scale_for(size: Floats) -> Floats:
+    return (size + F32(rounding.SMALLEST)) / F32(rounding.TOP)
+
+
+def levels_of(x: Floats, scale: Floats) -> NDArray[np.int64]:
+    return np.asarray(np.rint(x * (1 / scale)), np.int64)
+
+
+def whole_scores(queries: Floats, keys: Floats) -> Floats:
+    query_scales, key_scales = (scale_for(np.sqrt(lane_sum(each, each))) for each in (queries, keys))
+    dots = np.einsum("hd,phd->hp", levels_of(queries, query_scales), levels_of(keys, key_scales))
+    return np.asarray(dots.astype(F32) * key_scales[..., 0].T * query_scales, F32)
+
+
+def whole_sums(weights: Floats, values: Floats) -> Floats:
+    value_scales = scale_for(abs(values).max(-1, keepdims=True))
+    scaled = weights * value_scales[..., 0].T
+    unit = scale_for(lane_sum(scaled, np.ones_like(scaled)))
+    return (
+        np.asarray(np.einsum("hp,phd->hd", levels_of(scaled, unit), levels_of(values, value_scales)), F32)
+        * unit
+    )
+
+
+def attend(queries: Floats, keys: Floats, values: Floats, first: int, is_whole: bool) -> Floats:
     """The last position's queries `[head, dimension]`, over `[position, head, dimension]` from `first`."""
-    scores = chain(queries.T[:, :, None], keys.T)
+    scores = whole_scores(queries, keys) if is_whole else chain(queries.T[:, :, None], keys.T)
+    segment = SEGMENT_POSITIONS if is_whole else len(keys)
     top = total = sums = np.zeros(0, F32)
     for start in range(first - first % segment, len(keys), segment):
         seen = slice(max(start, first), start + segment)
@@ -132,7 +157,7 @@ def attend(queries: Floats, keys: Floats, values: Floats, first: int, segment: i
         weights = exp(scores[:, seen] - own_top)
         own_total, own_sums = (
             lane_sum(weights, np.ones_like(weights)),
-            chain(weights.T[:, :, None], values[seen]),
+            whole_sums(weights, values[seen]) if is_whole else chain(weights.T[:, :, None], values[seen]),
         )
         if start <= first:
             top, total, sums = own_top, own_total, own_sums
@@ -162,10 +187,6 @@ def choose_experts(scores: Floats, experts: Experts) -> list[tuple[int, np.float
     weights = exp(scores - scores.max())
     counted = weights[chosen] if experts.normalised else np.r_[weights[chosen], np.delete(weights, chosen)]
     return list(zip(chosen.tolist(), weights[chosen] / counted.cumsum()[-1], strict=True))
-
-
-def to_float16(x: Floats) -> Floats:
-    return np.clip(x, -65_504, 65_504).astype(np.float16).astype(F32)
 
 
 def to_bfloat16(x: Floats) -> Floats:
@@ -202,11 +223,9 @@ class Layer:
         )
         q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width))
         k, v = (each.repeat(config.heads // config.key_heads, 1) for each in (k, v))
-        k, v, segment = (
-            (to_float16(k), to_float16(v), SEGMENT_POSITIONS) if is_16_bit(config) else (k, v, len(x))
-        )
         mixed = [
-            attend(q[at], k[: at + 1], v[: at + 1], max(0, at + 1 - reach), segment) for at in range(len(x))
+            attend(q[at], k[: at + 1], v[: at + 1], max(0, at + 1 - reach), is_16_bit(config))
+            for at in range(len(x))
         ]
         gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
         return self._linear("attn_output", np.array(mixed).reshape(len(x), -1) * gates)

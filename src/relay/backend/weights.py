@@ -147,7 +147,7 @@ def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processo
 
 def _attention(config: Config, processor: Processor) -> Attention:
     return Attention(
-        tiles=attention_tiles("F16" if is_16_bit(config) else "F32", config.head_width, processor),
+        tiles=attention_tiles(is_16_bit(config), config.head_width, processor),
         heads=config.heads,
         key_heads=config.key_heads,
         head_width=config.head_width,

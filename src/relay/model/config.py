@@ -119,8 +119,8 @@ class Config(Struct, frozen=True, omit_defaults=True):
         widths += [self.experts.shared_width] if self.experts else []
         if any(width % WIDTH_MULTIPLE for width in widths):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
-        if self.heads % self.key_heads:
-            raise unsupported(f"{self.heads} heads with {self.key_heads} key heads")
+        if self.heads % self.key_heads or self.head_width % 2:
+            raise unsupported(f"{self.heads} heads of {self.head_width} with {self.key_heads} key heads")
         if (rotated := self.rotary_width or self.head_width) not in range(2, self.head_width + 1, 2):
             raise unsupported(f"rotating {rotated} of a head's {self.head_width} dimensions")
         for rope in (self.rope, self.window.rope) if self.window else (self.rope,):

@@ -209,6 +209,6 @@ class TokenBudget:
         self.first_is_bottleneck = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)
-        unqueued_s = 2 * (1 + _MAX_STEP_RATIO) * self.step_s  # Waiting out one step, then running in another.
+        unqueued_s = 2 * self.longest_step_s  # Waiting out one step, then running in another.
         queue_s = sum(load.link_queue_s + max(load.held_s - unqueued_s, 0) for load in loads)
         self._queue_s += _BLEND * (queue_s - self._queue_s)

@@ -16,11 +16,25 @@ from numpy.typing import NDArray
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import exp, exp_of, largest
+from relay.backend.kernels.rounding import level, levels, scale_by_length, scale_for
 from relay.backend.kernels.rowwise import row_threads
-from relay.backend.kernels.simd import LANES, address, call_tile, fma, lane, load, splat, store, sum_lanes
+from relay.backend.kernels.simd import (
+    LANES,
+    address,
+    call_tile,
+    fma,
+    lane,
+    load,
+    low_halves,
+    splat,
+    store,
+    sum_lanes,
+    to_bits,
+    to_float,
+)
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, together
-from relay.backend.tiles.attention import MAX_SCORED_PAGES, QUERIES, AttentionTiles
+from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
 
 TASK_ROWS = 16
 MAX_PARTIAL_FLOATS = 2**21
@@ -54,6 +68,10 @@ class Scratch(NamedTuple):
     paths: Ints  # The slot at each position, past those that are in place.
     bounds: NDArray[np.int64]
     sums: Floats
+    # The rest is for integers only.
+    value_scales: Floats  # By slot, and then by position for one query.
+    levels: NDArray[np.uint16]  # The weights, each times its value's scale, rounded...
+    units: Floats  # ...to multiples of this.
 
 
 class Task(NamedTuple):
@@ -63,6 +81,20 @@ class Task(NamedTuple):
     stop_row: int
     key_head: int
     segment: int
+
+
+@inner
+def prepare_query(how: Attention, query: Floats) -> None:
+    """Scale it, and for a 16-bit model replace it with its integers, followed by their scale."""
+    for at in range(len(query)):
+        query[at] *= np.float32(how.scale)
+    if how.tiles.is_whole:
+        scale = scale_by_length(query, 0, len(query))
+        inverse = np.float32(1) / scale
+        for pair in range(len(query) // 2):
+            low, high = level(query[2 * pair], inverse), level(query[2 * pair + 1], inverse)
+            store(query, pair, np.uint32(low | high << 16))
+        query[len(query) // 2] = scale
 
 
 @inline
@@ -105,6 +137,28 @@ def _weigh(scratch: Scratch, query: int, tile_start: int, partial: Floats) -> No
 
 
 @inline
+def _round_weights(scratch: Scratch, query: int, tile_start: int) -> None:
+    weights, bounds, out = scratch.weights[query], scratch.bounds[query], scratch.levels[query]
+    by_slot, scales = scratch.value_scales[0], scratch.value_scales[1]
+    start, stop, total = bounds[START], bounds[STOP], splat(0.0, LANES)
+    for at in range(start, bounds[IN_PLACE], LANES):
+        store(scales, at, load(by_slot, at, LANES))
+    for position in range(bounds[IN_PLACE], stop):
+        scales[position] = by_slot[scratch.paths[query, position]]
+    store(scales, stop, splat(0.0, LANES))
+    for at in range(start, stop, LANES):
+        scaled = load(weights, at, LANES) * load(scales, at, LANES)
+        store(weights, at, scaled)
+        total = total + scaled
+    scratch.units[query] = unit = scale_for(sum_lanes(total))
+    inverse = np.float32(1) / unit
+    for position in range(tile_start, start):
+        out[position] = 0
+    for at in range(start, stop, LANES):
+        store(out, at, low_halves(levels(load(weights, at, LANES), inverse)))
+
+
+@inline
 def _begin_tile(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, tile: range, scratch: Scratch
 ) -> tuple[int, int, int]:
@@ -119,33 +173,40 @@ def _begin_tile(
         if bounds[query, START] < bounds[query, STOP]:
             start, shared = min(start, bounds[query, START]), min(shared, bounds[query, IN_PLACE])
             last_slot = max(last_slot, needed)
-        given, scaled, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
+        given, own, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
         for at in range(how.head_width):
-            scaled[at], sums[at] = given[at] * np.float32(how.scale), 0
-    return start, shared, last_slot
+            own[at] = given[at]
+        for at in range(how.head_width):
+            sums[at] = 0
+    paired = 1 + how.tiles.is_whole  # Integer values lie in pairs of slots.
+    return start // paired * paired, shared // paired * paired, last_slot
 
 
 @inner
 def _attend_task(
     how: Attention, cache: Slots, rows: Rows, x: Floats, task: Task, scratch: Scratch, partials: Floats
 ) -> None:
-    """Compute one task's partial results, in tiles of `QUERIES` queries."""
+    """Compute one task's partial results, a tile of queries at a time."""
     kv, tables = (cache.window_kv, cache.window_tables) if how.windowed else (cache.kv, cache.tables)
     group, table = how.heads // how.key_heads, tables[rows.sequences[task.first_row]]
     head = address(kv[0, how.first_head + task.key_head], 0), kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
-    for first in range(task.first_row * group, task.stop_row * group, QUERIES):
-        tile = range(first, min(first + QUERIES, task.stop_row * group))
+    mixed_by = (address(scratch.levels, 0), scratch.levels.strides[0]) if how.tiles.is_whole else weights
+    for first in range(task.first_row * group, task.stop_row * group, how.tiles.queries):
+        tile = range(first, min(first + how.tiles.queries, task.stop_row * group))
         start, shared, last_slot = _begin_tile(how, cache, rows, x, task, tile, scratch)
         if start > last_slot:
             continue  # The segment is only for the task's other rows.
         pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
-        call_tile(how.tiles.score, (*head, *pages, address(scratch.queries, 0), *weights))
+        queries, value_scales = address(scratch.queries, 0), address(scratch.value_scales, 0)
+        call_tile(how.tiles.score, (*head, *pages, queries, *weights, value_scales))
         for query in range(len(tile)):
             if bounds[query, START] < bounds[query, STOP]:
                 _weigh(scratch, query, start, partials[bounds[query, ROW], bounds[query, HEAD], task.segment])
+                if how.tiles.is_whole:
+                    _round_weights(scratch, query, start)
         if start < shared:
-            call_tile(how.tiles.mix, (*head, start, shared, address(scratch.sums, 0), *weights))
+            call_tile(how.tiles.mix, (*head, start, shared, address(scratch.sums, 0), *mixed_by))
         for query in range(len(tile)):
             partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
             _finish(how, head, scratch, query, shared, partial)
@@ -161,21 +222,27 @@ def _finish(
     for position in range(rest, bounds[IN_PLACE]):
         path[position] = position
     if rest < bounds[STOP]:
-        slots, weights = address(path, rest), address(scratch.weights[query], rest)
+        is_whole, slots = how.tiles.is_whole, address(path, rest)
+        weights = address(scratch.levels[query], rest) if is_whole else address(scratch.weights[query], rest)
         call_tile(how.tiles.mix_path, (*head, slots, bounds[STOP] - rest, address(sums, 0), weights))
-    for at in range(len(sums)):
-        partial[at] = sums[at]
+    for at in range(0, how.head_width, LANES):
+        some = load(sums, at, LANES)
+        store(partial, at, to_float(to_bits(some)) * scratch.units[query] if how.tiles.is_whole else some)
 
 
 @kernel
 def _new_scratch(how: Attention, last_slot: int) -> Scratch:
     slots = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
+    queries, whole_slots = how.tiles.queries, slots * how.tiles.is_whole
     return Scratch(
-        np.zeros((QUERIES, how.head_width), np.float32),
-        np.empty((QUERIES, slots), np.float32),
-        np.empty((QUERIES, slots), np.int32),
-        np.empty((QUERIES, 5), np.int64),
-        np.zeros((QUERIES, how.head_width), np.float32),
+        np.zeros((queries, how.head_width), np.float32),
+        np.empty((queries, slots), np.float32),
+        np.empty((queries, slots), np.int32),
+        np.empty((queries, 5), np.int64),
+        np.zeros((queries + LANES, how.head_width), np.float32),  # Read in whole vectors.
+        np.empty((2, whole_slots), np.float32),
+        np.empty((queries, whole_slots), np.uint16),
+        np.empty(queries, np.float32),
     )
 
 
@@ -223,7 +290,7 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
 
 @kernel
 def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, threads: int) -> None:
-    """Each row of `x` starts with its queries, as wide as `out`. The rows' own slots are already written."""
+    """Each row of `x` starts with its prepared queries. The rows' own slots are already written."""
     last_slot = seen = 0
     for slot in rows.slots:
         last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)

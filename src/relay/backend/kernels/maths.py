@@ -1,7 +1,5 @@
 """Our own `exp` and `log` on vectors, since libm's differ between machines. Coefficients are Cephes'."""
 
-from typing import Any
-
 import numpy as np
 
 from relay.backend.interface import Floats
@@ -27,7 +25,7 @@ LOG2_E = 1.44269504088896341
 ROUNDER = 1.5 * 2**23  # Adding it rounds to a whole number, which the low bits then hold.
 EXP_RANGE = 87.0
 ONE_BITS, SQRT_HALF_BITS = 0x3F800000, 0x3F3504F3
-INFINITY_BITS, NAN_BITS, LARGEST_FLOAT16_BITS = 0x7F800000, 0x7FC00000, 0x477FE000
+INFINITY_BITS, NAN_BITS = 0x7F800000, 0x7FC00000
 GELU_SLOPE = 1.5957691216057308  # The square root of 8 / pi.
 
 
@@ -87,18 +85,6 @@ def to_bfloat16(x: Vector) -> Vector:
     bits = to_bits(x)
     rounded = (bits + 0x7FFF + ((bits >> 16) & 1)) & 0xFFFF0000
     return from_bits(if_above(INFINITY_BITS, bits & 0x7FFFFFFF, rounded, NAN_BITS))
-
-
-@inline
-def float16_bits(x: float) -> np.uint16:
-    """Of the nearest finite float16, with ties to even. What is not finite becomes a NaN."""
-    bits = np.int64(np.float32(x).view(np.uint32))
-    size: Any = min(bits & 0x7FFFFFFF, LARGEST_FLOAT16_BITS)
-    normal = (size + 0xFFF + (size >> 13 & 1) - (112 << 23)) >> 13
-    # Adding a half leaves just the bits that a subnormal float16 has.
-    tiny = np.int64(np.float32(abs(np.float32(x)) + np.float32(0.5)).view(np.uint32)) - (126 << 23)
-    finite = (normal if size >= 113 << 23 else tiny) | bits >> 16 & 0x8000
-    return np.uint16(finite if bits & 0x7FFFFFFF < INFINITY_BITS else 0x7E00)
 
 
 @inline

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Rows
-from relay.backend.kernels.attention import Attention, attend
+from relay.backend.kernels.attention import Attention, attend, prepare_query
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.maths import sigmoid
 from relay.backend.kernels.rowwise import norm, rotate_heads, row_threads
@@ -48,6 +48,8 @@ def store_keys(
         norm(qkv, row * len(own) + head * width, gains, weights.epsilon, qkv)
     rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
     rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
+    for head in range(how.heads):
+        prepare_query(how, own[head * width : (head + 1) * width])
     kv, tables = (
         (cache.window_kv, cache.window_tables) if weights.windowed[layer] else (cache.kv, cache.tables)
     )

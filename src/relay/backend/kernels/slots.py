@@ -7,7 +7,7 @@ import numpy as np
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
-from relay.backend.kernels.maths import float16_bits
+from relay.backend.kernels.rounding import level, scale_by_largest, scale_by_length
 from relay.backend.kernels.simd import LANES, load, low_halves, peek_as, store, to_bits
 from relay.backend.tiles.attention import KEYS as KEYS
 from relay.backend.tiles.attention import VALUES as VALUES
@@ -16,11 +16,12 @@ from relay.backend.tiles.attention import VALUES as VALUES
 class Slots(NamedTuple):
     """A range's KV cache, as kernels see it."""
 
-    # [page, layer * key heads + head, VALUES or KEYS, the bytes of PAGE_SLOTS * head width numbers].
-    # Values lie slot by slot. Keys lie dimension by dimension, so that one vector scores a page.
+    # [page, layer * key heads + head, VALUES or KEYS, bytes]. Values lie slot by slot. Keys lie dimension by
+    # dimension, so that one vector scores a page. Integers go in pairs, of slots or of dimensions, that are
+    # multiplied at once. After them comes each slot's scale.
     kv: Bytes
     outputs: Bytes  # [page, slot, the row as it goes on the wire, and then each tapped layer's likewise]
-    number_bytes: int  # 4 for float32. 2 for float16 in `kv`, and for bfloat16 in `outputs`.
+    number_bytes: int  # 4 for float32. 2 for integers in `kv`, and for bfloat16 in `outputs`.
     drafter_keys: Floats  # [page, word, slot]. See `speculation.drafters.distilled.kernels.memory`.
     drafter_values: Floats  # [page, slot, word]
     lags: Ints  # [page, slot]: the slot minus its position. Zero when the row is in place.
@@ -55,15 +56,33 @@ def position_of(cache: Slots, rows: Rows, row: int) -> int:
     return position
 
 
+@inline
+def _key_at(dimension: int, offset: int) -> int:
+    return 4 * (dimension // 2 * PAGE_SLOTS + offset) + 2 * (dimension % 2)
+
+
+@inline
+def _value_at(dimension: int, offset: int, width: int) -> int:
+    return 4 * (offset // 2 * width + dimension) + 2 * (offset % 2)
+
+
+@inline
+def _scale_at(offset: int, width: int) -> int:
+    return 2 * PAGE_SLOTS * width + 4 * offset
+
+
 @inner
 def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats) -> None:
     """Within `[VALUES or KEYS, bytes]`, whose numbers take `size` bytes."""
     to_keys, to_values, width = head[KEYS], head[VALUES], len(keys)
     if size == 2:
+        key_scale, value_scale = scale_by_length(keys, 0, width), scale_by_largest(values)
+        store(to_keys, _scale_at(offset, width), key_scale)
+        store(to_values, _scale_at(offset, width), value_scale)
+        key_inverse, value_inverse = np.float32(1) / key_scale, np.float32(1) / value_scale
         for at in range(width):
-            store(to_keys, 2 * (at * PAGE_SLOTS + offset), float16_bits(keys[at]))
-        for at in range(width):
-            store(to_values, 2 * (offset * width + at), float16_bits(values[at]))
+            store(to_keys, _key_at(at, offset), level(keys[at], key_inverse))
+            store(to_values, _value_at(at, offset, width), level(values[at], value_inverse))
     else:
         for at in range(width):
             store(to_keys, 4 * (at * PAGE_SLOTS + offset), keys[at])
@@ -86,18 +105,23 @@ def _move_heads(kv: Bytes, tables: Ints, sequence: int, old_slot: int, slot: int
         locate(tables, sequence, old_slot),
         locate(tables, sequence, slot),
     )
-    width = kv.shape[3] // (PAGE_SLOTS * size)
+    width = kv.shape[3] // (PAGE_SLOTS * size) - 2 * (size == 2)
     for head in range(kv.shape[1]):
         old, new = kv[old_page, head], kv[page, head]
-        for at in range(width):
-            old_key, key = size * (at * PAGE_SLOTS + old_offset), size * (at * PAGE_SLOTS + offset)
-            old_value, value = size * (old_offset * width + at), size * (offset * width + at)
-            if size == 2:
-                store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint16))
-                store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint16))
-            else:
-                store(new[KEYS], key, peek_as(old[KEYS], old_key, np.uint32))
-                store(new[VALUES], value, peek_as(old[VALUES], old_value, np.uint32))
+        for at in range(width * size // 4):
+            key = peek_as(old[KEYS], 4 * (at * PAGE_SLOTS + old_offset), np.uint32)
+            store(new[KEYS], 4 * (at * PAGE_SLOTS + offset), key)
+        if size == 2:
+            for at in range(width):
+                value = peek_as(old[VALUES], _value_at(at, old_offset, width), np.uint16)
+                store(new[VALUES], _value_at(at, offset, width), value)
+            for part in (KEYS, VALUES):
+                scale = peek_as(old[part], _scale_at(old_offset, width), np.uint32)
+                store(new[part], _scale_at(offset, width), scale)
+        else:
+            for at in range(width):
+                word = peek_as(old[VALUES], 4 * (old_offset * width + at), np.uint32)
+                store(new[VALUES], 4 * (offset * width + at), word)
 
 
 @kernel

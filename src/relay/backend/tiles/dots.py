@@ -9,6 +9,20 @@ from relay.backend.tiles.compiler import I8, I16, I32, Code, Value, Vector
 MAX_INPUT = 127
 
 
+def add_pairs(code: Code, sums: Value, words: Value, word: Value) -> Value:
+    """Attention's dot product: each word holds two signed 16-bit integers."""
+    lanes = sums.type.count
+    pairs = [code.bitcast(each, Vector(I16, 2 * lanes)) for each in (words, code.splat(word, lanes))]
+    if code.processor.has("avx512vnni") and lanes % 16 == 0:
+        return code.x86("avx512.vpdpwssd.512", Vector(I32, 16), lanes // 16, sums, *pairs)
+    if code.processor.has("avx2") and lanes in (8, 16):
+        return code.add(sums, code.x86("avx2.pmadd.wd", Vector(I32, 8), lanes // 8, *pairs))
+    for half in range(2):
+        a, b = (code.sext(code.pick(x, x, range(half, 2 * lanes, 2)), sums.type) for x in pairs)
+        sums = code.add(sums, code.mul(a, b))
+    return sums
+
+
 class PortableDot:
     def __init__(self, code: Code, start: Value, bits: int) -> None:
         """A vector of sums that begin at `start`. Levels have this many bits."""
