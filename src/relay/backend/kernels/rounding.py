@@ -5,6 +5,8 @@ overflows 32 bits: a query and a key each have a length of `TOP`, and a segment'
 is not finite gets into the scale, and so is not lost.
 """
 
+from typing import Any
+
 import numpy as np
 
 from relay.backend.interface import Floats
@@ -28,7 +30,7 @@ SMALLEST = 1e-15  # Anything smaller is scaled as this would be.
 
 
 @inline
-def scale_for(size: float) -> np.float32:
+def scale_for(size: float | np.float32) -> np.float32:
     """NaN for an infinity."""
     scale = (np.float32(size) + np.float32(SMALLEST)) / np.float32(TOP)
     return scale + np.float32(0) * scale
@@ -46,7 +48,7 @@ def scale_by_length(x: Floats, start: int, width: int) -> np.float32:
 
 @inline
 def scale_by_largest(x: Floats) -> np.float32:
-    top = 0
+    top: Any = 0
     for at in range(len(x)):  # Compared as integers, a NaN is the largest.
         top = max(top, np.int64(np.float32(x[at]).view(np.int32)) & 0x7FFFFFFF)
     return scale_for(np.int32(top).view(np.float32))
