@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
-from relay.control.planner.footprint import Footprint
 from relay.placement.placer import MAX_RECORDS
 from relay.ring.messages import Job
 from relay.testbed.simulator import Simulation
@@ -11,17 +10,14 @@ from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import tiny_checkpoint
 
 PROMPT = range(1, 50)
-PAGE_BYTES = 2**20
-A_MEBIBYTE_A_PAGE = Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS)
-LARGE, SMALL = 600, 520  # Pages. The planner uses no worker that has room for fewer than 512.
+LARGE, SMALL = 600, 520  # Pages.
 SMALL_SPARES = dict.fromkeys(("sydney-2", "melbourne-3", "perth-4", "brisbane-5"), SMALL)
 
 
 def cluster(pages: dict[str, int], **settings) -> Simulation:
     """Workers that are not named are large."""
     return Simulation(
-        footprint=A_MEBIBYTE_A_PAGE,
-        memory_bytes=lambda name: pages.get(name, LARGE) * PAGE_BYTES,
+        pages_of=lambda name: pages.get(name, LARGE),
         checkpoint=tiny_checkpoint(context=2 * LARGE * PAGE_SLOTS),
         poison=False,
         **settings,

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import relay
+from relay.testbed.simulator.random_run import FIRST_SCARCE_SEED
 from relay.testbed.simulator.seeds import try_seed
 from relay.worker.warm import warm
 
@@ -54,6 +55,11 @@ def test_random_faults_break_no_promise(first):
     outcomes = map(try_seed, range(first, first + SEEDS_A_TEST))
     if failures := [outcome for outcome in outcomes if isinstance(outcome, str)]:
         pytest.fail("\n".join(failures))
+
+
+@pytest.mark.parametrize("first", range(FIRST_SCARCE_SEED, FIRST_SCARCE_SEED + 80, 2 * SEEDS_A_TEST))
+def test_nor_do_they_on_uneven_machines_under_a_flood(first):
+    test_random_faults_break_no_promise(first)
 
 
 def test_a_seed_replays_the_same_in_any_process():

@@ -18,6 +18,7 @@ class Settings:
     # Fixed by a distilled drafter, which reads the first stage's output.
     first_stage_layers: int | None = None
     capacity_pages: int = 75_000  # Less if memory demands.
+    least_pages: int = 512  # A worker with room for fewer is not used.
     context_pages: int = 2**31  # The longest sequence's.
     timing: Timing = field(default_factory=Timing)
 

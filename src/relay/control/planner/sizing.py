@@ -14,7 +14,6 @@ from relay.control.plan import Member, StageSpec
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
-MIN_CAPACITY_PAGES = 512
 ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
@@ -46,7 +45,7 @@ def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
 
 
 def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
-    return affordable_pages(worker, layers, settings) >= min(MIN_CAPACITY_PAGES, settings.capacity_pages)
+    return affordable_pages(worker, layers, settings) >= min(settings.least_pages, settings.capacity_pages)
 
 
 def spec_for(worker: Member, layers: range) -> StageSpec:
@@ -56,7 +55,7 @@ def spec_for(worker: Member, layers: range) -> StageSpec:
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
     """The ranges that make the slowest stage quickest, or None if the model does not fit."""
-    for pages in (ROOMY_CAPACITY_PAGES, MIN_CAPACITY_PAGES):
+    for pages in (ROOMY_CAPACITY_PAGES, settings.least_pages):
         if not (best := _best_split(_machines(workers), settings, pages)).missing_bytes:
             return list(best.ranges)
     return None
@@ -64,17 +63,17 @@ def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
 
 def default_split(settings: Settings) -> list[range]:
     """The split among equal workers with memory to spare."""
-    return list(_best_split((_Machine(0, 1.0),) * settings.stages, settings, MIN_CAPACITY_PAGES).ranges)
+    return list(_best_split((_Machine(0, 1.0),) * settings.stages, settings, settings.least_pages).ranges)
 
 
 def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
     """By how much the model does not fit these workers, and what to do about it. None if it fits."""
-    missing_bytes = _best_split(_machines(workers), settings, MIN_CAPACITY_PAGES).missing_bytes
+    missing_bytes = _best_split(_machines(workers), settings, settings.least_pages).missing_bytes
     if not missing_bytes:
         return None
     offered = ", ".join(f"{worker.peer.name} {worker.memory_bytes / 1e9:.1f}" for worker in workers)
     return (
-        f"the model does not fit: with a KV cache of {MIN_CAPACITY_PAGES * PAGE_SLOTS:,} tokens it needs "
+        f"the model does not fit: with a KV cache of {settings.least_pages * PAGE_SLOTS:,} tokens it needs "
         f"{max(missing_bytes / 1e9, 0.1):.1f} GB more than its workers offer ({offered} GB). "
         "Use more --stages, larger machines or a smaller quantization"
     )

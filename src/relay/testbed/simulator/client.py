@@ -24,13 +24,13 @@ class Stream:
         self.failures: list[tuple[float, Reason]] = []
         self.resumes, self.retry_after_s = 0, 0.0
         self._retries = retries
-        self.cancelled = self._is_out_of_room = False
+        self.cancelled = self.is_out_of_room = False
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
 
     def ended(self) -> bool:
-        return self.cancelled or self._is_out_of_room or len(self.tokens) >= self.job.max_tokens
+        return self.cancelled or self.is_out_of_room or len(self.tokens) >= self.job.max_tokens
 
     def cancel(self) -> None:
         self.cancelled = not self.ended() or self.cancelled
@@ -54,7 +54,7 @@ class Stream:
             with closing(await gateway.start(self.job, self.tokens)) as reader:
                 while not self.ended():
                     progress = await reader.read(READ_WAIT_S)
-                    fresh, self._is_out_of_room = progress.tokens, progress.is_out_of_room
+                    fresh, self.is_out_of_room = progress.tokens, progress.is_out_of_room
                     self._clock.record(str(fresh).encode())
                     self.tokens += fresh
                     self.arrivals_s += [self._clock.now_s] * len(fresh)
@@ -62,3 +62,4 @@ class Stream:
             self._clock.record(error.reason.encode())
             self.failures.append((self._clock.now_s, error.reason))
             self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries
+            self.is_out_of_room = error.reason is Reason.TOO_LARGE

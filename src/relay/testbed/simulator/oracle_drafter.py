@@ -16,14 +16,18 @@ SHARE = 0.25  # Of a layer, for any of their work.
 
 
 class Answers:
-    def __init__(self, rng: Random, vocabulary: int, hit_rate: float) -> None:
+    def __init__(self, rng: Random, vocabulary: int, hit_rate: float, claim: float | None = None) -> None:
+        """`claim` is the hit rate that it states, if that is not the true one."""
         self.by_seed: dict[int, Sequence[int]] = {}  # Prompt and output, by the sampling's seed.
         self._rng, self._vocabulary = rng, vocabulary
-        self._chances = [hit_rate * (1 - hit_rate) ** rank for rank in range(CANDIDATES)]
+        self._chances, self._claims = (
+            [rate * (1 - rate) ** rank for rank in range(CANDIDATES)]
+            for rate in (hit_rate, claim or hit_rate)
+        )
 
     def choices(self, draws: Sequence[Draw]) -> Candidates:
         tokens = np.array([self._drafts(draw) for draw in draws], np.int32).reshape(-1, CANDIDATES)
-        return Candidates(tokens, np.tile(np.array(self._chances, np.float32), (len(draws), 1)))
+        return Candidates(tokens, np.tile(np.array(self._claims, np.float32), (len(draws), 1)))
 
     def _drafts(self, draw: Draw) -> list[int]:
         answer = self.by_seed[draw.sampling.seed]

@@ -7,8 +7,11 @@ and a recovery, so far as its cluster can have them, and fails if one never come
 from collections.abc import Callable
 from functools import partial
 from random import Random
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
@@ -18,11 +21,15 @@ from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal
 from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
-from relay.testbed.simulator.simulation import Simulation
+from relay.testbed.simulator.simulation import LEAST_PAGES, Simulation
 from relay.testbed.simulator.virtual_time import SimulationError
 from relay.worker.loading import Loaded
 
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
+# From this seed on, every other run is short of compute: its machines differ in memory and speed, its rows may
+# be dear, and it is offered a flood. Earlier seeds are named by tests, and stay as they are.
+FIRST_SCARCE_SEED = 200
+FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
 RACED_STREAMS = 4
@@ -53,6 +60,7 @@ class RandomRun:
         self._answers = Answers(
             self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])
         )
+        self._is_scarce = seed >= FIRST_SCARCE_SEED and seed // TOY_EVERY_SEEDS % 2 == 0
         self._expected: dict[Stream, list[int]] = {}
         self.sim = self._cluster(seed)
 
@@ -92,7 +100,7 @@ class RandomRun:
             link_mbit_s=rng.choice([4, 1000]),
             jitter_ms=rng.choice([0, 10]),
             layer_step_ms=rng.choice([1, 5]),
-            layer_row_us=rng.choice([20, 400]),
+            layer_row_us=rng.choice([20, 400, 1500] if self._is_scarce else [20, 400]),
         )
         speculation = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
         sim = Simulation(
@@ -111,12 +119,23 @@ class RandomRun:
             else lambda _layers, loaded: loaded,
             capacity_pages=rng.choice([32, 80, 1024]),
             stall_s=rng.choice([3, 60]),
+            **self._scarcity(seed),
         )
         self._tell(
             f"{sim.rings} rings of {sim.stages}, {sim.spares} spares a city, standby {sim.standby}, "
             f"{sim.gateway_count} gateways, {speculation}, {sim.capacity_pages} pages, {profile}"
         )
         return sim
+
+    def _scarcity(self, seed: int) -> dict[str, Any]:
+        """A machine is the same each time that it starts."""
+        if not self._is_scarce:
+            return {}
+        return {
+            "pages_of": lambda name: Random(f"{seed} {name}").choice([LEAST_PAGES, 40, *[2**20] * 4]),
+            "slowness_of": lambda name: Random(f"{name} {seed}").choice([1, 1, 1.5, 3]),
+            "max_queue_s": self._rng.choice([1, 300]),
+        }
 
     def _with_oracle_drafter(self, layers: range, loaded: Loaded) -> Loaded:
         first, last = layers.start == 0, layers.stop == self._checkpoint.config.layers
@@ -125,8 +144,9 @@ class RandomRun:
     def _say(self, what: str) -> None:
         self._tell(f"{self.sim.clock.now_s:8.3f} s  {what}")
 
-    def _submit(self, after_s: float = 0) -> Stream:
+    def _submit(self, after_s: float = 0, most_tokens: int | None = None) -> Stream:
         job, output = self._jobs.draw()
+        job = replace(job, max_tokens=len(output := output[:most_tokens]))
         self._answers.by_seed[job.sampling.seed] = (*job.prompt, *output)
         stream = self.sim.submit_job(job, after_s)
         self._expected[stream] = output
@@ -199,6 +219,8 @@ class RandomRun:
         burst_s = rng.choice([FAULTY_S / 10, FAULTY_S])
         for _ in range(rng.randint(1, MAX_STREAMS)):
             self._submit(after_s=rng.uniform(0, burst_s))
+        for _ in range(FLOOD_STREAMS * self._is_scarce):
+            self._submit(rng.uniform(0, burst_s / 2), FLOOD_TOKENS)
         kinds = rng.sample(FAULTS, rng.randint(1, len(FAULTS)))
         faults = rng.choices(kinds, k=rng.randint(1, MAX_FAULTS))
         for fault in faults + rng.choices(EXTRA_FAULTS, k=rng.randint(0, 1)):
@@ -210,7 +232,9 @@ class RandomRun:
 
     def _check_streams(self, healed_s: float) -> None:
         for number, (stream, expected) in enumerate(self._expected.items()):
-            if stream.tokens != (expected[: len(stream.tokens)] if stream.cancelled else expected):
+            could_fill = len(stream.job.prompt) + len(stream.tokens) >= LEAST_PAGES * PAGE_SLOTS
+            is_cut = stream.cancelled or (stream.is_out_of_room and self._is_scarce and could_fill)
+            if stream.tokens != (expected[: len(stream.tokens)] if is_cut else expected):
                 raise SimulationError(f"stream {number} got {stream.tokens}, not {expected}")
             for at_s, reason in stream.failures:
                 if reason != Reason.FULL and at_s > healed_s + SETTLING_S:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from structlog.typing import EventDict
 
 from relay.backend.constraint import Constraints
-from relay.backend.interface import Sampling
+from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner import Settings
 from relay.control.planner.footprint import Footprint
@@ -39,6 +39,7 @@ from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
 
+PAGE_BYTES, LEAST_PAGES = 2**24, 12  # As the planner is told. Weights take no memory.
 PATIENCE_S = 600.0
 RESTART_S = 3.0  # For a supervisor to start a node again.
 
@@ -62,8 +63,8 @@ class Simulation:
     constraints: Callable[["Simulation"], Constraints] | None = None  # For each worker.
     poison: bool = True
     capacity_pages: int = 2048
-    footprint: Footprint = field(default_factory=Footprint)
-    memory_bytes: Callable[[str], int] = lambda _name: 2**40
+    pages_of: Callable[[str], int] = lambda _name: 2**20  # The KV cache that each machine has memory for...
+    slowness_of: Callable[[str], float] = lambda _name: 1  # ...and its costs, over the profile's.
     stall_s: float = ServingOptions.stall_s
     max_queue_s: float = ServingOptions.max_queue_s
     suspect_after_s: float = ServingOptions.suspect_after_s
@@ -195,7 +196,8 @@ class Simulation:
             rings=self.rings,
             standby=self.standby,
             sites=self.profile.sites,
-            footprint=self.footprint,
+            footprint=Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS),
+            least_pages=LEAST_PAGES,
             timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s),
             capacity_pages=self.capacity_pages,
         )
@@ -219,9 +221,12 @@ class Simulation:
         process.loop.create_task(main()).add_done_callback(raise_failure)
 
     def _member(self, name: str, site: str, role: Literal["worker", "gateway"]) -> Member:
-        cost = Cost(self.profile.layer_step_ms / 1e3, self.profile.layer_row_us / 1e6)
+        slowness = self.slowness_of(name)
+        cost = Cost(slowness * self.profile.layer_step_ms / 1e3, slowness * self.profile.layer_row_us / 1e6)
         peer = Peer(name, self.rng.getrandbits(63), site, address=name)
-        return Member(peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=self.memory_bytes(name))
+        return Member(
+            peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=self.pages_of(name) * PAGE_BYTES
+        )
 
     def _pick_gateway(self) -> Gateway | None:
         running = [gateway for gateway in self.gateways.values() if gateway.process.running]
