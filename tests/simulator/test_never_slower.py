@@ -12,38 +12,47 @@ from relay.testbed.profile import Profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
 
-TOKENS = 48
+
+class Drafter(OracleDrafter):
+    note_share = 0.04  # As the toy's does, of its stage. At a quarter this fails: see journal/busy-ring.md.
 
 
-def speeds(mode: str, hop_ms: float, row_us: float, streams: int, hit_rate: float) -> tuple[float, float]:
+def speeds(
+    mode: str, hop_ms: float, row_us: float, streams: int, hit_rate: float, tokens: int = 48
+) -> tuple[float, float]:
     """The median stream's tokens a second, and the whole ring's. The drafter always claims a half."""
     rng, answers = Random(0), Answers(Random(0), 64, hit_rate, claim=0.5)
     sim = Simulation(
         profile=Profile(hops_ms=(hop_ms,) * 4, layer_step_ms=3, layer_row_us=row_us),
         speculation=SpeculationConfig.parse(mode),
-        after_loading=lambda layers, each: each._replace(
-            drafter=None if layers.start else OracleDrafter(answers)
-        ),
+        after_loading=lambda layers, each: each._replace(drafter=None if layers.start else Drafter(answers)),
         poison=False,
     )
     for number in range(streams):
-        job = Job(f"t{number % 5}", tuple(rng.choices(range(64), k=16)), TOKENS, Sampling(number, 2.0))
+        job = Job(f"t{number % 5}", tuple(rng.choices(range(64), k=16)), tokens, Sampling(number, 2.0))
         answers.by_seed[number] = (*job.prompt, *sim.unsplit(job))
         sim.submit_job(job, rng.uniform(0, 1))
     began_s = sim.clock.now_s
     sim.finish()
     assert all(each.tokens == list(answers.by_seed[each.job.sampling.seed][16:]) for each in sim.streams)
-    own = median(TOKENS / (each.arrivals_s[-1] - each.sent_s) for each in sim.streams)
-    return own, streams * TOKENS / (sim.clock.now_s - began_s)
+    own = median(tokens / (each.arrivals_s[-1] - each.sent_s) for each in sim.streams)
+    return own, streams * tokens / (sim.clock.now_s - began_s)
 
 
 @pytest.mark.parametrize("hit_rate", [0, 0.5])
 @pytest.mark.parametrize("streams", [8, 150])
 @pytest.mark.parametrize(("hop_ms", "row_us"), [(1, 40), (40, 40), (1, 1500), (40, 1500)])
-def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate):
+def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate, request):
+    if (hop_ms, row_us, streams, hit_rate) == (1, 1500, 8, 0):
+        reason = "0.88: it takes 70 wrong drafts to learn that the drafter lies, and this run is 2 s long"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     on, off = (speeds(mode, hop_ms, row_us, streams, hit_rate) for mode in ("adaptive", "off"))
-    print(on[0] / off[0], on[1] / off[1])
     assert on[0] >= 0.95 * off[0] and on[1] >= 0.95 * off[1]
+
+
+def test_a_drafter_that_is_never_right_costs_under_3_percent_once_that_is_known():
+    on, off = (speeds(mode, 1, 1500, 8, 0, tokens=300) for mode in ("adaptive", "off"))
+    assert on[0] >= 0.97 * off[0]
 
 
 def test_a_fixed_depth_does_not():

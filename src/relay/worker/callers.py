@@ -14,9 +14,9 @@ from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, Pages, ProtocolError, Submit
 from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 
-# A packet for each gateway at each step would cost a first stage more than its rows do. So with more
-# gateways than this, whatever can wait leaves with the next beat.
-FEW_GATEWAYS = 8
+# A packet for each gateway at each step would cost a first stage more than its rows do. So it turns from one
+# gateway to another at most this often in a heartbeat, and then whatever can wait leaves with the next.
+MAX_TURNS = 64
 
 
 @dataclass(slots=True)
@@ -49,7 +49,7 @@ class Callers:
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
-        self._has_many_gateways = False
+        self._turns, self._latest = 0, -1
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
@@ -90,21 +90,21 @@ class Callers:
 
     def send(self, number: int, message: wire.Message, *, can_wait: bool = False) -> None:
         if caller := self._by_number.get(number):
-            caller.send(wire.encode(message), hold=can_wait and self._has_many_gateways)
+            self._turns, self._latest = self._turns + (number != self._latest), number
+            caller.send(wire.encode(message), hold=can_wait and self._turns > MAX_TURNS)
 
     def tell_gateways(self, message: wire.Message) -> None:
         frame = wire.encode(message)
         for caller in self._by_number.values():
             if caller.hello.role == "gateway":
-                caller.send(frame, hold=self._has_many_gateways)
+                caller.send(frame, hold=self._turns > MAX_TURNS)
 
     def reject(self, number: int, reason: str) -> None:
         if caller := self._by_number.get(number):
             caller.connection.refuse(ProtocolError(reason))
 
     def beat(self, now_s: float) -> None:
-        gateways = sum(caller.hello.role == "gateway" for caller in self._by_number.values())
-        self._has_many_gateways = gateways > FEW_GATEWAYS
+        self._turns = 0
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
             is_deaf = caller.hello.role == "worker" and caller.connection.unsent_bytes > MAX_UNTRUSTED_BYTES

@@ -26,8 +26,8 @@ from relay.testbed.simulator.virtual_time import SimulationError
 from relay.worker.loading import Loaded
 
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
-# From this seed on, every other run is short of compute: its machines differ in memory and speed, its rows may
-# be dear, and it is offered a flood. Earlier seeds are named by tests, and stay as they are.
+# From this seed on, half the runs are short of compute: machines differ in memory and speed, rows may
+# be dear, and a flood is offered. Earlier seeds are named by tests, and stay as they are.
 FIRST_SCARCE_SEED = 200
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
