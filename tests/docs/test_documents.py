@@ -7,6 +7,7 @@ import pytest
 import typer
 
 from relay.cli import app
+from relay.placement.states import POLICIES, TRANSITIONS, Seen
 
 ROOT = Path(__file__).parents[2]
 # The journal is left out: it tells of the code as it was.
@@ -66,6 +67,19 @@ def test_every_link_leads_somewhere(page):
     text = page.read_text().replace("`", "")  # An entry may name a source file that has since gone.
 
     assert missing_files(text, page.parent) + missing_sections(text, page) == []
+
+
+def test_the_architecture_shows_the_table_of_states():
+    text = " ".join((ROOT / "docs/architecture.md").read_text().split())
+    for state, policy in POLICIES.items():
+        after = (TRANSITIONS[state].get(seen, state) for seen in Seen)
+        cells = [
+            state,
+            *(each * (each is not state) for each in after),
+            ", ".join(policy.takes),
+            policy.left_by,
+        ]
+        assert " ".join(" ".join(f"| {cell or ''}" for cell in cells).split()) + " |" in text
 
 
 def test_the_journal_lists_every_entry():

@@ -22,7 +22,7 @@ DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's ba
 DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept for longer.
 # An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work.
 MAX_DATAGRAM_LINKS = 24
-BEAT = wire.encode(wire.Beat())
+HEARTBEAT = wire.encode(wire.Heartbeat())
 
 log = structlog.get_logger()
 
@@ -48,7 +48,7 @@ class _Open(NamedTuple):
         """One round trip's padding. The ping's echo says when it is through, and the next is due."""
         if self.warm_up and not self.warm_up.is_done:
             padding = bytes(self.warm_up.padding_bytes(self.connection.sent_bytes))
-            self.connection.send(wire.encode(wire.Beat(padding)))
+            self.connection.send(wire.encode(wire.Heartbeat(padding)))
             self.connection.send(wire.encode(wire.Ping(now_s)))
 
 
@@ -98,12 +98,12 @@ class Links:
         stats = self._dialers[peer].stats if peer and peer in self._dialers else None
         return LinkReport(*stats) if stats else None
 
-    def beat(self, now_s: float) -> None:
+    def heartbeat(self, now_s: float) -> None:
         for peer, link in self._open.items():
             if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
                 link.connection.abort()
             elif self._me.role == "worker":  # A gateway's pings stand for its beats.
-                link.connection.send(BEAT, Priority.URGENT)
+                link.connection.send(HEARTBEAT, Priority.URGENT)
 
     def _dial(self, peer: Peer) -> Redialer:
         return self._host.dial(
@@ -134,7 +134,7 @@ class Links:
         self._open[peer].timer.hear(self._host.now_s())
         try:
             is_heeded = peer in self._trusted or wire.kind_of(frame) is wire.Ping
-            message = wire.decode(frame) if is_heeded else wire.Beat()
+            message = wire.decode(frame) if is_heeded else wire.Heartbeat()
             if isinstance(message, wire.Ping):
                 self._open[peer].pad(self._host.now_s())
             self._on_message(peer, message)

@@ -33,7 +33,7 @@ class Hello(Struct, frozen=True, tag=True):
     to: Peer  # So that a restarted process at the same address does not answer for this peer.
 
 
-class Beat(Struct, frozen=True, tag=True, omit_defaults=True):
+class Heartbeat(Struct, frozen=True, tag=True, omit_defaults=True):
     """Says only that the sender is alive."""
 
     padding: bytes = b""  # To warm a new connection up.
@@ -47,7 +47,7 @@ class Ping(Struct, frozen=True, tag=True):
 
 ToStage = Batch | Verdicts | Pages | Submit | Cancel
 ToGateway = Admission | Commits | Queued | RingStatus
-Message = Hello | Beat | Ping | Plan | ToStage | ToGateway
+Message = Hello | Heartbeat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _KINDS: dict[bytes, type] = {msgspec.msgpack.encode(kind.__name__): kind for kind in get_args(Message)}

@@ -211,7 +211,7 @@ class Rings:
     async def _tick(self) -> None:
         monitor, straggling = self._placer.monitor, list[int]()
         while True:
-            self._links.beat(self._host.now_s())
+            self._links.heartbeat(self._host.now_s())
             for worker in monitor.tick(now_s := self._now_s()):
                 self._links.send(worker, wire.Ping(now_s))
             self._perform(self._placer.tick(now_s))
@@ -239,7 +239,7 @@ class Rings:
             self._perform(self._placer.receive(worker, message, now_s))
         elif isinstance(message, wire.Ping):
             contact.on_echo(message.sent_s, now_s)
-        elif not isinstance(message, wire.Beat):
+        elif not isinstance(message, wire.Heartbeat):
             raise ProtocolError(f"a gateway takes no {type(message).__name__}")
 
     def _on_link_lost(self, worker: Peer) -> None:

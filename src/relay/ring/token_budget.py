@@ -29,7 +29,7 @@ _EVENNESS = 1.4  # A step may carry this many times its even share of the stream
 _EXTRA_DRAFT_SHARE = 0.6
 
 # When to stop sending.
-_MIN_PATIENCE_S, _PATIENCE_TRIPS = 1.0, 3  # The ring is down after the longer of these with no answer.
+_MIN_TIMEOUT_S, _TIMEOUT_TRIPS = 1.0, 3  # The ring is down after the longer of these with no answer.
 _MIN_OVERDUE_S = 0.5  # No batch is overdue sooner than this.
 _QUEUE_ALLOWANCE_S = 0.03  # Queueing up to this is put down to jitter, and to steps that are out of phase.
 
@@ -102,7 +102,7 @@ class TokenBudget:
     def flowing(self, now_s: float) -> bool:
         """False when nothing has come back for so long that more rows would only pile up."""
         trip_s = self.trip_s + len(self.loads) * self.longest_step_s
-        return now_s - self._answered_s < max(_MIN_PATIENCE_S, _PATIENCE_TRIPS * trip_s)
+        return now_s - self._answered_s < max(_MIN_TIMEOUT_S, _TIMEOUT_TRIPS * trip_s)
 
     def is_backed_up(self, now_s: float) -> bool:
         """Whether a batch is long overdue. That shows a queue sooner than any stage's report can."""

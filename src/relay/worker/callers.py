@@ -8,7 +8,7 @@ from typing import cast
 from relay.control import wire
 from relay.control.fingerprint import differences
 from relay.control.host import Host
-from relay.control.links import BEAT, is_dead
+from relay.control.links import HEARTBEAT, is_dead
 from relay.control.plan import Member
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, Pages, ProtocolError, Submit
@@ -57,7 +57,7 @@ class Callers:
             if caller := self._by_connection.get(connection):
                 caller.timer.hear(self._host.now_s())
                 # What it may not send may only be late, so it just shows that the caller is alive.
-                message = wire.decode(frame) if self._may_send(caller.hello, kind) else wire.Beat()
+                message = wire.decode(frame) if self._may_send(caller.hello, kind) else wire.Heartbeat()
                 self._on_message(caller.hello, caller.number, message)
             elif kind is wire.Hello:
                 self._greet(connection, cast(wire.Hello, wire.decode(frame)))
@@ -103,7 +103,7 @@ class Callers:
         if caller := self._by_number.get(number):
             caller.connection.refuse(ProtocolError(reason))
 
-    def beat(self, now_s: float) -> None:
+    def heartbeat(self, now_s: float) -> None:
         self._turns = 0
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
@@ -115,4 +115,4 @@ class Callers:
             ):
                 caller.connection.abort()
             else:
-                caller.send(BEAT)
+                caller.send(HEARTBEAT)

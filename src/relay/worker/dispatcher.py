@@ -82,7 +82,7 @@ class Dispatcher:
             return hello.peer == self._assignments.twin
         if kind in (Submit, Cancel):
             return hello.role == "gateway"
-        if kind in (Plan, wire.Ping, wire.Beat):
+        if kind in (Plan, wire.Ping, wire.Heartbeat):
             return True
         raise ProtocolError(f"a worker takes no {kind.__name__}")
 
@@ -103,15 +103,15 @@ class Dispatcher:
         doubtful = self._peer_version > self._etcd_version and now_s - self._peer_version_s > CONFIRM_WITHIN_S
         return self._peer_version if doubtful else 0
 
-    def on_callee_beat(self, peer: Peer, now_s: float) -> None:
+    def on_callee_heartbeat(self, peer: Peer, now_s: float) -> None:
         self._assignments.detector.hear(peer, now_s)
 
-    def beat(self, now_s: float) -> tuple[Suspicion, ...]:
+    def heartbeat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
         ours = self._assignments.assignment
         self._watchdog.check(self._shell.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
-        self._shell.links.beat(now_s)
-        self._shell.callers.beat(now_s)
+        self._shell.links.heartbeat(now_s)
+        self._shell.callers.heartbeat(now_s)
         self._throttle_mirror()
         return self._assignments.detector.tick(now_s)
 

@@ -131,7 +131,7 @@ class Worker:
         self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
         self.callers = Callers(host, me, self._dispatcher.may_send, self._on_message, self._on_caller_lost)
         self.engine = make_engine(runner, self._dispatcher.perform, self.callers.reject)
-        self.links = Links(host, me, self._on_callee_beat)
+        self.links = Links(host, me, self._on_callee_heartbeat)
         self.membership = Membership(host, me, self._on_view)
 
     async def run(self, *more_chores: Chore) -> None:
@@ -145,7 +145,7 @@ class Worker:
         chores: tuple[Chore, ...] = (
             self.engine.run,
             self.membership.run,
-            self._beat,
+            self._heartbeat,
             surveying,
             self._report_loading,
         )
@@ -168,12 +168,12 @@ class Worker:
                 return
             await asyncio.sleep(HEARTBEAT_S)
 
-    async def _beat(self) -> None:
+    async def _heartbeat(self) -> None:
         non_finite_steps = 0
         while True:
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
-            suspicions = self._dispatcher.beat(self._host.now_s())
+            suspicions = self._dispatcher.heartbeat(self._host.now_s())
             if version := self._dispatcher.unconfirmed_version(self._host.now_s()):
                 self.membership.publish(version_seen=version)
             if suspicions != self.membership.member.suspicions:
@@ -194,8 +194,8 @@ class Worker:
     def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
         self._dispatcher.on_message(hello, caller, message, self._host.now_s())
 
-    def _on_callee_beat(self, peer: Peer, _: wire.Message) -> None:
-        self._dispatcher.on_callee_beat(peer, self._host.now_s())
+    def _on_callee_heartbeat(self, peer: Peer, _: wire.Message) -> None:
+        self._dispatcher.on_callee_heartbeat(peer, self._host.now_s())
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
