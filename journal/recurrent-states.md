@@ -5,7 +5,7 @@ alone. Everything that we keep of it is then only a cache, and no decision about
 
 | a sequence keeps | for the 35B, over all layers | what it is for |
 |---|---|---|
-| one *working* state, at its newest committed row | 66 MB | Committed rows update it in place. |
+| one *working* state, just before its newest committed row | 66 MB | Committed rows update it in place. |
 | a *log* of its drafts' projections | 1 MB a draft in flight | Each step *replays* the drafts' ancestors from the working state, into scratch memory. |
 | a *snapshot* every 480 tokens; the newest is its *anchor* | 66 MB each | The prefix cache, twins and failover |
 | its rows' inputs since the anchor | 8 KB a row, on each stage | Whatever else is missing is found by running those rows again. |
@@ -51,6 +51,12 @@ been taken no page is sealed either. The log would grow without bound. So each w
 row, and the working state follows it. Tests feed it random roots, and get the same bits. In the simulator without faults, no
 stage runs any row twice.
 
+At first the state included the root. But a lost window makes the first stage send its root again, so every stream fell back
+to its anchor: a quarter of a second of lost messages under 100 streams made healthy stages run 8,490 rows again in one step,
+outside every budget. The state now stops one row short, at the price of one replayed row a token, and that test reruns none. A
+rebuild that goes further back still reruns rows unpaced. So does a full log: with trees of hundreds of rows and a cache of only
+80,000 tokens, a quarter of the drafts were run twice (nearly half, before dead branches gave up their entries).
+
 ## Snapshots
 
 A hit reaches only as far as a snapshot. We considered reporting every cached page as a hit, and recomputing from the snapshot
@@ -60,13 +66,18 @@ A sequence leaves its last ten, which cover the 4,096 tokens that an agent may r
 prompt does not flush the cache. It also keeps the one where it parted from a cached text, as Marconi does. So a shared opening
 that is followed by more than 4,096 tokens is computed twice, and found the third time.
 
+Plain LRU was wrong for agents that take turns. With room for 28 idle states, four conversations of 5,000 tokens each pushed
+the others' out, and every turn was computed whole. A turn's newest snapshot is now passed over four times before it is evicted,
+and each recomputes 200. The bound of 512 for a turn that rewrites 4,096 tokens needs all ten, which on the 35B is about 30,000
+tokens of cache for each conversation.
+
 A snapshot is exported in pieces the size of a page. The mirror therefore carries it as it does pages, with no new message.
 
 ## Memory
 
 A recurrent layer is allowed the memory that an attention layer's KV cache would take, and spends it on states: one for each
-1,300 tokens of capacity on the 35B, and 14 besides. So the planner still treats all layers alike. The price is that a ring holds as many
-tokens as if all 40 layers were attention, a quarter of what it could for one very long sequence. Each sequence needs two
+1,300 tokens of capacity on the 35B, and 16 besides. So the planner still treats all layers alike. The price is that a ring holds as many
+tokens as if all 40 layers were attention, a quarter of what it could for one very long sequence. Each sequence needs three
 states, which the KV budget ensures by granting it at least the pages that go with them.
 
 ## Sliding windows

@@ -44,6 +44,39 @@ def test_without_faults_no_stage_runs_a_row_twice_for_its_state():
     assert [layers.rerun_rows for layers in stages] == [0] * len(stages)
 
 
+def test_a_lost_window_costs_no_stage_its_working_state():
+    stages = []
+    sim = Simulation(
+        checkpoint=tiny_checkpoint(kinds="hybrid"),
+        speculation=SpeculationConfig("off"),
+        after_loading=lambda _, loaded: stages.append(loaded.layers) or loaded,
+    )
+    streams = [sim.submit([first, *PROMPT], 20) for first in range(8)]
+    sim.run_until(lambda: all(len(stream.tokens) >= 3 for stream in streams))
+
+    sim.network.message_faults.chance = 1
+    sim.run_for(0.25)
+    sim.network.message_faults.chance = 0
+
+    assert_exact_and_freed(sim)
+    assert sim.statuses[0].tally.rebuilds > 0
+    assert [layers.rerun_rows for layers in stages] == [0] * len(stages)
+
+
+def test_a_longer_request_with_the_same_opening_leaves_anothers_last_snapshot():
+    sim = Simulation(checkpoint=tiny_checkpoint(16384, "hybrid"), capacity_pages=4096)
+    opening = Random(0).choices(range(64), k=1000)
+    sim.submit(opening, 4)
+    sim.submit([*opening, *[7] * 5000], 4)
+    sim.finish()
+    before = cached_rows(sim)
+
+    sim.submit([*opening, 5, 5], 4)
+
+    assert_exact_and_freed(sim)
+    assert cached_rows(sim) - before == 960
+
+
 def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
     sim = Simulation(checkpoint=tiny_checkpoint(kinds="hybrid"))
     sim.submit(PROMPT, 20)

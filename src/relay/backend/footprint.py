@@ -21,7 +21,7 @@ COMMON_TOKENS, RECENT_TOKENS = 32768, 4096  # Of a drafter's `shortlist`.
 # An agent's next turn may rewrite this much of the end of its last, and then recomputes no more than 512 rows
 # that it had sent. Snapshots are a little closer than that, since a sequence's last page may go unsealed.
 REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480
-STATES_A_SEQUENCE = 2  # Its working state and its anchor.
+STATES_A_SEQUENCE = 3  # Its working state, its anchor, and a snapshot that waits to become the anchor.
 LOG_ENTRIES_A_STATE = 16
 
 

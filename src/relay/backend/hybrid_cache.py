@@ -15,12 +15,21 @@ from itertools import count
 import numpy as np
 
 from relay.backend.attachments import Attachments
-from relay.backend.footprint import kept_snapshots, snapshot_slots, state_capacity, state_sizes
+from relay.backend.footprint import (
+    STATES_A_SEQUENCE,
+    kept_snapshots,
+    snapshot_slots,
+    state_capacity,
+    state_sizes,
+)
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kv_cache import IDLE_SHARE, PagedCache
 from relay.backend.memory import reserve
 from relay.backend.recurrent_plan import TARGET, Recurrence, RowTree
 from relay.model.config import Config
+
+# A next turn most often needs the last turn's newest snapshot, so that outlives the others this many times.
+NEWEST_REPRIEVES = 4
 
 
 @dataclass(slots=True)
@@ -49,8 +58,8 @@ class HybridCache(PagedCache):
         self._states = reserve((capacity, recurrent, *sizes.state_shape), np.float32)
         self._log = reserve((capacity * sizes.entries, recurrent, sizes.entry_floats), np.float32)
         self._free_entries = list(reversed(range(len(self._log))))
-        soft_limit = max(int(IDLE_SHARE * capacity), self._kept + 3)
-        self.states = self.attachments = Attachments(self._states, soft_limit, self.page_bytes)
+        self._idle_states = max(int(IDLE_SHARE * capacity), self._kept + 3)
+        self.states = self.attachments = Attachments(self._states, self._idle_states, self.page_bytes)
         self._empty = self.states.take()  # Zeros: the state before any row.
         self._sequences: dict[int, _Sequence] = {}
         self._stand_ins = (b"unsealed %d" % number for number in count())
@@ -60,6 +69,8 @@ class HybridCache(PagedCache):
         found = self._last_snapshot(keys[:shared])
         sequence, held = super().open(limit_slots, keys[:found])
         (anchor,) = self.states.hold_prefix(keys[found - 1 : found]) if found else (self._empty,)
+        if found:
+            self.states.spare(keys[found - 1], 0)
         tree = RowTree(anchor, held - 1, self._free_entries)
         self._sequences[sequence] = _Sequence(tree, list(keys[:found]), found, shared)
         return sequence, held
@@ -69,6 +80,8 @@ class HybridCache(PagedCache):
         self._release(record.tree.working, record.tree.anchor)
         for key in record.keys[self._interval - 1 :: self._interval][-self._kept :]:
             self.states.refresh([key])
+        if newest := (record.tree.anchor_slot + 1) // PAGE_SLOTS:
+            self.states.spare(record.keys[newest - 1], NEWEST_REPRIEVES)
         super().close(sequence)
 
     def settle(self, sequence: int, slot: int) -> None:
@@ -94,6 +107,7 @@ class HybridCache(PagedCache):
         """For rows that lack no others. It must be run before anything else is asked of this cache."""
         updates, starts, logged, snapshots = [], [0], [], []
         by_sequence = self._by_sequence(rows)
+        self.states.soft_limit = self._idle_states + STATES_A_SEQUENCE * len(self._sequences)
         for tree in (self._sequences[sequence].tree for sequence in by_sequence):
             tree.working = self.states.take() if tree.working is None else tree.working
         for sequence, indices in by_sequence.items():
@@ -137,7 +151,7 @@ class HybridCache(PagedCache):
                 record.tree.move_anchor(held[0], slot)
                 sealed += self.states.piece_keys(record.keys[pages - 1])
                 if record.found_pages < (old := pages - self._kept * self._interval) != record.shared_pages:
-                    self.states.forget(record.keys[old - 1])
+                    self.states.evict(record.keys[old - 1])
         return sealed
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:

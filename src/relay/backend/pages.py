@@ -18,6 +18,7 @@ class PagePool:
         self._idle: OrderedDict[int, None] = OrderedDict()  # The next to be evicted comes first.
         self._pages: dict[bytes, int] = {}
         self._keys: dict[int, bytes] = {}
+        self._reprieves: dict[int, int] = {}  # How many turns at eviction a page is still to be spared.
 
     @property
     def used(self) -> int:
@@ -36,7 +37,10 @@ class PagePool:
         if self._free:
             page = self._free.pop()
         elif self._idle and len(self._holders) >= min(self.soft_limit, self.capacity):
-            page, _ = self._idle.popitem(last=False)
+            while self._reprieves.get(page := next(iter(self._idle))):
+                self._reprieves[page] -= 1
+                self._idle.move_to_end(page)
+            del self._idle[page]
             del self._pages[self._keys.pop(page)]
         else:
             page = len(self._holders)
@@ -83,8 +87,19 @@ class PagePool:
         elif cached is not None and cached in self._idle:
             self._idle.move_to_end(cached)
 
+    def spare(self, key: bytes, turns: int) -> None:
+        """Pass over this key's page so many times, when it is the next to be evicted."""
+        if (page := self._pages.get(key)) is not None:
+            self._reprieves[page] = turns
+
+    def evict(self, key: bytes) -> None:
+        """Forget it now, unless it is held or spared."""
+        if (page := self._pages.get(key)) in self._idle and not self._reprieves.get(page):
+            self.forget(key)
+
     def forget(self, key: bytes) -> None:
         if (page := self._pages.pop(key, None)) is not None:
+            self._reprieves.pop(page, None)
             del self._keys[page]
             if page in self._idle:
                 del self._idle[page]

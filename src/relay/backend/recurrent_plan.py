@@ -1,8 +1,9 @@
 """Decides how a step's rows get their parents' recurrent states. It sees no contents, and needs no Numba.
 
 A state cannot be rolled back, and is too large to keep for each draft. So a sequence has one *working* state,
-which follows its committed rows. A draft's state lasts only for one step: its ancestors since the working
-state are *replayed* from the log, into scratch memory. Each is replayed once, however many rows share it.
+which follows its committed rows, but for the newest: if a window is lost, that one is sent again. A draft's
+state lasts only for one step: its ancestors since the working state are *replayed* from the log, into scratch
+memory. Each is replayed once, however many rows share it.
 
 Both are only caches. A sequence also keeps its rows' inputs, back to its *anchor*: a state that is never
 rolled back. Whatever else is missing, after a lost window for example, is found by running those rows again.
@@ -89,7 +90,7 @@ class RowTree:
             parent = self.rows[slot].parent
             source = states[parent]
             children[parent] -= 1
-            is_settled = self.settled_slot is None or slot <= self.settled_slot
+            is_settled = self.settled_slot is None or slot < self.settled_slot
             if is_trunk := is_trunk and is_settled and not children[parent]:
                 target, self.working_slot = self.working, slot
             elif not children[parent] and source not in (self.anchor, self.working):
@@ -104,7 +105,8 @@ class RowTree:
     def log(self, slots: Collection[int]) -> Iterator[tuple[int, int]]:
         """Give an entry to each of these that may be replayed, while there are any. Yields slot and entry."""
         passed = self.anchor_slot if self.working_slot is None else self.working_slot
-        for slot in [slot for slot in self.entries if slot <= passed or slot in slots]:
+        dead = self._dead()
+        for slot in [slot for slot in self.entries if slot <= passed or slot in slots or slot in dead]:
             self._free_entries.append(self.entries.pop(slot))
         for slot in slots:
             if slot > passed and self._free_entries:
@@ -136,6 +138,15 @@ class RowTree:
                 self.rows[later] = row
         if self.working_slot not in self.rows:
             self.working_slot = None
+
+    def _dead(self) -> set[int]:
+        """Logged drafts on branches that were not taken."""
+        dead: set[int] = set()
+        if (root := self.settled_slot) is not None:
+            for slot in sorted(slot for slot in self.entries if slot > root):
+                if not (row := self.rows.get(slot)) or row.parent < root or row.parent in dead:
+                    dead.add(slot)
+        return dead
 
     def _paths(self, slots: Collection[int]) -> list[int]:
         """These rows and their ancestors since the working state, which is given up if it is not theirs."""
