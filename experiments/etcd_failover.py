@@ -49,7 +49,7 @@ async def measure(etcd: Etcd, credentials: Credentials, ports: Ports, fault: str
         nodes[host.name] = Membership(machine, member, lambda _: None)
     await asyncio.gather(*(node.join() for node in nodes.values()))
     planner = Planner(Settings(layers=2, fingerprint="", stages=2, rings=1, sites=("sydney", "brisbane")))
-    candidacy = Candidacy(planner, lambda _: Observation())
+    candidacy = Candidacy(planner, Observation)
     chores = [run_planner(nodes["gateway"], candidacy), *(node.run() for node in nodes.values())]
     tasks = [asyncio.create_task(chore) for chore in chores]
     await asyncio.sleep(3)

@@ -80,7 +80,7 @@ async def nodes(etcd: Etcd, credentials: Credentials) -> AsyncIterator[Start]:
         await node.membership.join()
         node.tasks.append(group.create_task(node.membership.run()))
         if plans:
-            candidacy = Candidacy(Planner(SETTINGS), lambda _: Observation())
+            candidacy = Candidacy(Planner(SETTINGS), Observation)
             node.tasks.append(group.create_task(run_planner(node.membership, candidacy)))
         started.append(node)
         return node
