@@ -94,7 +94,8 @@ class PagePool:
 
     def evict(self, key: bytes) -> None:
         """Forget it now, unless it is held or spared."""
-        if (page := self._pages.get(key)) in self._idle and not self._reprieves.get(page):
+        page = self._pages.get(key)
+        if page is not None and page in self._idle and not self._reprieves.get(page):
             self.forget(key)
 
     def forget(self, key: bytes) -> None:
