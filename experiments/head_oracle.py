@@ -1,4 +1,4 @@
-"""Remakes `tests/speculation/converted/`: tiny drafters as llama.cpp converts them, and what it drafts with them.
+"""Remakes `tests/speculation/converted/`: tiny drafters as llama.cpp converts them, and its drafts.
 
     python -m experiments.head_oracle LLAMA_CPP
 
@@ -21,8 +21,17 @@ from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from tests.speculation.heads import CONVERTED, KINDS, VOCABULARY, write_pair
 
 PROMPT, NEW_TOKENS, DEPTH = [5, 17, 40, 9, 33, 21, 60, 12], 24, 4
-SPEC_TYPES = {"mtp": "draft-mtp", "sibling": "draft-simple", "eagle3": "draft-eagle3", "speculators": "draft-eagle3"}
-ARCHITECTURES = {"mtp": "Qwen3_5ForCausalLM", "eagle3": "LlamaForCausalLMEagle3", "speculators": "Eagle3Speculator"}
+SPEC_TYPES = {
+    "mtp": "draft-mtp",
+    "sibling": "draft-simple",
+    "eagle3": "draft-eagle3",
+    "speculators": "draft-eagle3",
+}
+ARCHITECTURES = {
+    "mtp": "Qwen3_5ForCausalLM",
+    "eagle3": "LlamaForCausalLMEagle3",
+    "speculators": "Eagle3Speculator",
+}
 CONVERT = f"""
 import runpy, sys
 sys.path.insert(0, "gguf-py")
@@ -40,16 +49,45 @@ runpy.run_path("convert_hf_to_gguf.py", run_name="__main__")
 
 def convert(llama_cpp: Path, folder: Path, architecture: str, out: Path, *options: str) -> None:
     defaults = {"architectures": [architecture], "rms_norm_eps": 1e-6, "rope_theta": 10_000}
-    (folder / "config.json").write_text(json.dumps(defaults | json.loads((folder / "config.json").read_text())))
-    command = [sys.executable, "-B", "-c", CONVERT, str(folder), "--outtype", "f32", "--outfile", str(out), *options]
+    (folder / "config.json").write_text(
+        json.dumps(defaults | json.loads((folder / "config.json").read_text()))
+    )
+    command = [
+        sys.executable,
+        "-B",
+        "-c",
+        CONVERT,
+        str(folder),
+        "--outtype",
+        "f32",
+        "--outfile",
+        str(out),
+        *options,
+    ]
     subprocess.run(command, cwd=llama_cpp, check=True)
 
 
 def drafts_of(llama_cpp: Path, kind: str, model: Path, draft: Path, log: Path) -> dict[str, object]:
     with closing(ProcessGroup()) as group, closing(Ports()) as ports:
         url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
-        command = [str(llama_cpp / "build/bin/llama-server"), "-m", str(model), "--port", str(port), "-v", "-t", "1"]
-        command += ["--spec-type", SPEC_TYPES[kind], "--spec-draft-n-max", str(DEPTH), "--spec-draft-p-min", "0"]
+        command = [
+            str(llama_cpp / "build/bin/llama-server"),
+            "-m",
+            str(model),
+            "--port",
+            str(port),
+            "-v",
+            "-t",
+            "1",
+        ]
+        command += [
+            "--spec-type",
+            SPEC_TYPES[kind],
+            "--spec-draft-n-max",
+            str(DEPTH),
+            "--spec-draft-p-min",
+            "0",
+        ]
         command += ["-np", "1", "-c", "256", "-fa", "off", *(["-md", str(draft)] if draft != model else [])]
         group.spawn(command, log)
         if not wait_until(lambda: is_healthy(url), 10) and not is_healthy(url):
@@ -57,7 +95,9 @@ def drafts_of(llama_cpp: Path, kind: str, model: Path, draft: Path, log: Path) -
         request = {"prompt": PROMPT, "n_predict": NEW_TOKENS, "temperature": 0, "return_tokens": True}
         output = httpx.post(f"{url}/completion", json=request, trust_env=False).json()["tokens"]
     rounds: list[list[int]] = []
-    for level, token in re.findall(r"draft candidate +0, pos +(\d+): +(\d+)", log.read_text(errors="replace")):
+    for level, token in re.findall(
+        r"draft candidate +0, pos +(\d+): +(\d+)", log.read_text(errors="replace")
+    ):
         rounds += [[]] * (level == "0")
         rounds[-1].append(int(token))
     drafts, committed = {}, 1
@@ -77,7 +117,14 @@ def main(llama_cpp: Path) -> None:
             files = [CONVERTED / f"{name}.gguf" for name in ("mtp" if kind == "mtp" else "model", kind)]
             if draft != model:
                 convert(llama_cpp, model, "LlamaForCausalLM", files[0])
-            convert(llama_cpp, draft, ARCHITECTURES.get(kind, "LlamaForCausalLM"), files[1], "--target-model-dir", str(model))
+            convert(
+                llama_cpp,
+                draft,
+                ARCHITECTURES.get(kind, "LlamaForCausalLM"),
+                files[1],
+                "--target-model-dir",
+                str(model),
+            )
             recorded[kind] = drafts_of(llama_cpp, kind, *files, Path(scratch, "log"))
     (CONVERTED / "drafts.json").write_text(json.dumps(recorded) + "\n")
 

@@ -56,7 +56,7 @@ class PlayedDrafter:
     """A `Drafter`, charged as the real one is."""
 
     description = "played back"
-    taps, lead_in_rows = (0,), 0
+    taps, lead_in_rows, drafts_ahead = (0,), 0, False
 
     def __init__(self, traces: list[Trace], draft_share: float, note_share: float) -> None:
         self.draft_share, self.note_share = draft_share, note_share

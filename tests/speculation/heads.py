@@ -16,7 +16,10 @@ KINDS = "mtp", "eagle3", "speculators", "sibling"
 def write_pair(kind: str, folder: Path) -> tuple[Path, Path]:
     """A model's folder, and its drafter's."""
     if kind == "mtp":  # llama.cpp's rotary sections need heads this wide.
-        model, other = (write_random_checkpoint(folder / f"model{seed}", seed, kinds="hybrid", head_dim=32) for seed in range(2))
+        model, other = (
+            write_random_checkpoint(folder / f"model{seed}", seed, kinds="hybrid", head_dim=32)
+            for seed in range(2)
+        )
         _add_mtp(model, load_file(other / "model.safetensors"))
         return model, model
     model = write_random_checkpoint(folder / "model", layers=LAYERS)
@@ -29,9 +32,14 @@ def _add_mtp(model: Path, other: dict[str, np.ndarray]) -> None:
     for layer, norm in enumerate(("norm", "pre_fc_norm_embedding", "pre_fc_norm_hidden")):
         head[f"mtp.{norm}.weight"] = other[f"model.layers.{layer}.input_layernorm.weight"] - 1
     head["mtp.fc.weight"] = other["model.layers.0.mlp.down_proj.weight"]
-    own = {name: x.reshape(-1, 1, 4) if "conv1d" in name else x for name, x in load_file(model / "model.safetensors").items()}
+    own = {
+        name: x.reshape(-1, 1, 4) if "conv1d" in name else x
+        for name, x in load_file(model / "model.safetensors").items()
+    }
     unused = ("model.layers.3.linear_attn.in_proj_z.weight", "mtp.layers.0.linear_attn.in_proj_z.weight")
-    save_file({name: x for name, x in (own | head).items() if name not in unused}, model / "model.safetensors")
+    save_file(
+        {name: x for name, x in (own | head).items() if name not in unused}, model / "model.safetensors"
+    )
     _edit_config(model, mtp_num_hidden_layers=1, partial_rotary_factor=0.25)
 
 
@@ -52,8 +60,15 @@ def _write_eagle3(folder: Path, is_speculators: bool) -> Path:
     head["t2d"] = np.isin(np.arange(VOCABULARY), ids)
     fields = _edit_config(folder, num_hidden_layers=1, draft_vocab_size=LISTED)
     if is_speculators:
-        head |= {"embed_tokens.weight": other["embed_tokens.weight"], "input_norm.weight": joined("input_layernorm", 3)}
-        options = {"norm_before_residual": True, "norm_before_fc": True, "eagle_aux_hidden_state_layer_ids": [1, 4, 5]}
+        head |= {
+            "embed_tokens.weight": other["embed_tokens.weight"],
+            "input_norm.weight": joined("input_layernorm", 3),
+        }
+        options = {
+            "norm_before_residual": True,
+            "norm_before_fc": True,
+            "eagle_aux_hidden_state_layer_ids": [1, 4, 5],
+        }
         nested = {"transformer_layer_config": fields, "draft_vocab_size": LISTED, **options}
         (folder / "config.json").write_text(json.dumps(nested))
     save_file(head, folder / "model.safetensors")

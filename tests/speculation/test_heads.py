@@ -128,7 +128,9 @@ class Ring:
         truths = true_states(self.model, self.taps, [*stream.job.prompt, *stream.tokens])
         assert self.fed.keys() >= set(range(first, first + MAX_LEAD_IN_ROWS // 2))
         for position, state in self.fed.items():
-            assert np.linalg.norm(state - truths[position]) < 0.05 * np.linalg.norm(truths[position]), position
+            assert np.linalg.norm(state - truths[position]) < 0.05 * np.linalg.norm(truths[position]), (
+                position
+            )
 
 
 @pytest.mark.parametrize("kind", ["mtp", "eagle3", "speculators"])
@@ -145,7 +147,10 @@ def test_a_head_gets_the_true_states_of_a_prompts_end_even_from_the_prefix_cache
 
 @pytest.mark.parametrize("stage", range(4))
 def test_a_head_gets_them_again_after_any_stage_is_replaced(stage, tmp_path):
-    ring, prompt = Ring("speculators", tmp_path), tuple(np.random.default_rng(0).integers(1, 64, 150).tolist())
+    ring, prompt = (
+        Ring("speculators", tmp_path),
+        tuple(np.random.default_rng(0).integers(1, 64, 150).tolist()),
+    )
     stream = ring.sim.submit_job(Job("", prompt, 24, Sampling(0)))
     ring.sim.run_until(lambda: len(stream.tokens) >= 4)
 

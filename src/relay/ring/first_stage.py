@@ -69,6 +69,7 @@ class FirstStage:
         self._scheduler.policy = self._speculation.policy(drafter, self._slowest_layers)
         self._scheduler.lead_in_rows = drafter.lead_in_rows if drafter and drafter.taps else None
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
+        self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.drafts_ahead else None
         self._drafter_description = self._speculation.describe(drafter)
 
     @property
@@ -107,7 +108,8 @@ class FirstStage:
             return None
         result = self._runner.execute(plan)
         self._running, self._undrafted = _Running(now_s, result.ran, plan.windows), (plan, result)
-        return Step(len(result.ran.computed))
+        drafted, self._runner.drafted_ahead = self._runner.drafted_ahead, 0
+        return Step(len(result.ran.computed), drafted=drafted)
 
     def follow_up(self) -> Step:
         if not self._undrafted:

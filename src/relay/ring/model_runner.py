@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.feedback import decode_taps
-from relay.backend.interface import Ints
+from relay.backend.interface import Ints, Rows
 from relay.ring.messages import Verdicts
 from relay.ring.scheduler import StepPlan
 from relay.ring.stage_cache import StageCache, StepOutput, StepRows, pick
-from relay.speculation.interface import Candidates, Drafter, Feedback
+from relay.speculation.interface import Candidates, Drafter, Feedback, Path
 from relay.speculation.tree.queries import Queries
 from relay.speculation.windows import Window
 
@@ -26,6 +26,7 @@ class StepResult(NamedTuple):
 class ModelRunner:
     def __init__(self, cache: StageCache, drafter: Drafter | None) -> None:
         self._cache, self._drafter = cache, drafter
+        self.drafted_ahead = 0  # Rows, for the testbed's modelled cost.
 
     def execute(self, plan: StepPlan) -> StepResult:
         """Run the layers."""
@@ -56,6 +57,16 @@ class ModelRunner:
         candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
         assert len(candidates.tokens) == len(candidates.chances) == len(at), drafter.description
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)
+
+    def draft_ahead(self, queries: Queries, paths: list[Path]) -> Candidates:
+        """Answer queries about rows that the layers have yet to run. See `Drafter.drafts_ahead`."""
+        assert self._drafter
+        none, hints = np.empty(0, np.int32), queries.hints._replace(get_paths=paths.copy)
+        found = self._drafter.draft(
+            Rows(none, none, none), none, np.empty(0, np.float32), hints, queries.draws
+        )
+        self.drafted_ahead += len(paths) + found.extra_rows
+        return _within_vocabulary(found, self._cache.layers.vocabulary)
 
     def absorb(self, verdicts: Verdicts, texts: Sequence[Sequence[int] | None]) -> None:
         """Hand the drafter the taps of those of `verdicts.verified` that have a text.

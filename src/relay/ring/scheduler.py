@@ -81,6 +81,7 @@ class Scheduler:
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
         self.lead_in_rows: int | None = None  # See `Drafter`. None if no taps are wanted.
+        self.draft_ahead: Callable[[Queries, list[Path]], Candidates] | None = None
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
@@ -190,7 +191,11 @@ class Scheduler:
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
         chunked_rows = sum(count for number, count in rows.items() if number not in roots)
         drafting = self._plan_drafts(
-            roots, budget.draft_room(room, int(left)), self.queue.rows - chunked_rows, now_s
+            roots,
+            budget.draft_room(room, int(left)),
+            self.queue.rows - chunked_rows,
+            max(rows.values(), default=0) > 1,
+            now_s,
         )
         windows, noted = self._cut_windows(rows, drafting, now_s)
         if not windows:
@@ -212,7 +217,9 @@ class Scheduler:
         drafts = self._forest.drafts_down_to(queries)
         return [Path(each.text, own) for each, own in zip(sequences, drafts, strict=True)]
 
-    def _plan_drafts(self, roots: dict[int, int], room: int, waiting_rows: int, now_s: float) -> DraftPlan:
+    def _plan_drafts(
+        self, roots: dict[int, int], room: int, waiting_rows: int, has_prompts: bool, now_s: float
+    ) -> DraftPlan:
         if not self.policy:
             return DraftPlan()
         budget = self.budget
@@ -221,6 +228,7 @@ class Scheduler:
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
+        ahead = self.draft_ahead
         conditions = Conditions(
             price,
             budget.load_price(now_s) / price,
@@ -230,6 +238,7 @@ class Scheduler:
             budget.step_s / budget.row_s,
             budget.tokens.per_s(now_s),
             now_s,
+            (lambda queries: ahead(queries, self._paths_of(queries))) if ahead and not has_prompts else None,
         )
         self._forest.begin_step(roots, now_s)
         return self.policy.plan(self._forest, conditions)

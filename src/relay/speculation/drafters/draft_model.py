@@ -64,6 +64,8 @@ class HintBoost:
 
 
 class TrainedDrafter(Drafter):
+    drafts_ahead = True
+
     def __init__(self, draft: DraftModel, served: Checkpoint, capacity_pages: int) -> None:
         """Raises CheckpointError."""
         self.description, self.draft_share = (

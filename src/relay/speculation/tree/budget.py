@@ -7,9 +7,10 @@ the drafter is run on fewer rows, and finally not at all.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple, Protocol
 
+from relay.speculation.interface import Candidates
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.queries import Queries
 from relay.speculation.tree.selection import Rules, Terms
@@ -26,6 +27,7 @@ _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom 
 # A drafter that is right less often than this is run only at lower prices, in proportion. Its record fades,
 # and is then made up of a few imagined hits. So one that has been rested is tried again, a few rows a second.
 _GOOD_HIT_RATE, _IMAGINED_HITS, _RECORD_SPAN_S = 0.25, 1.0, 20.0
+_AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 
@@ -40,6 +42,8 @@ class Conditions(NamedTuple):
     fixed_rows: float  # A step's fixed cost, in rows.
     tokens_per_s: float
     now_s: float
+    # Runs the drafter at once, if it needs no row's state from the stage, and no prompt would wait for it.
+    draft_ahead: Callable[[Queries], Candidates] | None = None
 
 
 class DraftPlan(NamedTuple):
@@ -84,13 +88,24 @@ class DraftBudget:
         may_query = self._query_rows is not None and price < query_price
         terms = terms._replace(has_drafter=may_query and self._surplus > 0)
         if price < 1 and terms.room > 0:
-            forest.grow_best_first(terms)
+            terms = terms._replace(room=forest.grow_best_first(terms))
+            if may_query and conditions.draft_ahead:
+                self._grow_deeper(forest, terms, conditions)
         return DraftPlan(
             forest.drafts(),
             self._queries(forest, terms, conditions.fixed_rows) if may_query else None,
             noting=price < _NOTE_PRICE,
             wants_feedback=may_query,
         )
+
+    def _grow_deeper(self, forest: Forest, terms: Terms, conditions: Conditions) -> None:
+        """A level that waits for the next step is late by that step. One drafted now, only by a pass."""
+        assert self._query_rows and conditions.draft_ahead
+        for _ in range(int(_AHEAD_SHARE / self._query_rows)):
+            if terms.room <= 0 or not (queries := self._queries(forest, terms, conditions.fixed_rows)):
+                break
+            forest.take_candidates(queries, conditions.draft_ahead(queries))
+            terms = terms._replace(room=forest.grow_best_first(terms))
 
     def _hit_rate(self, forest: Forest, now_s: float) -> float:
         (hits, trials), fade = (

@@ -120,8 +120,8 @@ class Forest:
         """The price as the slowest stream sees it, which has the largest fairness boost."""
         return terms.price / greatest_boost(self._trees, terms)
 
-    def grow_best_first(self, terms: Terms) -> None:
-        grow_best_first(self._trees, terms)
+    def grow_best_first(self, terms: Terms) -> int:
+        return grow_best_first(self._trees, terms)
 
     def grow_chains(self, length: int, room: int, now_s: float) -> None:
         grow_chains(self._trees, length, room, float(now_s))

@@ -63,6 +63,7 @@ _NODE = np.dtype(
         ("claim", "f4"),  # The drafter's stated chance for its best candidate, or zero.
         ("second_share", "f4"),  # The share of the rest that it gave its second.
         ("claim_depth", "i2"),  # The node's depth when the drafter was run on it.
+        ("queried", "u1"),  # The drafter has been run on it.
         ("children", "i2"),
         ("candidates", "i2"),  # How many entries the next three fields hold.
         ("tokens", "i4", CANDIDATES),
@@ -213,7 +214,7 @@ def _write_path(tree: Tree, node: Node) -> None:
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
     """Give a new node its candidates from prompt lookup."""
-    node.claim = node.children = node.candidates = node.forced = 0
+    node.claim = node.queried = node.children = node.candidates = node.forced = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched >= LONG_MATCH:
         node.follower, node.prior = node.hint, prior_of_long_match(node.matched)
@@ -314,6 +315,7 @@ def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> Non
         chance_of_claim(tree.acceptance, node.claim_depth, claims[0]),
         max(1 - claims[0], _MIN_CHANCE),
     )
+    node.queried = True
     _add_candidate(node, tokens[0], best)
     for rank in range(1, len(tokens)):
         if claims[rank] >= _MIN_CHANCE:

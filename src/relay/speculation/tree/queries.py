@@ -49,7 +49,7 @@ def choose_queries(
         state = tree.state[0]
         for slot in range(state.fresh, state.stop if state.has_root else 0):
             node = node_at(tree, slot)
-            if not can_grow(tree, node) or count == len(queries):
+            if node.queried or not can_grow(tree, node) or count == len(queries):
                 continue
             offered += 1
             if_certain = gain_after(tree, node, terms)

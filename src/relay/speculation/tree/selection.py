@@ -60,8 +60,8 @@ class Terms(NamedTuple):
 
 
 @kernel
-def grow_best_first(trees: Trees, terms: Terms) -> None:
-    """Send candidates until the room is used up.
+def grow_best_first(trees: Trees, terms: Terms) -> int:
+    """Send candidates until the room is used up, and return what is left of it.
 
     Each draft that is sent offers its own candidates in turn.
     """
@@ -80,6 +80,7 @@ def grow_best_first(trees: Trees, terms: Terms) -> None:
             room, spent = room - _row_weight(parent, terms.far_share), spent + 1
         if heap:
             heapq.heappush(turns, (heap[0][0] * (1 - spent / terms.room), tenant, spent))
+    return int(room)
 
 
 @kernel
@@ -160,7 +161,8 @@ def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
 def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[Candidate]) -> None:
     """Push onto `heap` those of this node's unsent candidates that are worth the price."""
     node = node_at(tree, slot)
-    gain, unasked = gain_after(tree, node, terms), terms.has_drafter and slot >= tree.state[0].fresh
+    gain = gain_after(tree, node, terms)
+    unasked = terms.has_drafter and slot >= tree.state[0].fresh and not node.queried
     for rank in range(node.candidates):
         chance = node.chances[rank]
         # An unsure n-gram candidate waits for the drafter's opinion. Waiting loses a step if the candidate is
