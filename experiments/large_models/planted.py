@@ -14,6 +14,7 @@ only from the state that it is given. The first 32,000 tokens are drawn 97% of t
 """
 
 import argparse
+import functools
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -39,32 +40,38 @@ SIBLING = Shape("llama", "llama-bpe", 16, 2048, 8192, 32, 8, 131072, 5e5, 64)
 Planted = dict[str, np.ndarray]  # A matrix's first rows and columns. The rest are zeros.
 
 
-def error_for(hit_rate: float) -> float:
-    """The ERROR, as a share of TOKEN, that gives this hit rate. Found on random logits under shared noise."""
-    rng, (low, high) = np.random.default_rng(0), (0.0, 2.0)
-    rows = []
-    for _ in range(4000):
-        scores = LOGIT_DEVIATION * rng.standard_normal(COMMON_TOKENS) + TEMPERATURE * rng.gumbel(
-            size=COMMON_TOKENS
-        )
-        rows.append(-np.sort(np.partition(-scores, 500)[:500]))
-    best, errors = np.array(rows), LOGIT_DEVIATION / np.sqrt(2) * rng.standard_normal((len(rows), 500))
+def error_for(hit_rate: float, vocabulary: int, listed: int) -> float:
+    """The ERROR, as a share of TOKEN, that gives this hit rate to a drafter of the first `listed` tokens."""
+    (tokens, scores, errors), (low, high) = _trials(vocabulary), (0.0, 2.0)
     for _ in range(12):
         error = (low + high) / 2
-        low, high = (
-            (error, high) if ((best + error * errors).argmax(1) == 0).mean() > hit_rate else (low, error)
-        )
+        hits = np.where(tokens < listed, scores + error * errors, -np.inf).argmax(1) == scores.argmax(1)
+        low, high = (error, high) if hits.mean() > hit_rate else (low, error)
     return round(low, 3)
 
 
-def head_inputs(hit_rate: float, loss: float) -> tuple[np.ndarray, np.ndarray]:
+@functools.cache
+def _trials(vocabulary: int) -> list[np.ndarray]:
+    """For random codes: the best tokens under sampling noise, their scores, and what a whole ERROR adds."""
+    rng, matrix, trials = np.random.default_rng(0), output_matrix(vocabulary, vocabulary), []
+    for _ in range(40):
+        codes = (rng.integers(2, size=(100, CONSTANT + LANE)) * 2 - 1).astype(np.float32)
+        logits = codes[:, :CONSTANT] @ matrix[:, :CONSTANT].T + matrix[:, CONSTANT]
+        scores = logits - TEMPERATURE * np.log(rng.standard_exponential(logits.shape, np.float32) + 1e-12)
+        tokens = np.argpartition(scores, -200)[:, -200:]
+        errors = (matrix[tokens, :LANE] * codes[:, None, CONSTANT:]).sum(2)
+        trials.append((tokens, np.take_along_axis(scores, tokens, 1), errors))
+    return list(map(np.vstack, zip(*trials, strict=True)))
+
+
+def head_inputs(hit_rate: float, loss: float, vocabulary: int, listed: int) -> tuple[np.ndarray, np.ndarray]:
     """A head's planted lanes, as linear maps of the token's embedding and of the state before it."""
     of_token, of_state = np.zeros((2, STEP + LANE, STEP + LANE), np.float32)
     if not hit_rate:  # It is as sure as any, and always wrong.
         return link(link(link(of_token, TOKEN, ERROR), PREVIOUS, STEP), COPY, COPY), of_state
-    error = error_for(hit_rate)
+    error = error_for(hit_rate, vocabulary, listed)
     # Errors add in squares. This is exact at the first level and the fifth.
-    step = np.sqrt((error_for(hit_rate * (1 - loss) ** 4) ** 2 - error**2) / 4) if loss else 0
+    step = np.sqrt((error_for(hit_rate * (1 - loss) ** 4, vocabulary, listed) ** 2 - error**2) / 4) if loss else 0
     link(link(link(link(of_token, TOKEN, TOKEN), TOKEN, ERROR, error), COPY, COPY), DRIFT, STEP, step)
     link(link(link(of_state, PREVIOUS, COPY), TOKEN, DRIFT), DRIFT, DRIFT)
     return of_token, of_state
@@ -85,10 +92,12 @@ def looking_back(shape: Shape, distance: int, heads: int = 1) -> Planted:
         else np.arange(2 * pairs).reshape(-1, 2).T
     )
     size, group = np.sqrt(SHARPNESS * np.sqrt(shape.head_width)), shape.heads // shape.key_heads
-    queries = np.zeros((heads, group * shape.head_width, CONSTANT + 1), np.float32)
-    keys = np.zeros((heads, shape.head_width, CONSTANT + 1), np.float32)
+    queries = np.zeros((heads, group * shape.head_width, CONSTANT + LANE), np.float32)
+    keys = np.zeros((heads, shape.head_width, CONSTANT + LANE), np.float32)
     queries[:, firsts, CONSTANT] = size
     keys[:, firsts, CONSTANT], keys[:, seconds, CONSTANT] = size * np.cos(angles), size * np.sin(angles)
+    for matrix in (queries, keys):  # The mean of the whole lane is the same in every row, to a thousandth.
+        matrix[..., CONSTANT:] = matrix[..., CONSTANT, None] / LANE
     gains = np.full(shape.head_width, size * np.sqrt(pairs / shape.head_width), np.float32)
     planted = {"attn_q": np.vstack(queries), "attn_k": np.vstack(keys)}
     return planted | {"attn_q_norm": gains, "attn_k_norm": gains}
@@ -137,12 +146,12 @@ def output_matrix(vocabulary: int, rows: int) -> np.ndarray:
     return matrix
 
 
-def mtp_head(shape: Shape, hit_rate: float, loss: float) -> tuple[list[Tensor], Planted]:
+def mtp_head(shape: Shape, vocabulary: int, hit_rate: float, loss: float) -> tuple[list[Tensor], Planted]:
     width, block = shape.width, f"blk.{shape.layers}"
     layer = *random_gguf.attention_tensors(shape, Type.Q6_K), *random_gguf.mlp_tensors(shape, Type.Q6_K)
     norms = (Tensor(f"nextn.{name}", Type.F32, (width,)) for name in ("enorm", "hnorm", "shared_head_norm"))
     tensors = (*layer, Tensor("nextn.eh_proj", Type.Q4_K, (width, 2 * width)), *norms)
-    (of_token, of_state), fuse = head_inputs(hit_rate, loss), np.eye(width, 2 * width, dtype=np.float32)
+    (of_token, of_state), fuse = head_inputs(hit_rate, loss, vocabulary, vocabulary), np.eye(width, 2 * width, dtype=np.float32)
     for lane in (TOKEN, PREVIOUS, COPY, DRIFT):
         fuse[lane : lane + LANE] = 0
     fuse[: len(of_token), : len(of_token)] += of_token
@@ -166,8 +175,7 @@ def eagle3_head(shape: Shape, vocabulary: int, hit_rate: float, loss: float) -> 
     ]
     tensors += [Tensor("fc", Type.Q4_K, (width, 3 * width)), Tensor("output_norm", Type.F32, (width,))]
     tensors += [Tensor("output", Type.Q6_K, (listed, width)), Tensor("d2t", Type.I64, (listed,))]
-    # The head's shortlist costs it the rare tokens, so it must be right more often on the rest.
-    of_token, of_state = head_inputs(hit_rate / (1 - RARE_SHARE * (listed < vocabulary)), loss)
+    of_token, of_state = head_inputs(hit_rate, loss, vocabulary, listed)
     values = np.zeros((len(lanes) * LANE, 2 * width), np.float32)
     out = np.zeros((DRIFT + LANE, shape.heads * shape.head_width), np.float32)
     for index, lane in enumerate(lanes):
@@ -237,9 +245,9 @@ def write(
         planted = copying_layer(shape) | {"output": output_matrix(vocabulary, vocabulary)}
     if shape.is_hybrid:
         writer.add_nextn_predict_layers(1)
-        head, more = mtp_head(shape, hit_rate, loss)
+        head, more = mtp_head(shape, vocabulary, hit_rate, loss)
         tensors, planted = tensors + head, planted | more
-    error = (error_for(hit_rate) if hit_rate else np.inf) if drafter == "sibling" else 0
+    error = (error_for(hit_rate, vocabulary, vocabulary) if hit_rate else np.inf) if drafter == "sibling" else 0
 
     def contents(tensor: Tensor, rng: np.random.Generator) -> np.ndarray:
         if tensor.name == "token_embd":
