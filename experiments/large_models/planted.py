@@ -71,7 +71,11 @@ def head_inputs(hit_rate: float, loss: float, vocabulary: int, listed: int) -> t
         return link(link(link(of_token, TOKEN, ERROR), PREVIOUS, STEP), COPY, COPY), of_state
     error = error_for(hit_rate, vocabulary, listed)
     # Errors add in squares. This is exact at the first level and the fifth.
-    step = np.sqrt((error_for(hit_rate * (1 - loss) ** 4, vocabulary, listed) ** 2 - error**2) / 4) if loss else 0
+    step = (
+        np.sqrt((error_for(hit_rate * (1 - loss) ** 4, vocabulary, listed) ** 2 - error**2) / 4)
+        if loss
+        else 0
+    )
     link(link(link(link(of_token, TOKEN, TOKEN), TOKEN, ERROR, error), COPY, COPY), DRIFT, STEP, step)
     link(link(link(of_state, PREVIOUS, COPY), TOKEN, DRIFT), DRIFT, DRIFT)
     return of_token, of_state
@@ -151,7 +155,10 @@ def mtp_head(shape: Shape, vocabulary: int, hit_rate: float, loss: float) -> tup
     layer = *random_gguf.attention_tensors(shape, Type.Q6_K), *random_gguf.mlp_tensors(shape, Type.Q6_K)
     norms = (Tensor(f"nextn.{name}", Type.F32, (width,)) for name in ("enorm", "hnorm", "shared_head_norm"))
     tensors = (*layer, Tensor("nextn.eh_proj", Type.Q4_K, (width, 2 * width)), *norms)
-    (of_token, of_state), fuse = head_inputs(hit_rate, loss, vocabulary, vocabulary), np.eye(width, 2 * width, dtype=np.float32)
+    (of_token, of_state), fuse = (
+        head_inputs(hit_rate, loss, vocabulary, vocabulary),
+        np.eye(width, 2 * width, dtype=np.float32),
+    )
     for lane in (TOKEN, PREVIOUS, COPY, DRIFT):
         fuse[lane : lane + LANE] = 0
     fuse[: len(of_token), : len(of_token)] += of_token
@@ -247,7 +254,9 @@ def write(
         writer.add_nextn_predict_layers(1)
         head, more = mtp_head(shape, vocabulary, hit_rate, loss)
         tensors, planted = tensors + head, planted | more
-    error = (error_for(hit_rate, vocabulary, vocabulary) if hit_rate else np.inf) if drafter == "sibling" else 0
+    error = (
+        (error_for(hit_rate, vocabulary, vocabulary) if hit_rate else np.inf) if drafter == "sibling" else 0
+    )
 
     def contents(tensor: Tensor, rng: np.random.Generator) -> np.ndarray:
         if tensor.name == "token_embd":

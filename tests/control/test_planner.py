@@ -442,3 +442,17 @@ def test_whatever_happens_a_worker_is_in_one_place_and_decisions_settle(events, 
         assert {(s.worker, s.twin) for s in specs if s.twin} == {(s.twin, s.worker) for s in specs if s.twin}
         assert len({plan.version for plan in cluster.plans.values()}) == len(cluster.plans)
     assert not all(cluster.decide() for _ in range(3))
+
+
+@pytest.mark.parametrize(
+    ("work", "each_city", "counts"), [(5, 3, [1, 8, 8, 8, 7]), (5, 2, [8] * 4), (2, 3, [8] * 4)]
+)
+def test_heavy_drafting_gets_a_machine_of_its_own_unless_that_is_its_citys_last_spare(
+    work, each_city, counts
+):
+    footprint = Footprint(layer_bytes=(0,) * 32, first=End(work_in_layers=work))
+
+    stages = Cluster(each_city, layers=32, footprint=footprint).plans[0].stages
+
+    assert [len(spec.layers) for spec in stages] == counts
+    assert [spec.worker.site for spec in stages][-4:] == list(SITES) and stages[0].worker.site == "syd"

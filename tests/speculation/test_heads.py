@@ -10,6 +10,7 @@ from safetensors.numpy import load_file, save_file
 
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
+from relay.backend.reference import decode, whole_model
 from relay.backend.shortlist import COMMON_TOKENS, RECENT_TOKENS, Shortlist
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model
@@ -168,3 +169,36 @@ def test_a_damaged_head_of_its_own_does_not_stop_a_model(tmp_path):
     save_file(tensors | {"mtp.fc.weight": tensors["mtp.fc.weight"][:16]}, model / "model.safetensors")
 
     assert "retrieval" in load(open_checkpoint(model), None, range(2), 64).drafter.description
+
+
+def test_large_matrices_of_floats_are_run_in_eight_bits_and_draft_the_same(tmp_path):
+    model = open_checkpoint(
+        write_random_checkpoint(tmp_path / "model", layers=1, width=1024, vocabulary=2048)
+    )
+    draft, text = open_draft_model(shutil.copytree(model.path, tmp_path / "copy"), model), list(range(1, 30))
+
+    drafter = TrainedDrafter(draft, model, 256)
+
+    assert draft.checkpoint.tensors["blk.0.ffn_up.weight"].kind == "Q8_0"
+    texts = [text[:length] for length in range(10, 30)]
+    assert sum(chain(drafter, each, 1) == decode(whole_model(model), each, GREEDY, 1) for each in texts) >= 17
+
+
+def test_a_cheap_drafter_that_needs_no_states_sends_several_levels_in_a_step(tmp_path):
+    model = open_checkpoint(write_random_checkpoint(tmp_path / "model"))
+    serving = ServingOptions(draft_model=shutil.copytree(model.path, tmp_path / "copy"))
+
+    def streaming_s(drafts_ahead: bool) -> float:
+        def reload(layers, _):
+            loaded = load(model, None, layers, 2048, serving)
+            if drafter := loaded.drafter:
+                drafter.draft_share, drafter.drafts_ahead = 0.1, drafts_ahead
+            return loaded
+
+        sim = Simulation(checkpoint=model, after_loading=reload)
+        stream = sim.submit_job(Job("", (1, 2, 3), 400, Sampling(0)))
+        sim.finish()
+        assert stream.tokens == sim.unsplit(stream.job)
+        return stream.arrivals_s[-1] - stream.arrivals_s[0]
+
+    assert streaming_s(drafts_ahead=True) < 0.9 * streaming_s(drafts_ahead=False)

@@ -11,12 +11,14 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.footprint import COMMON_TOKENS, RECENT_TOKENS
-from relay.backend.formats import PANEL, Bytes, pack
+from relay.backend.formats import BLOCK, FORMATS, PANEL, Bytes, pack, widen
 from relay.backend.interface import Draw, Floats, Ints
 from relay.backend.kernels import gumbel
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
 from relay.backend.sampler import BATCH_LOGITS, allowed_tokens, padded, settings
+
+MIN_ROUNDED_BYTES = 2**23  # A list of floats this large is kept in eight bits.
 
 
 class TopK(NamedTuple):
@@ -33,14 +35,19 @@ class Shortlist:
         self._known = 0 if ids is not None else min(len(rows), vocabulary)  # Tokens that may join the list.
         if ids is None:
             ids = np.arange(min(self._known, COMMON_TOKENS + RECENT_TOKENS), dtype=np.int32)
-        self._kind, self._rows, self._count = kind, rows, len(ids)
-        self._matrix = Matrix.pack(kind, rows[: len(ids)])
+        self._stored_kind, self._rows, self._count = kind, rows, len(ids)
+        is_large = len(ids) * rows.shape[1] >= MIN_ROUNDED_BYTES and rows.shape[1] % (4 * BLOCK) == 0
+        self._kind = "Q8_0" if kind not in FORMATS and is_large else kind
+        self._matrix = Matrix.pack(self._kind, self._rounded(rows[: len(ids)]))
         self._ids = np.pad(ids, (0, -len(ids) % PANEL))
         self._places = np.full(
             vocabulary, len(ids), np.int32
         )  # Past the end, for a token that is not listed.
         self._places[ids] = np.arange(len(ids))
         self._admitted = 0
+
+    def _rounded(self, rows: Bytes) -> Bytes:
+        return rows if self._kind == self._stored_kind else widen(self._stored_kind, rows)
 
     def lists(self, tokens: Ints) -> Ints:
         return np.asarray(self._places[tokens] < self._count, np.int32)
@@ -55,7 +62,9 @@ class Shortlist:
         self._places[self._ids[places]] = self._count
         self._ids[places], self._places[new] = new, places
         for panel in np.unique(places // PANEL).tolist():
-            self._matrix.packed[panel] = pack(self._kind, self._rows[self._ids[panel * PANEL :][:PANEL]])
+            self._matrix.packed[panel] = pack(
+                self._kind, self._rounded(self._rows[self._ids[panel * PANEL :][:PANEL]])
+            )
 
     def top_k(self, states: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw], count: int) -> TopK:
         """The best `count` tokens for each normed state. Each row's `hinted` token gains its boost."""

@@ -5,6 +5,7 @@ served model's state at the token before. That state is the output of the layers
 that lacks an embedding or an output matrix uses the served model's.
 """
 
+import math
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -23,6 +24,7 @@ from relay.model.stored import TOKEN_IDS, Source
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
 MIN_SHARED_VOCABULARY = 0.99
+MIN_ROUNDED_WEIGHTS = 2**20
 
 FUSE, FUSE_NORM, STATE_NORM = "fc.weight", "enc.output_norm.weight", "blk.0.attn_norm_2.weight"
 MTP_FUSE, MTP_TOKEN_NORM, MTP_STATE_NORM = (
@@ -91,6 +93,7 @@ def _sibling(draft: Checkpoint, served: Checkpoint) -> DraftModel:
     _require(
         shared >= MIN_SHARED_VOCABULARY, draft.path, served, f"they share only {shared:.0%} of their tokens"
     )
+    draft.tensors |= _in_eight_bits(draft.tensors)
     return DraftModel(draft)
 
 
@@ -183,7 +186,20 @@ def _head(path: Path, served: Checkpoint, config: Config, tensors: Tensors, need
         _require(found is not None and found.shape == shape, path, served, complaint)
     own = {name: tensors[name] for name in shapes if name in tensors}
     config = replace(config, context=model.context, tied=False)
-    return Checkpoint(path, Source(config, own, (), served.tokenizer, None, {}))
+    return Checkpoint(path, Source(config, own | _in_eight_bits(own), (), served.tokenizer, None, {}))
+
+
+def _in_eight_bits(tensors: Tensors) -> Tensors:
+    """The large matrices that are stored as floats, as heads are published.
+
+    A pass's time goes on reading them.
+    """
+    return {
+        name: each._replace(kind="Q8_0", widened_from=each.kind)
+        for name, each in tensors.items()
+        if name not in (EMBEDDING, OUTPUT) and each.kind in ("F32", "F16", "BF16")
+        if math.prod(each.shape) >= MIN_ROUNDED_WEIGHTS and len(each.shape) > 1 and each.shape[-1] % 32 == 0
+    }
 
 
 def _require(condition: bool, path: Path, served: Checkpoint, complaint: str) -> None:

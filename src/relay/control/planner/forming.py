@@ -3,14 +3,16 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from dataclasses import replace
 
 from relay.control.plan import Member, Plan
 from relay.control.planner.decision import Decision
-from relay.control.planner.sizing import affordable_pages, spec_for, split
+from relay.control.planner.sizing import affordable_pages, can_hold, spec_for, split
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
 SETTLE_S = 2.0  # Round-trip measurements, or more cities if the operator has named none.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A lopsided ring stays so, hence the wait.
+HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
 
 
 def form_ring(decision: Decision) -> bool:
@@ -22,7 +24,10 @@ def form_ring(decision: Decision) -> bool:
     if min(decision.liveness.present_for_s(worker.peer) for worker in available) < _wait_s(decision, chosen):
         return False
     workers = _in_ring_order(decision, chosen)
-    ranges = split(workers, decision.settings)
+    settings = decision.settings
+    if drafting := _drafting_machine(decision, workers):
+        workers, settings = [drafting, *workers], replace(settings, first_stage_layers=1)
+    ranges = split(workers, settings)
     if ranges is None:
         return False
     work = list(zip(workers, ranges, strict=True))
@@ -30,6 +35,18 @@ def form_ring(decision: Decision) -> bool:
     pages = min(affordable_pages(worker, layers, decision.settings) for worker, layers in work)
     decision.put(Plan(decision.unused_ring, version=0, generation=0, stages=specs, capacity_pages=pages))
     return True
+
+
+def _drafting_machine(decision: Decision, workers: Sequence[Member]) -> Member | None:
+    """One to go before the first stage, with one layer, if drafting is heavy. Its city must keep a spare."""
+    settings, site = decision.settings, workers[0].peer.site
+    is_heavy = settings.footprint.first.work_in_layers >= HEAVY_DRAFTING_SHARE * settings.layers / len(
+        workers
+    )
+    if not is_heavy or settings.standby or settings.rings not in (None, 1) or len(workers) == settings.layers:
+        return None
+    free = [each for each in decision.spares() if each.peer.site == site and each not in workers]
+    return free[0] if len(free) > 1 and can_hold(free[0], range(1), settings) else None
 
 
 def _available(decision: Decision) -> list[Member]:
