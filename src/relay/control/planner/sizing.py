@@ -88,7 +88,7 @@ def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
 
 @lru_cache(maxsize=16)  # While a model does not fit, the planner asks the same on every tick.
 def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
-    plain = replace(settings, footprint=settings.footprint.without_drafting(), first_stage_layers=None)
+    plain = replace(settings, footprint=settings.footprint.without_drafting())
     slowest_s = _search(machines, plain, pages, math.inf).steps_s[0]
     return _search(machines, settings, pages, DRAFTING_TOLERANCE * slowest_s)
 
