@@ -16,6 +16,9 @@ from relay.model.draft_model import DraftModel
 
 PROCESS_BYTES = 400 * 10**6
 DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter, the draft trees and scheduling.
+DRAFT_RUNS = (
+    1.5  # Of a trained drafter, for each row of a stage: it runs accepted rows again, and in small passes.
+)
 # A prompt's rows and skipped drafts never meet the output matrix, and it has no attention to pay for.
 OUTPUT_SHARE = 0.25
 # Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
@@ -95,7 +98,9 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> End:
     config, tensors = draft.checkpoint.config, draft.checkpoint.tensors
     borrowed_bytes = 0 if config.output_name in tensors else end_bytes(served)[1]
     weight_bytes = sum(tensor.size_bytes for tensor in tensors.values()) + borrowed_bytes
-    return End(weight_bytes, slot_bytes(config, config.layers), work_in_layers(config, served.config))
+    return End(
+        weight_bytes, slot_bytes(config, config.layers), DRAFT_RUNS * work_in_layers(config, served.config)
+    )
 
 
 def _distilled(checkpoint: Checkpoint, stages: int) -> End:
