@@ -57,6 +57,9 @@ class ServingOptions:
     max_queue_s: Annotated[
         float, Option(min=0, help="Refuse a request that would wait longer than this behind others.")
     ] = 300
+    kv_disk_gb: Annotated[
+        float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
+    ] = 20
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,

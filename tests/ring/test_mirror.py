@@ -4,14 +4,13 @@ from functools import partial
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.control.plan import Peer, Plan, StageSpec
-from relay.ring.interface import ToTwin
 from relay.ring.messages import Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
+from relay.store.copies import ROUND_S, Pages
 from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import load
-from relay.worker.mirror import ROUND_S
 from relay.worker.stage_runner import StageRunner
 
 COST = Cost(0.02, 0)
@@ -46,20 +45,18 @@ def mirrored(runner: StageRunner, twin: StageRunner, from_s: float, until_s: flo
     """The keys of the pages that are sent."""
     keys, now_s = [], from_s
     while (now_s := max(now_s, runner.wake_s)) < until_s:
-        for sent in (
-            effect.message for effect in runner.advance(now_s).effects if isinstance(effect, ToTwin)
-        ):
+        for sent in (effect for effect in runner.advance(now_s).effects if isinstance(effect, Pages)):
             keys += sent.keys
             for reply in twin.receive(sent, 0, now_s):
-                runner.receive(reply.message, 0, now_s)
+                runner.receive(reply, 0, now_s)
     return keys
 
 
 def test_pages_wait_for_a_twin_that_is_behind_instead_of_overflowing_its_link() -> None:
     runner, twin = serving(), idle()
-    runner.twin_is_behind = True
+    runner.store.partner_is_behind = True
     assert mirrored(runner, twin, 0, 1) == []
-    runner.twin_is_behind = False
+    runner.store.partner_is_behind = False
     assert len(mirrored(runner, twin, 1, 2)) >= PROMPT_PAGES
 
 
@@ -80,6 +77,6 @@ def test_a_twin_that_has_lost_its_pages_asks_for_them() -> None:
 
 def test_a_stage_says_that_it_owes_its_twin_pages_until_it_has_sent_them() -> None:
     runner = serving()
-    assert runner.owes_pages
+    assert runner.store.owes_twin_pages
     mirrored(runner, idle(), 0, 0.5)
-    assert not runner.owes_pages
+    assert not runner.store.owes_twin_pages

@@ -64,23 +64,19 @@ def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(stand
     assert (sim.plans, sim.gateways["gateway-0"].placement_counts.recoveries) == (plans, 0)
 
 
-def test_a_full_ring_mirrors_nothing_until_it_has_room_again():
+def test_a_full_ring_still_copies_pages_that_are_dear_to_compute():
+    """`tests/ring/test_page_store.py` bounds the rate, and shows that cheap ones wait."""
     sim = cluster(standby=True)
-    stage, twin = (sim.workers[sim.stage(1, ring)] for ring in (0, 1))
-    sent = []
+    twin, sent = sim.workers[sim.stage(1, 1)], []
     receive = twin.runner.receive
     twin.runner.receive = lambda message, *rest: (
         sent.extend(getattr(message, "keys", ())) or receive(message, *rest)
     )
-    lasting = [sim.submit_job(job(sim.rng, "a", max_tokens=150)) for _ in range(4)]
     offer(sim, 4 * CAPACITY, 5)
     sim.run_for(3)
     before = len(sent)
     sim.run_for(5)
-    assert len(sent) == before
-
-    sim.run_until(lambda: len(sent) > before and not stage.runner.owes_pages)
-    assert not any(stream.ended() for stream in lasting)
+    assert len(sent) > before and len(set(sent)) == len(sent)
 
 
 def test_a_full_twin_is_given_no_hedges():

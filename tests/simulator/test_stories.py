@@ -11,7 +11,7 @@ from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
 from relay.testbed.simulator.models import toy_checkpoint
 from relay.testbed.simulator.network import End
-from relay.worker.dispatcher import MAX_UNSENT_MIRROR_BYTES
+from relay.worker.dispatcher import MAX_UNSENT_PAGE_BYTES
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
 
 PROMPT = range(1, 50)
@@ -289,7 +289,7 @@ def test_pages_for_an_unreachable_twin_wait_in_the_cache_and_follow_later():
     fuller = max(gateway.monitor.rings.values(), key=lambda ring: len(ring.placements))  # 15 MB at least.
     spec, to_resume = fuller.plan.stages[1], len(fuller.placements)
     stage = sim.workers[spec.worker.name]
-    assert MAX_UNSENT_MIRROR_BYTES < stage.links.unsent_bytes(spec.twin) < 2 * MAX_UNSENT_MIRROR_BYTES
+    assert MAX_UNSENT_PAGE_BYTES < stage.links.unsent_bytes(spec.twin) < 2 * MAX_UNSENT_PAGE_BYTES
 
     sim.network.heal()
     sim.run_for(1)

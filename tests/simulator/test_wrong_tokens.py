@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.placement.record import Reason
-from relay.ring.messages import Batch, Job, Pages, Submit, Tally
+from relay.ring.messages import Batch, Job, Submit, Tally
 from relay.ring.sequence import Sequence
+from relay.store.copies import Pages
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.faults import plant_nans
 from relay.testbed.simulator.models import toy_checkpoint

@@ -18,7 +18,8 @@ from relay.control.plan import Member, Peer, Plan, StageSpec, View
 from relay.model.checkpoint import open_checkpoint
 from relay.options import flags
 from relay.processes import RELAY
-from relay.ring.messages import Admission, Batch, Cancel, Commits, Pages, RingStatus, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cancel, Commits, RingStatus, Submit, Verdicts
+from relay.store.copies import Pages
 from relay.testbed.chaos.findings import tracebacks
 from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.cluster.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster

@@ -43,6 +43,7 @@ class Machine:
         own = flags(
             name=self.identity.name,
             tls_dir=self.folder.worker.directory,
+            kv_cache=self.folder.kv_cache,
             listen=join_address(self.listeners.bind, self.worker_port),
             advertise=self.address(self.worker_port),
         )

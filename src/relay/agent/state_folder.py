@@ -30,6 +30,7 @@ class StateFolder:
         self.worker = Credentials(path / "tls" / "worker")  # The machine's own.
         self.replica = path / "replica.json"
         self.files = path / "files"
+        self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")

@@ -8,7 +8,7 @@ the cache those within `footprint.REWRITTEN_SLOTS` of its end, and the one where
 What must always hold: a snapshot that has a page's key is the state after that page's last row.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -66,7 +66,7 @@ class HybridCache(PagedCache):
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         shared = self.pool.refresh(keys) // self._interval * self._interval
-        found = self._last_snapshot(keys[:shared])
+        found = self._last_hit(keys[:shared], self.states.__contains__)
         sequence, held = super().open(limit_slots, keys[:found])
         (anchor,) = self.states.hold_prefix(keys[found - 1 : found]) if found else (self._empty,)
         if found:
@@ -156,7 +156,7 @@ class HybridCache(PagedCache):
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         lacking, due = super().refresh(keys), len(keys) // self._interval * self._interval
-        if found := self._last_snapshot(keys[:due]):
+        if found := self._last_hit(keys, self.states.__contains__):
             self.states.refresh([keys[found - 1]])
         return lacking if found == due else lacking + self.states.piece_keys(keys[due - 1])
 
@@ -166,10 +166,9 @@ class HybridCache(PagedCache):
         self.states.name(state := self.states.take(), record.unsealed[slot])
         return state
 
-    def _last_snapshot(self, keys: Sequence[bytes]) -> int:
-        """How many of these pages lead up to the last snapshot among them."""
-        places = range(len(keys), 0, -self._interval)
-        return next((pages for pages in places if self.states.find(keys[pages - 1]) is not None), 0)
+    def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:
+        places = range(len(keys) // self._interval * self._interval, 0, -self._interval)
+        return next((pages for pages in places if is_attached(keys[pages - 1])), 0)
 
     def _release(self, *states: int | None) -> None:
         freed = self.states.release([each for each in states if each is not None and each != self._empty])

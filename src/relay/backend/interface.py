@@ -8,7 +8,7 @@ What must always hold: a row's bits depend on the tokens on its path and on noth
 the thread count nor the machine may change them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -100,6 +100,10 @@ class Layers(Protocol):
         """What one row's state takes on the wire."""
 
     @property
+    def page_bytes(self) -> int:
+        """What one page takes when it is exported."""
+
+    @property
     def efficient_rows(self) -> int:
         """A step of fewer rows spends much of its time fetching weights."""
 
@@ -182,6 +186,14 @@ class Layers(Protocol):
 
         Returns the keys of what it lacks.
         """
+
+    def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        """How many of these pages `open` would find, if all that is stored elsewhere were imported."""
+
+    def pin(self, keys: Sequence[bytes]) -> dict[bytes, int]:
+        """Keep those of these pages that are cached from being evicted. They count as used."""
+
+    def unpin(self, pins: Mapping[bytes, int]) -> None: ...
 
     def forget(self, keys: Sequence[bytes]) -> None:
         """Take these pages out of the prefix cache. Sequences that hold them keep them."""

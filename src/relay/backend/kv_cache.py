@@ -6,8 +6,9 @@ stage the drafter's own keys and values.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import Any
 
 import numpy as np
@@ -160,6 +161,19 @@ class PagedCache:
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return list(keys[self.pool.refresh(keys) :])
+
+    def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        def is_attached(key: bytes) -> bool:
+            assert self.attachments
+            return key in self.attachments or all(map(is_stored, self.attachments.piece_keys(key)))
+
+        return self._last_hit(
+            list(takewhile(lambda key: key in self.pool or is_stored(key), keys)), is_attached
+        )
+
+    def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:
+        """How many of these pages lead up to the last that has the attachments which a hit needs."""
+        return len(keys)
 
     def export_pages(self, keys: Sequence[bytes]) -> tuple[list[bytes], bytes]:
         found = [(key, contents) for key in keys if (contents := self._export(key)) is not None]

@@ -1,6 +1,6 @@
 """A range of a checkpoint's layers on the CPU, with their cache: Relay's own implementation of `Layers`."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -61,6 +61,7 @@ class LayerRange:
         self.weights, self._matrices = load_weights(checkpoint, layers, self._kept, processor)
         cache = _kind_of_cache(config, layers)
         self.cache = cache(config, layers, for_drafter, capacity_slots, poison, len(self._kept))
+        self.page_bytes = self.cache.page_bytes
         self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor = processor
@@ -163,6 +164,15 @@ class LayerRange:
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return self.cache.refresh(keys)
+
+    def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
+        return self.cache.reachable(keys, is_stored)
+
+    def pin(self, keys: Sequence[bytes]) -> dict[bytes, int]:
+        return {key: page for key in keys for page in self.cache.pool.hold_prefix([key])}
+
+    def unpin(self, pins: Mapping[bytes, int]) -> None:
+        self.cache.pool.release(list(pins.values()))
 
     def forget(self, keys: Sequence[bytes]) -> None:
         self.cache.forget(keys)

@@ -29,6 +29,9 @@ class PagePool:
         """How many pages are not fresh, which is also the number of the next fresh one."""
         return len(self._holders)
 
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._pages
+
     def find(self, key: bytes) -> int | None:
         return self._pages.get(key)
 

@@ -6,7 +6,7 @@ window pages that a sequence made, it leaves in the cache those that a hit needs
 `footprint.REWRITTEN_SLOTS` of its end, or where it parted from a cached text.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -55,7 +55,7 @@ class WindowCache(PagedCache):
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         shared = self.pool.refresh(keys)
-        found = self._last_window(keys[:shared])
+        found = self._last_hit(keys[:shared], self.attachments.__contains__)
         sequence, held_slots = super().open(limit_slots, keys[:found])
         first = max(found - self._span, 0)
         pages = self.attachments.hold_prefix(keys[first:found])
@@ -101,12 +101,11 @@ class WindowCache(PagedCache):
         if self._poison:
             self.slots.window_kv[page] = POISON
 
-    def _last_window(self, keys: Sequence[bytes]) -> int:
-        """How many of these pages lead up to the last whole window among them."""
+    def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:
         found = index = len(keys)
         while index > max(found - self._span, 0):
             index -= 1
-            found = index if self.attachments.find(keys[index]) is None else found
+            found = found if is_attached(keys[index]) else index
         return found
 
     def _release(self, pages: list[int]) -> None:

@@ -1,5 +1,6 @@
 """`relay worker`: hold one stage of a ring, or wait as a spare."""
 
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -17,6 +18,7 @@ def worker(
     name: node.Name,
     site: node.Site,
     tls_dir: node.TlsDir,
+    kv_cache: Annotated[Path | None, Option(help="For stored pages.", show_default="in --tls-dir")] = None,
     listen: Annotated[str, Option(help="HOST:PORT for other nodes' links.")] = "127.0.0.1:7000",
     advertise: node.Advertise = None,
     proxy: node.Proxy = None,
@@ -56,6 +58,7 @@ def worker(
         memory_bytes=int(
             (compute.memory_gb or 0) * 1e9 or options.MEMORY_SHARE * psutil.virtual_memory().total
         ),
+        kv_cache=kv_cache or tls_dir / "kv-cache",
     )
     uvloop.run(serve(host, settings))
 

@@ -14,7 +14,8 @@ from relay.control import wire
 from relay.control.host import Host
 from relay.control.plan import Member, Peer, Plan
 from relay.placement.timing import HeartbeatTimer
-from relay.ring.messages import LinkReport, Pages, ProtocolError, Verdicts
+from relay.ring.messages import LinkReport, ProtocolError, Verdicts
+from relay.store.copies import Pages
 from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
 

@@ -65,8 +65,13 @@ class StageSpec(Struct, frozen=True):
     first_layer: Count
     stop_layer: Count
     cost: Cost  # What a step should take, until the stage has measured it.
-    twin: Peer | None = None  # The same stage of the twin ring. The two mirror each other's pages.
+    twin: Peer | None = None  # The same stage of the twin ring. Each keeps the other's pages.
     home: Name = ""  # The city that the ring was formed with, to which the stage returns when it can.
+    spare: Peer | None = None  # With no twin, the worker that would replace it, and keeps its pages.
+
+    @property
+    def partner(self) -> Peer | None:
+        return self.twin or self.spare
 
     @property
     def layers(self) -> range:

@@ -15,13 +15,13 @@ from relay.ring.messages import (
     Batch,
     Cancel,
     Commits,
-    Pages,
     ProtocolError,
     Queued,
     RingStatus,
     Submit,
     Verdicts,
 )
+from relay.store.copies import Pages
 
 
 class Hello(Struct, frozen=True, tag=True):

@@ -62,6 +62,8 @@ class BatchQueue:
             self._cache.end(sequence)
         if batch.live_sequences:
             self._cache.take_live_sequences(batch.live_sequences)
+        for fetch in batch.fetches:
+            self._cache.fetch(fetch)
         if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
             self._queue.append((batch, rows, now_s, size := message_bytes(batch)))
             self._queued_bytes += size

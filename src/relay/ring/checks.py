@@ -23,6 +23,8 @@ def check_submit(submit: Submit, layers: Layers) -> None:
 def check_batch(batch: Batch, layers: Layers) -> None:
     rows = sum(len(window.tokens) for window in batch.windows)
     _require(len(batch.states) == rows * layers.row_bytes, "states do not match the windows")
+    for fetch in batch.fetches:
+        _require(0 < fetch.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
     sequences = set()
     for window in batch.windows:
         _check_window(window, layers)

@@ -146,6 +146,7 @@ class FirstStage:
             loads=(self._load_meter.load(self._cache, now_s),),
             pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
             spare=self.spare,
+            fetches=scheduler.take_fetches(),
         )
         return Forward(batch)
 
@@ -158,7 +159,8 @@ class FirstStage:
         self._scheduler.restart_preempted(now_s)
         self.spare = self._scheduler.budget.spare(self._scheduler.queue.rows, now_s)
         effects: list[Effect] = [Announce(self._status(now_s))]
-        if now_s - self._reported_s >= QUEUED_S and self._stepped_s > self._reported_s:
+        is_loading = self._scheduler.fetching and self._scheduler.budget.flowing(now_s)
+        if now_s - self._reported_s >= QUEUED_S and (self._stepped_s > self._reported_s or is_loading):
             self._reported_s = now_s
             effects += self._report_queued(now_s)
         if not self._running and now_s - self._sent_s >= TICK_S / 2:
@@ -167,7 +169,11 @@ class FirstStage:
 
     def _report_queued(self, now_s: float) -> list[Reply]:
         tickets: dict[GatewayId, list[int]] = {}
-        for sequence in (*self._scheduler.queue.waiting_since(now_s - QUEUED_S), *self._scheduler.preempted):
+        for sequence in (
+            *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
+            *self._scheduler.preempted,
+            *self._scheduler.fetching,
+        ):
             tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
         return [Reply(gateway, Queued(tuple(each))) for gateway, each in tickets.items()]
 

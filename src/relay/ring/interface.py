@@ -2,7 +2,9 @@
 
 from typing import NamedTuple, Protocol
 
-from relay.ring.messages import Admission, Batch, Commits, Pages, Queued, RingStatus, Verdicts
+from relay.ring.messages import Admission, Batch, Commits, Queued, RingStatus, Verdicts
+from relay.store.copies import Pages
+from relay.store.files import DiskRequest
 
 GatewayId = int  #  One connection from a gateway. The shell numbers them, and never reuses a number.
 
@@ -11,12 +13,6 @@ class Forward(NamedTuple):
     """Send to the next stage. The last stage's next is the first."""
 
     message: Batch | Verdicts
-
-
-class ToTwin(NamedTuple):
-    """Send to the same stage of the twin ring."""
-
-    message: Pages
 
 
 class Reply(NamedTuple):
@@ -32,7 +28,7 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-Effect = Forward | ToTwin | Reply | Announce
+Effect = Forward | Reply | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
 
 
 class Step(NamedTuple):

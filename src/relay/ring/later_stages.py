@@ -74,6 +74,7 @@ class MiddleStage(LaterStage):
             loads=(*last.loads, self._load_meter.load(self._cache, now_s)),
             pack_by=last.pack_by,
             spare=last.spare,
+            fetches=tuple(fetch for batch in merged.batches for fetch in batch.fetches),
         )
         return [Forward(batch)]
 

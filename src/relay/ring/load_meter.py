@@ -65,6 +65,7 @@ class LoadMeter:
             draft_row_s=self._drafts.cost.row_s,
             non_finite_steps=cache.nan_guard.events,
             work=self._work,
+            loading=tuple(cache.loading),
         )
 
 

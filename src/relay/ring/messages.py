@@ -26,6 +26,15 @@ class Gap(Struct, frozen=True, array_like=True):
     sequence: Id
     epoch: Count
     held: Count
+    is_loading: bool = False  # It is reading more from its disk, so the sequence should wait.
+
+
+class Fetch(Struct, frozen=True, array_like=True):
+    """A sequence is waiting for stored pages. Every stage is to begin loading its own."""
+
+    sequence: Id
+    limit_slots: Count
+    keys: tuple[bytes, ...]
 
 
 class LiveSequences(Struct, frozen=True, array_like=True):
@@ -91,8 +100,9 @@ class Load(Struct, frozen=True, array_like=True):
     link: LinkReport | None = None  # The one that leaves this stage.
     # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
-    owes_pages: bool = False  # This stage has KV cache pages that it has yet to mirror to its twin.
+    owes_pages: bool = False  # This stage has KV cache pages that it has yet to copy to its twin.
     work: Work = Work()
+    loading: tuple[Id, ...] = ()  # The sequences whose pages it is reading from its disk.
 
 
 class Batch(Struct, frozen=True, tag=True):
@@ -110,7 +120,8 @@ class Batch(Struct, frozen=True, tag=True):
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
     # If set, links compress `states`, whose numbers take this many bytes each.
     pack_by: Literal[2, 4] | None = None
-    spare: Chance = 0  # As in `RingStatus`. Mirroring comes out of it.
+    spare: Chance = 0  # As in `RingStatus`. The store may use some of it.
+    fetches: tuple[Fetch, ...] = ()
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -125,24 +136,6 @@ class Verdicts(Struct, frozen=True, tag=True):
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
     too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has passed a limit on its cost.
-
-
-class KeyChain(Struct, frozen=True, array_like=True):
-    """The keys of one stream's committed pages, in order."""
-
-    keys: tuple[bytes, ...]
-    may_ask: bool  # The twin may ask for the pages that it lacks.
-
-
-class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
-    """KV cache pages, as a stage mirrors them to its twin: see `relay.worker.mirror`."""
-
-    first_layer: Count
-    stop_layer: Count
-    keys: tuple[bytes, ...] = ()  # Of committed pages...
-    contents: bytes = b""  # ...which these are.
-    in_use: tuple[KeyChain, ...] = ()  # Pages that the twin should not evict.
-    wanted: tuple[bytes, ...] = ()  # Pages that the sender lacks.
 
 
 class Job(Struct, frozen=True):
@@ -177,11 +170,11 @@ class Admission(Struct, frozen=True, tag=True):
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
     empty ring could not hold the request, and `invalid` that it fails `checks`. Two outcomes may follow
     `admitted`, and end the sequence: `spoiled` (it met a NaN or an infinity) and `too_costly` (its grammar
-    passed a limit).
+    passed a limit). So may `missed`: fewer of its stored pages could be read than `cached_tokens` had said.
     """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
+    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly", "missed"]
     cached_tokens: Count = 0  # How many of its tokens the first stage found in the prefix cache.
 
 

@@ -7,9 +7,9 @@ It runs no model. The path of a draft token through this file is:
 3. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
    back to the waiting queue. Its next window carries the rollback.
 
-What must always hold: every sequence is in the waiting queue, or has its newest committed token in flight. If
-the batch that carried that token comes back without a verdict, something was lost, and the sequence is
-*rebuilt*: a new epoch sends its committed rows again.
+What must always hold: every sequence is in the waiting queue, or is *fetching* stored pages, or has its
+newest committed token in flight. If the batch that carried it comes back without a verdict, something was
+lost, and the sequence is *rebuilt*: a new epoch sends its committed rows again.
 """
 
 from collections import defaultdict
@@ -28,6 +28,7 @@ from relay.ring.messages import (
     Commit,
     Commits,
     Cost,
+    Fetch,
     LiveSequences,
     ProtocolError,
     Submit,
@@ -55,6 +56,11 @@ class StepPlan(NamedTuple):
     noted: tuple[bool, ...]  # For each window: whether the drafter is to note its rows.
     queries: Queries | None  # The rows after which the drafter is to propose tokens.
     get_paths: Callable[[], list[Path]] = list  # The token paths to those rows, computed only if asked for.
+
+
+class _Fetching(NamedTuple):
+    serial: int  # Of the batch that tells the other stages.
+    promised_slots: int  # What its gateway has been told that the first stage holds.
 
 
 class Scheduler:
@@ -86,6 +92,7 @@ class Scheduler:
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
         self._ended: list[int] = []
+        self.fetching: dict[Sequence, _Fetching] = {}
 
     def __len__(self) -> int:
         return len(self._sequences)
@@ -99,6 +106,11 @@ class Scheduler:
         ended, self._ended = tuple(self._ended), []
         return ended
 
+    def take_fetches(self) -> tuple[Fetch, ...]:
+        """For the batch that has just been numbered."""
+        due = (each for each, fetching in self.fetching.items() if fetching.serial == self.budget.serial)
+        return tuple(Fetch(each.number, each.limit_slots, tuple(each.keys())) for each in due)
+
     def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
         if (gateway, submit.ticket) in self._by_ticket:
             raise ProtocolError("a ticket was used twice")
@@ -108,7 +120,8 @@ class Scheduler:
         cached_rows = self.tally.cached_rows
         if self.preempted.bars(submit.job.tenant) or not self._start(sequence, now_s):
             return Admission(submit.ticket, "full")
-        return Admission(submit.ticket, "admitted", cached_tokens=self.tally.cached_rows - cached_rows)
+        promised_slots = self.fetching[sequence].promised_slots if sequence in self.fetching else 0
+        return Admission(submit.ticket, "admitted", self.tally.cached_rows - cached_rows + promised_slots)
 
     def _start(self, sequence: Sequence, now_s: float) -> bool:
         """Number the sequence and grant its first pages, preempting others if it may.
@@ -121,11 +134,15 @@ class Scheduler:
             self._preempt(victim)
         sequence.number, self._next_sequence = self._next_sequence, self._next_sequence + 1
         self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
-        held = self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys()).held
+        self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys())
+        held = self._cache.load(sequence.number, sequence.keys())
         sequence.rebuild(held)
         self.tally.prompt_rows += len(sequence.text)
-        self.tally.cached_rows += held
-        self.queue.add(sequence, now_s)
+        if sequence.number in self._cache.loading:
+            self.fetching[sequence] = _Fetching(self.budget.serial + 1, held)
+        else:
+            self.tally.cached_rows += held
+            self.queue.add(sequence, now_s)
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
         self._grow(sequence)
@@ -165,6 +182,7 @@ class Scheduler:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
         self.kv.release(sequence)
         self.queue.discard(sequence)
+        self.fetching.pop(sequence, None)
         if sequence.number in self._forest:
             self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
         self._forest.remove(sequence.number)
@@ -286,9 +304,28 @@ class Scheduler:
         for gap in message.gaps:
             if (sequence := self._sequences.get(gap.sequence)) and gap.epoch == sequence.epoch:
                 self._rebuild(sequence, gap.held, now_s)
+                if gap.is_loading:
+                    self.queue.discard(sequence)
+                    self.fetching[sequence] = _Fetching(self.budget.serial + 1, 0)
         spoiled = self._abort(message.spoiled, "spoiled")
         self.tally.spoiled += len(spoiled)
-        return commits + spoiled + self._abort(message.too_costly, "too_costly")
+        return (
+            commits + spoiled + self._abort(message.too_costly, "too_costly") + self._resume(message, now_s)
+        )
+
+    def _resume(self, message: Verdicts, now_s: float) -> list[Reply]:
+        """Queue each fetching sequence whose pages no stage is still loading."""
+        loading, replies = {number for load in message.loads[1:] for number in load.loading}, []
+        for sequence, (serial, promised_slots) in list(self.fetching.items()):
+            state = self._cache.sequences[sequence.number]
+            if serial <= message.serial and not (state.loading or sequence.number in loading):
+                del self.fetching[sequence]
+                sequence.rebuild(state.held)
+                self.queue.add(sequence, now_s)
+                self.tally.cached_rows += state.held if promised_slots else 0
+                if state.held < promised_slots:
+                    replies.append(Reply(sequence.gateway, Admission(sequence.ticket, "missed", state.held)))
+        return replies
 
     def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Reply]:
         sequences = [self._sequences[number] for number in set(numbers) if number in self._sequences]

@@ -13,6 +13,7 @@ from enum import Enum, auto
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.speculation.windows import Window
+from relay.store.loads import Loading
 
 
 class Fit(Enum):
@@ -35,6 +36,7 @@ class SequenceState:
     keys: list[bytes] = field(default_factory=list)  # The prefix-cache hash of each committed page.
     pages: int = 0  # The most pages that its rows have ever reached.
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
+    loading: Loading | None = None  # While its pages are read from the disk, it takes no window.
     # The newest rollback to have arrived, which may still be queued: its epoch, and the first slot it
     # discards.
     fence_epoch: int = 0
@@ -44,6 +46,10 @@ class SequenceState:
     def held(self) -> int:
         """How many slots certainly hold committed rows, whatever epochs this stage has missed."""
         return max(self.sealed_slots, min(self.committed_slots, self.length))
+
+    @property
+    def sealed_keys(self) -> list[bytes]:
+        return self.keys[: self.sealed_slots // PAGE_SLOTS]
 
     def raise_fence(self, window: Window) -> None:
         if window.rollback is not None and window.epoch > self.fence_epoch:

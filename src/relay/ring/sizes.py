@@ -5,7 +5,8 @@ one row may bring a long prompt's page keys, its text and a grammar.
 """
 
 from relay.backend.interface import Sampling
-from relay.ring.messages import Batch, Pages, Submit
+from relay.ring.messages import Batch, Submit
+from relay.store.copies import Pages
 
 # The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes.
 # The sum must fit in a frame of 32 MiB.
@@ -27,6 +28,7 @@ def message_bytes(message: object) -> int:
         case Batch():
             headers = ((w.header, len(w.keys)) for w in message.windows if w.header)
             extra = sum(header_bytes(each.sampling, len(each.text), keys) for each, keys in headers)
+            extra += _KEY_BYTES * sum(len(fetch.keys) for fetch in message.fetches)
             return _MESSAGE_BYTES + len(message.states) + extra + sum([len(w.taps) for w in message.windows])
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)

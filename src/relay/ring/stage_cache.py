@@ -9,6 +9,7 @@ more than the layers' capacity.
 """
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import repeat
 from typing import NamedTuple
 
@@ -16,9 +17,11 @@ import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.backend.nan_guard import NanGuard, non_finite_rows
-from relay.ring.messages import Gap, LiveSequences
+from relay.ring.messages import Fetch, Gap, LiveSequences
 from relay.ring.sequence_state import Fit, SequenceState
 from relay.speculation.windows import Window
+from relay.store.files import FileIndex
+from relay.store.page_store import PageStore
 
 
 def pages_for(slots: int) -> int:
@@ -84,14 +87,17 @@ def pick(rows: Rows, indices: Ints) -> Rows:
 
 
 class StageCache:
-    def __init__(self, layers: Layers, nan_guard: NanGuard | None = None) -> None:
+    def __init__(
+        self, layers: Layers, nan_guard: NanGuard | None = None, store: PageStore | None = None
+    ) -> None:
+        self._store = store or PageStore(layers, range(0), FileIndex(0), "")
         self.layers, self.nan_guard = layers, nan_guard or NanGuard()
         self.sequences: dict[int, SequenceState] = {}
         self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
         self._live_sequences = LiveSequences(0, frozenset())
         self._ended: set[int] = set()  # Ended sequences that `_live_sequences` does not yet account for.
-        self._sealed: list[bytes] = []
+        self.loading: dict[int, SequenceState] = {}
 
     def _has_room(self, pages: int) -> bool:
         """The first stage's KV budget ensures room, unless a sequence's ending was lost on its way here."""
@@ -111,6 +117,42 @@ class StageCache:
         state.pages, self.held_pages = held // PAGE_SLOTS, self.held_pages + held // PAGE_SLOTS
         return state
 
+    def load(self, sequence: int, keys: Sequence[bytes]) -> int:
+        """Have a sequence that has just been opened wait for what the disk can add to its hit.
+
+        Returns how many slots it should then hold.
+        """
+        state = self.sequences[sequence]
+        keys = keys[: state.limit_slots // PAGE_SLOTS]
+        if self._has_room(len(keys) - state.pages):
+            state.loading = self._store.loads.begin(
+                keys, state.held, partial(self._on_loaded, sequence, keys)
+            )
+        if not state.loading:
+            return state.held
+        self._reach(state, len(keys) * PAGE_SLOTS)
+        self.loading[sequence] = state
+        return state.loading.slots
+
+    def _on_loaded(self, sequence: int, keys: Sequence[bytes]) -> None:
+        state = self.loading.pop(sequence)
+        self.layers.close(state.handle)
+        state.handle, held = self.layers.open(state.limit_slots, keys)
+        state.loading, state.sealed_slots, state.found_slots = None, held, held
+
+    def fetch(self, fetch: Fetch) -> None:
+        sequence, keys = fetch.sequence, fetch.keys
+        if sequence not in self.sequences and not self._has_ended(sequence) and self._can_open(keys):
+            self.open(sequence, 0, fetch.limit_slots, keys)
+            self.load(sequence, keys)
+            if sequence not in self.loading:
+                self._free(
+                    sequence
+                )  # The prefix cache may hold more by the time that its first window comes.
+
+    def _can_open(self, keys: Sequence[bytes]) -> bool:
+        return len(self.sequences) < self.layers.max_sequences and self._has_room(len(keys))
+
     def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         """Apply the window to its sequence, rolling the KV cache back if it says so.
 
@@ -119,6 +161,9 @@ class StageCache:
         state = self.sequences.get(window.sequence)
         if state is None:
             return self._admit_first(window, gaps)
+        if state.loading:
+            gaps.append(Gap(window.sequence, window.epoch, state.held, is_loading=True))
+            return None
         fit, stop = state.fit(window), window.start + len(window.tokens)
         if fit is Fit.STALE:
             self._count_fenced(window)
@@ -136,15 +181,12 @@ class StageCache:
         if self._has_ended(window.sequence):
             self._count_fenced(window)
             return None
-        if (
-            not window.header
-            or len(self.sequences) >= self.layers.max_sequences
-            or not self._has_room(len(window.keys))
-        ):
+        if not window.header or not self._can_open(window.keys):
             gaps.append(Gap(window.sequence, window.epoch, 0))
             return None
         # It starts one epoch behind, so that its first window is a rollback like any other.
         self.open(window.sequence, window.epoch - 1, window.header.limit_slots, window.keys)
+        self.load(window.sequence, window.keys)
         return self.admit(window, gaps)
 
     def _count_fenced(self, window: Window) -> None:
@@ -157,7 +199,8 @@ class StageCache:
         for state in rows.sequences.values():
             first = state.sealed_slots // PAGE_SLOTS
             if first < len(state.keys) and first < (stop := state.sealable_pages):
-                self._sealed += self.layers.seal(state.handle, first, state.keys[first:stop])
+                sealed = self.layers.seal(state.handle, first, state.keys[first:stop])
+                self._store.on_sealed(sealed, len(state.keys))
                 state.sealed_slots = stop * PAGE_SLOTS
         return ran
 
@@ -167,7 +210,7 @@ class StageCache:
         for state in sequences:
             if state.is_spoiled or state.handle in unsound:
                 state.is_spoiled = True
-                self.layers.forget(state.keys)
+                self._store.forget(state.keys)
                 ran.outputs[ran.rows.sequences == state.handle] = np.nan
 
     def end(self, sequence: int) -> None:
@@ -195,6 +238,10 @@ class StageCache:
 
     def _free(self, sequence: int) -> None:
         if state := self.sequences.pop(sequence, None):
+            if state.loading:
+                self._store.loads.cancel(state.loading)
+                del self.loading[sequence]
+            self._store.on_used(state.sealed_keys)
             self.layers.close(state.handle)
             self.held_pages -= state.pages
 
@@ -202,8 +249,3 @@ class StageCache:
         """The generation is over. Committed pages stay in the prefix cache, for the next one."""
         for sequence in list(self.sequences):
             self._free(sequence)
-
-    def take_sealed(self) -> list[bytes]:
-        """The keys of what has joined the prefix cache since the last call."""
-        sealed, self._sealed = self._sealed, []
-        return sealed

@@ -4,7 +4,7 @@ Plans name one life of a process, so a worker that restarts has no place until i
 that wakes from a pause still believes in its old stage, but the others' generation has moved on.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from relay.control.plan import Peer, Plan, StageSpec
@@ -43,6 +43,7 @@ class Assignment(NamedTuple):
 class Assignments:
     def __init__(self, me: Peer, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
+        self._covered: Assignment | None = None  # As a spare, the stage whose pages it is sent.
         self.detector = FailureDetector(suspect_after_s)
         self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
         self._me = me
@@ -53,7 +54,8 @@ class Assignments:
         if plan.ring in self._plans and plan.version <= self._plans[plan.ring].version:
             return False
         self._plans[plan.ring] = plan
-        before, self.assignment = self.assignment, self._find_assignment()
+        before, self.assignment = self.assignment, self._find(lambda spec: spec.worker)
+        self._covered = self._find(lambda spec: spec.spare)
         if self.assignment == before:
             return False
         generation = self.assignment.plan.generation if self.assignment else 0
@@ -64,6 +66,8 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self.assignment.shard
+        if self._covered:
+            return self._covered.shard
         stages = [
             Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
         ]
@@ -81,10 +85,10 @@ class Assignments:
     def sends_windows(self, peer: Peer) -> bool:
         return peer == self._previous_stage
 
-    def _find_assignment(self) -> Assignment | None:
+    def _find(self, named: Callable[[StageSpec], Peer | None]) -> Assignment | None:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
             for stage, spec in enumerate(plan.stages):
-                if spec.worker == self._me:
+                if named(spec) == self._me:
                     return Assignment(plan, stage)
         return None
 
@@ -103,6 +107,13 @@ class Assignments:
         return self.assignment.spec.twin if self.assignment else None
 
     @property
+    def partner(self) -> Peer | None:
+        """With whom it exchanges pages: a stage's twin or spare, or a spare's stage."""
+        if self.assignment:
+            return self.assignment.spec.partner
+        return self._covered.spec.worker if self._covered else None
+
+    @property
     def downstream(self) -> list[Peer]:
         """The next stage and its likeliest replacements, so that a failover need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)
@@ -119,4 +130,4 @@ class Assignments:
     @property
     def peers(self) -> list[Peer]:
         """Whom to keep a link to. The link to the stage before us is only for its beats."""
-        return list(filter(None, (*self.downstream, self.twin, self._previous_stage)))
+        return list(filter(None, (*self.downstream, self.partner, self._previous_stage)))

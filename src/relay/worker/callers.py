@@ -11,7 +11,8 @@ from relay.control.host import Host
 from relay.control.links import HEARTBEAT, is_dead
 from relay.control.plan import Member
 from relay.placement.timing import HeartbeatTimer
-from relay.ring.messages import Batch, Pages, ProtocolError, Submit
+from relay.ring.messages import Batch, ProtocolError, Submit
+from relay.store.copies import Pages
 from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 
 # A packet for each gateway at each step would cost a first stage more than its rows do. So it turns from one

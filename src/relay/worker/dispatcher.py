@@ -15,16 +15,18 @@ from relay.control.links import Links
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
-from relay.ring.interface import Announce, Effect, Forward, Reply, ToTwin
-from relay.ring.messages import Batch, Cancel, Commits, Cost, Pages, ProtocolError, Submit, Verdicts
+from relay.ring.interface import Announce, Effect, Forward, Reply
+from relay.ring.messages import Batch, Cancel, Commits, Cost, ProtocolError, Submit, Verdicts
+from relay.store.copies import Pages
+from relay.store.files import DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Watchdog
 
-# Mirroring pauses beyond this, far short of the point at which a link is dropped.
-MAX_UNSENT_MIRROR_BYTES = 4 * 2**20
+# Copying pages pauses beyond this, far short of the point at which a link is dropped.
+MAX_UNSENT_PAGE_BYTES = 4 * 2**20
 MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
 DRY_S = 2.0  # A draining ring must be empty for this long, so that every gateway has heard.
 CONFIRM_WITHIN_S = 1.0
@@ -37,6 +39,8 @@ class Shell(Protocol):
     def callers(self) -> Callers: ...
     @property
     def engine(self) -> Engine: ...
+
+    def ask_disk(self, request: DiskRequest) -> None: ...
 
     def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
         """The worker's place or layers have changed, and its links and engine have been told."""
@@ -79,7 +83,7 @@ class Dispatcher:
         if kind in (Batch, Verdicts):
             return self._assignments.sends_windows(hello.peer)
         if kind is Pages:
-            return hello.peer == self._assignments.twin
+            return hello.peer == self._assignments.partner
         if kind in (Submit, Cancel):
             return hello.role == "gateway"
         if kind in (Plan, wire.Ping, wire.Heartbeat):
@@ -112,7 +116,7 @@ class Dispatcher:
         self._watchdog.check(self._shell.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
         self._shell.links.heartbeat(now_s)
         self._shell.callers.heartbeat(now_s)
-        self._throttle_mirror()
+        self._throttle_pages()
         return self._assignments.detector.tick(now_s)
 
     def can_leave(self, now_s: float) -> bool:
@@ -127,9 +131,11 @@ class Dispatcher:
             match effect:
                 case Forward(message):
                     self._shell.links.send(self._assignments.next_stage, self._with_our_links(message))
-                case ToTwin(pages):
-                    self._shell.links.send(self._assignments.twin, pages)
-                    self._throttle_mirror()
+                case Pages():
+                    self._shell.links.send(self._assignments.partner, effect)
+                    self._throttle_pages()
+                case Read() | Update():
+                    self._shell.ask_disk(effect)
                 case Reply(gateway, reply):
                     self._shell.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
@@ -141,15 +147,17 @@ class Dispatcher:
         return is_later_tokens and not self._assignments.twin
 
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
-        """Add to this stage's `Load` what the stage itself does not know: its link and its mirror."""
+        """Add to this stage's `Load` what the stage itself does not know: its link and its store."""
         link = self._shell.links.report(self._assignments.next_stage)
-        ours = replace(message.loads[-1], link=link, owes_pages=self._runner.owes_pages)
+        store = self._runner.store
+        ours = replace(message.loads[-1], link=link, owes_pages=store is not None and store.owes_twin_pages)
         return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:
+        partner = self._assignments.partner
         moves, held = [self._assignments.learn(plan, now_s) for plan in plans], self._shard
         self._shard = self._assignments.shard_to_hold(held)
-        if any(moves) or self._shard != held:
+        if any(moves) or self._shard != held or partner != self._assignments.partner:
             self._keep_links()
             self._shell.engine.assign(self._assignments.assignment, self._shard)
             self._shell.on_assigned(self._assignments.assignment, self._shard)
@@ -157,12 +165,13 @@ class Dispatcher:
     def _keep_links(self) -> None:
         assignments, ours = self._assignments, self._assignments.assignment
         self._shell.links.keep(
-            dict.fromkeys(assignments.peers, ours.plan) if ours else {}, warm=assignments.downstream
+            dict.fromkeys(assignments.peers, ours.plan if ours else None), assignments.downstream
         )
 
-    def _throttle_mirror(self) -> None:
-        unsent_bytes = self._shell.links.unsent_bytes(self._assignments.twin)
-        self._runner.twin_is_behind = unsent_bytes > MAX_UNSENT_MIRROR_BYTES
+    def _throttle_pages(self) -> None:
+        if store := self._runner.store:
+            unsent_bytes = self._shell.links.unsent_bytes(self._assignments.partner)
+            store.partner_is_behind = unsent_bytes > MAX_UNSENT_PAGE_BYTES
 
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:

@@ -13,6 +13,7 @@ from relay.ring.interface import Effect, GatewayId, Reply
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.speculation.drafters.distilled.file import DrafterFile
+from relay.store.files import DiskAnswer
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.delay_line import DelayLine
 from relay.worker.loading import Loaded, newly_distilled
@@ -89,6 +90,10 @@ class Engine:
         elif isinstance(message, Cancel):
             # Dropping the link cancels all its requests.
             self._reject(source, "too many messages are waiting")
+
+    def on_disk(self, answer: DiskAnswer) -> None:
+        """From any thread."""
+        self._inbox.put(lambda: self._emit(self._runner.on_disk(answer, self._now_s())))
 
     def disconnect(self, source: GatewayId) -> None:
         self._inbox.put(lambda: self._runner.disconnect(source))

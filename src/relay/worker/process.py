@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import hashlib
 import os
 import secrets
 import signal
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import structlog
 
+from relay import backend
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
@@ -31,12 +33,14 @@ from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
+from relay.store.files import DiskAnswer, DiskRequest
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.dispatcher import Dispatcher
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
 from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
+from relay.worker.page_files import start_disk
 from relay.worker.stage_runner import StageRunner, TimeFloor
 from relay.worker.survey import survey
 from relay.worker.warm import warm
@@ -49,6 +53,7 @@ _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of o
 _SWITCH_INTERVAL_S = 0.0005
 
 Chore = Callable[[], Coroutine[None, None, None]]
+StartDisk = Callable[[Callable[[DiskAnswer], None]], Callable[[DiskRequest], None]]
 
 log = structlog.get_logger()
 
@@ -64,6 +69,7 @@ class WorkerSettings:
     floor: TimeFloor
     threads: int
     memory_bytes: int
+    kv_cache: Path  # The folder for stored pages.
 
 
 async def serve(host: RealHost, settings: WorkerSettings) -> None:
@@ -93,17 +99,31 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
         return load(checkpoint, watch.file, layers, capacity_pages, serving)
 
-    runner = StageRunner(load_layers, speculation, settings.floor, constraints)
+    disk_bytes, scope = int(serving.kv_disk_gb * 1e9), f"{member.fingerprint} {_backend_digest()}"
+    runner = StageRunner(load_layers, speculation, settings.floor, constraints, disk_bytes, scope)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)
     gc.freeze()  # Otherwise each full collection would stall a step to walk Numba's heap.
-    worker = Worker(host, member, checkpoint.config, runner, serving.suspect_after_s)
+    worker = Worker(
+        host,
+        member,
+        checkpoint.config,
+        runner,
+        serving.suspect_after_s,
+        partial(start_disk, settings.kv_cache),
+    )
     pulsing = partial(_keep_pulsing, worker.engine, max(MIN_HANG_S, serving.suspect_after_s))
     try:
         await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh, pulsing)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
+
+
+def _backend_digest() -> str:
+    """Another version may lay a page out differently, and still have the same fingerprint."""
+    sources = sorted(Path(backend.__file__).parent.rglob("*.py"))
+    return hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
 
 
 async def _keep_pulsing(engine: Engine, limit_s: float) -> None:
@@ -123,6 +143,7 @@ class Worker:
         config: Config,
         runner: StageRunner,
         suspect_after_s: float,
+        start_disk: StartDisk,
         make_engine: Callable[..., Engine] = Engine,
     ) -> None:
         self._host, self.runner = host, runner
@@ -132,6 +153,7 @@ class Worker:
         self.callers = Callers(host, me, self._dispatcher.may_send, self._on_message, self._on_caller_lost)
         self.engine = make_engine(runner, self._dispatcher.perform, self.callers.reject)
         self.links = Links(host, me, self._on_callee_heartbeat)
+        self._ask_disk = start_disk(self.engine.on_disk)
         self.membership = Membership(host, me, self._on_view)
 
     async def run(self, *more_chores: Chore) -> None:
@@ -199,6 +221,9 @@ class Worker:
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
+
+    def ask_disk(self, request: DiskRequest) -> None:
+        self._ask_disk(request)
 
     def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
         self.membership.publish(first_layer=shard.layers.start if shard else None)

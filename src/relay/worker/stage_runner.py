@@ -15,15 +15,17 @@ from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
 from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
-from relay.ring.interface import Effect, GatewayId, Reply, Stage, Step, ToTwin
+from relay.ring.interface import Effect, GatewayId, Reply, Stage, Step
 from relay.ring.later_stages import LastStage, MiddleStage
-from relay.ring.messages import Admission, Batch, Cancel, Cost, Pages, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cancel, Cost, Submit, Verdicts
 from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
+from relay.store.copies import Pages
+from relay.store.files import DiskAnswer, FileIndex, Found, Listed
+from relay.store.page_store import PageStore
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
-from relay.worker.mirror import Mirror
 
 # A modelled step may be backdated by at most this share of its fixed cost. A worker that wakes later than
 # that is slow, and its step times must show it.
@@ -57,8 +59,12 @@ class StageRunner:
         speculation: SpeculationConfig,
         floor: TimeFloor,
         constraints: Constraints,
+        disk_bytes: int = 0,
+        fingerprint: str = "",
     ) -> None:
-        """`load` takes layers and a capacity in pages."""
+        """`load` takes layers and a capacity in pages. Only pages of this `fingerprint` are loaded."""
+        self._files, self._fingerprint = FileIndex(disk_bytes), fingerprint
+        self.store: PageStore | None = None
         self.loaded: Loaded | None = None
         self.nan_guard, self._constraints = NanGuard(), constraints
         self._load, self._speculation, self._floor = load, speculation, floor
@@ -71,15 +77,14 @@ class StageRunner:
         self.leaves_s = self._free_s = -math.inf  # When its output may leave, and the next step begin.
         self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
         self._may_step = False
-        self._mirror: Mirror | None = None
-        self.twin_is_behind = False  # Set by the shell, from any thread. Pages then wait in the cache.
 
     def prepare(self, shard: Shard | None) -> None:
         """Load the layers, which is slow. If those in memory will do, they stay, with their prefix cache."""
         if shard and not (self._shard and self._shard.serves(shard)):
             self._leave()
-            self.loaded = self._assignment = None  # So that two sets are never in memory together.
+            self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
             self.loaded, self._shard = self._load(*shard), shard
+            self.store = PageStore(self.loaded.layers, shard.layers, self._files, self._fingerprint)
             self._constraints.prepare(shard.layers)
             return_freed_memory()
 
@@ -92,10 +97,12 @@ class StageRunner:
         if not self._stage or not before or before.plan.generation != assignment.plan.generation:
             self._leave()
             self._start_stage(assignment, now_s)
-        elif before.spec.twin == assignment.spec.twin:
+        elif before.spec.partner == assignment.spec.partner:
             return
-        assert self._cache
-        self._mirror = Mirror(self._cache, assignment.spec.layers, now_s) if assignment.spec.twin else None
+        assert self._cache and self.store
+        self.store.serve(assignment.spec.cost.row_s)
+        if assignment.spec.partner:
+            self.store.supply(self._cache.sequences, now_s, is_twin=assignment.spec.twin is not None)
 
     def change_drafter(self, loaded: Loaded) -> None:
         """`loaded` is a new drafter with the layers that it was made for, which we may no longer have."""
@@ -107,12 +114,14 @@ class StageRunner:
     def _leave(self) -> None:
         if self._cache:
             self._cache.close()
-        self._cache = self._stage = self._first_stage = self._mirror = self._next_part = None
+        if self.store:
+            self.store.serve(None)
+        self._cache = self._stage = self._first_stage = self._next_part = None
 
     def _start_stage(self, assignment: Assignment, now_s: float) -> None:
         assert self.loaded
         plan, cost = assignment.plan, assignment.spec.cost
-        cache = self._cache = StageCache(self.loaded.layers, self.nan_guard)
+        cache = self._cache = StageCache(self.loaded.layers, self.nan_guard, self.store)
         if assignment.stage == 0:
             costs = [spec.cost for spec in plan.stages]
             speculation, drafter = self._speculation, self.loaded.drafter
@@ -143,8 +152,8 @@ class StageRunner:
         self._may_step, self._ready_s = True, max(self._ready_s, now_s)
         match message:
             case Batch() | Verdicts() if self._stage:
-                if self._mirror and isinstance(message, Batch):
-                    self._mirror.spare = message.spare
+                if self.store and isinstance(message, Batch):
+                    self.store.spare = message.spare
                 return self._stage.receive(message, now_s)
             case Submit():
                 if (
@@ -156,9 +165,16 @@ class StageRunner:
                 return [Reply(source, Admission(message.ticket, "stale"))]
             case Cancel() if self._first_stage:
                 self._first_stage.cancel(source, message.ticket)
-            case Pages() if self._mirror:
-                return [ToTwin(pages) for pages in self._mirror.receive(message)]
+            case Pages() if self.store:
+                return [*self.store.receive(message)]
         return []
+
+    def on_disk(self, answer: DiskAnswer, now_s: float) -> list[Effect]:
+        if not isinstance(answer, Found):
+            self._files.on_answer(answer, now_s)
+        elif self.store:
+            self.store.loads.on_found(answer, now_s)
+        return [*self._files.update([], now_s)] if isinstance(answer, Listed) else []
 
     def disconnect(self, source: GatewayId) -> None:
         if self._first_stage:
@@ -171,18 +187,16 @@ class StageRunner:
         return cache is None or not cache.sequences
 
     @property
-    def owes_pages(self) -> bool:
-        """Whether it has pages left to mirror to its twin. Safe to read from another thread."""
-        mirror = self._mirror
-        return mirror is not None and mirror.owes_pages
-
-    @property
     def is_mid_step(self) -> bool:
         """While this holds, the shell may call nothing but `advance`."""
         return self._next_part is not None
 
     @property
     def wake_s(self) -> float:
+        return min(self._stage_wake_s, self.store.wake_s if self.store else math.inf)
+
+    @property
+    def _stage_wake_s(self) -> float:
         if not self._stage:
             return math.inf
         if self.is_mid_step:
@@ -191,7 +205,9 @@ class StageRunner:
 
     def advance(self, now_s: float) -> Output:
         """Do the one thing that is next, so that its effects leave before another is begun."""
-        if not self._stage or now_s < self.wake_s:
+        if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
+            return Output(self._store_pages(now_s))
+        if not self._stage or now_s < self._stage_wake_s:
             return Output([])
         self._may_step = True
         if self._next_part == "finish":
@@ -202,7 +218,7 @@ class StageRunner:
             self._next_part = None
             assert self.loaded
             self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
-            return Output(self._mirror_pages(now_s), self.leaves_s)
+            return Output(self._store_pages(now_s), self.leaves_s)
         if now_s >= self._stage.wake_s:
             self._ready_s = max(self._ready_s, now_s)
             return Output(self._stage.tick(now_s))
@@ -224,14 +240,8 @@ class StageRunner:
         self._next_part, self.leaves_s = "finish", began_s + least.layers_s
         self._free_s = self.leaves_s + least.drafter_s
 
-    def _mirror_pages(self, now_s: float) -> list[Effect]:
-        assert self._cache
-        sealed = self._cache.take_sealed()
-        if not self._mirror:
-            return []
-        if self._first_stage:
-            self._mirror.spare = self._first_stage.spare
-            self._mirror.on_sealed_first(sealed, *self._first_stage.serials)
-        else:
-            self._mirror.on_sealed(sealed)
-        return [] if self.twin_is_behind else [ToTwin(pages) for pages in self._mirror.outgoing(now_s)]
+    def _store_pages(self, now_s: float) -> list[Effect]:
+        assert self.store
+        if first := self._first_stage:
+            self.store.spare = first.spare
+        return [*self.store.outgoing(first.serials if first else None, now_s)]

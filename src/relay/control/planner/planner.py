@@ -10,6 +10,7 @@ from relay.control.planner.handover import hand_over
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, merge, repair
 from relay.control.planner.settings import Settings
+from relay.control.planner.spares import introduce_spares
 from relay.control.planner.twins import form_twins, introduce_twins
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
@@ -31,6 +32,7 @@ class Planner:
         self._drain(decision, now_s)
         self._form(decision)
         introduce_twins(decision)
+        introduce_spares(decision)
         return decision.changes()
 
     def _groups(self, decision: Decision) -> list[int]:

@@ -66,15 +66,15 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
 
 
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
-    """The likeliest to work; then one that cuts no answer short, the nearest, and one with the layers."""
+    """The likeliest to work; then one that cuts no answer short, the nearest, and one with its pages."""
     settings = decision.settings
     needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool]:
+    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool, bool]:
         lacking = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
         doubt = decision.liveness.doubt(worker.peer)
-        return doubt, lacking, distance_ms, worker.first_layer != spec.first_layer
+        return doubt, lacking, distance_ms, worker.peer != spec.spare, worker.first_layer != spec.first_layer
 
     able = (worker for worker in workers if can_hold(worker, spec.layers, decision.settings))
     hopeful = (worker for worker in able if not decision.liveness.is_hopeless(worker.peer))

@@ -113,7 +113,11 @@ class Supervisor:
         origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
         api, ports = _part(self.options, ApiOptions), iter(self.api_ports)
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
-        serve = partial(startup.serve, checkpoint, layout, _part(self.options, ServingOptions), api)
+        share_gb = self.options.kv_disk_gb / sum(
+            role.compute is not None for role in everyone
+        )  # Of one disk.
+        shared = replace(_part(self.options, ServingOptions), kv_disk_gb=share_gb)
+        serve = partial(startup.serve, checkpoint, layout, shared, api)
         self._run(first, partial(serve, etcd_credentials=None)).result()
         join = partial(startup.join, new_token(origin, gateway=True), Replica.load(origin.replica))
         joining = [

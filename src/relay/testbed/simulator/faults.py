@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from functools import partial
+from random import Random
 
 from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.emulator.network import Impairment
@@ -125,6 +126,22 @@ def plant_nans(layers: Layers, steps: int) -> None:
         return outputs
 
     layers.run = faulty  # type: ignore[method-assign]
+
+
+def spoil_disk(sim: Simulation, rng: Random) -> str:
+    name = rng.choice(list(sim.workers))
+    disk, kind = sim.disks[name], rng.choice(["empty", "damage", "slow down", "fill", "roll back"])
+    if kind == "empty":
+        disk.files.clear()
+    elif kind == "damage":
+        disk.damage(rng, rng.choice([0.05, 1]), math.inf)
+    elif kind == "slow down":
+        disk.request_s = rng.choice([0.1, 3, HANG_S])
+    elif kind == "fill":
+        disk.capacity_bytes = rng.choice([0, 50_000])
+    else:
+        sim.clock.after(rng.uniform(0, MAX_S), partial(setattr, disk, "files", dict(disk.files)))
+    return f"{kind} the disk of {name}"
 
 
 def mismatch(sim: Simulation) -> str:

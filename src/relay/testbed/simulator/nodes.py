@@ -16,6 +16,7 @@ from relay.placement.placements import Effect
 from relay.placement.placer import Placer
 from relay.placement.timing import Timing
 from relay.ring.messages import RingStatus
+from relay.testbed.simulator.disk import VirtualDisk
 from relay.testbed.simulator.engine import VirtualEngine
 from relay.testbed.simulator.etcd import ETCD, Endpoint, Etcd
 from relay.testbed.simulator.network import Listener, VirtualDialer
@@ -53,11 +54,26 @@ class Worker(real.Worker):
     engine: VirtualEngine
 
     def __init__(
-        self, server: Etcd, me: Member, config: Config, runner: StageRunner, suspect_after_s: float
+        self,
+        server: Etcd,
+        me: Member,
+        config: Config,
+        runner: StageRunner,
+        suspect_after_s: float,
+        disk: VirtualDisk,
     ) -> None:
         host = VirtualHost(server, me)
         self.process, make_engine = host.process, partial(VirtualEngine, host.process)
-        build = partial(super().__init__, host, me, config, runner, suspect_after_s, make_engine)
+        build = partial(
+            super().__init__,
+            host,
+            me,
+            config,
+            runner,
+            suspect_after_s,
+            partial(disk.start, host.process),
+            make_engine,
+        )
         self.process.loop.within(build)
 
     @property

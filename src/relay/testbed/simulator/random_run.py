@@ -17,7 +17,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.testbed.random_model import LayerKinds
 from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal
+from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal, spoil_disk
 from relay.testbed.simulator.jobs import Jobs
 from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
@@ -47,6 +47,7 @@ class Coverage(NamedTuple):
     fenced_windows: int
     rebuilds: int
     recoveries: int
+    pages_read: int
 
 
 class RandomRun:
@@ -160,6 +161,7 @@ class RandomRun:
             fenced_windows=sum(load.fenced_windows for status in statuses for load in status.loads),
             rebuilds=sum(status.tally.rebuilds for status in statuses),
             recoveries=sum(gateway.placer.recoveries for gateway in self.sim.every_gateway),
+            pages_read=sum(disk.reads for disk in self.sim.disks.values()),
         )
 
     def _provoke(self, what: str, seen: Callable[[Coverage], object], provoke: Callable[[], object]) -> None:
@@ -225,6 +227,9 @@ class RandomRun:
         faults = rng.choices(kinds, k=rng.randint(1, MAX_FAULTS))
         for fault in faults + rng.choices(EXTRA_FAULTS, k=rng.randint(0, 1)):
             sim.clock.after(rng.uniform(0, FAULTY_S), partial(self._inject, fault))
+        own = Random(sim.seed)
+        for _ in range(own.randint(0, MAX_FAULTS)):  # Disks fail on top of all that, and are never healed.
+            sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(spoil_disk, rng=own)))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 
     def _inject(self, fault: Callable[[Simulation], str]) -> None:

@@ -3,6 +3,7 @@
 import atexit
 import random
 import signal
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -29,6 +30,7 @@ from relay.speculation.drafters.distilled.file import read_drafter
 from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
 from relay.testbed.simulator.client import Stream
+from relay.testbed.simulator.disk import UNSYNCED_S, VirtualDisk
 from relay.testbed.simulator.etcd import Etcd
 from relay.testbed.simulator.invariants import FINGERPRINT
 from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
@@ -39,7 +41,7 @@ from relay.worker.loading import Loaded, load
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
 
-PAGE_BYTES, LEAST_PAGES = 2**24, 12  # As the planner is told. Weights take no memory.
+PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
 PATIENCE_S = 600.0
 RESTART_S = 3.0  # For a supervisor to start a node again.
 
@@ -65,6 +67,7 @@ class Simulation:
     capacity_pages: int = 2048
     pages_of: Callable[[str], int] = lambda _name: 2**20  # The KV cache that each machine has memory for...
     slowness_of: Callable[[str], float] = lambda _name: 1  # ...and its costs, over the profile's.
+    disk_bytes: int = 2**30
     stall_s: float = ServingOptions.stall_s
     max_queue_s: float = ServingOptions.max_queue_s
     suspect_after_s: float = ServingOptions.suspect_after_s
@@ -79,6 +82,7 @@ class Simulation:
         self.network = Network(self.clock, self.profile, self.rng)
         self.etcd = Etcd(self.network)
         self.workers: dict[str, Worker] = {}  # The latest life under each name.
+        self.disks: dict[str, VirtualDisk] = defaultdict(partial(VirtualDisk, self.clock))
         self.gateways: dict[str, Gateway] = {}
         self.streams: list[Stream] = []
         self.every_gateway: list[Gateway] = []  # Earlier lives too.
@@ -157,9 +161,11 @@ class Simulation:
         for end in self.network.ends_of(process):
             end.abandon() if power_loss else end.close()
         process.die()
+        if power_loss:
+            self.disks[name].damage(Random(self.seed), 0.3, UNSYNCED_S)
 
     def restart(self, name: str) -> None:
-        """Start a dead node again, with no state."""
+        """Start a dead node again, with nothing but its stored pages."""
         process = self.node(name).process
         if not process.alive:
             (self.start_worker if name in self.workers else self.start_gateway)(name, process.site)
@@ -182,8 +188,17 @@ class Simulation:
             self._member(name, site, "worker"), fingerprint="weights=other" if mismatched else FINGERPRINT
         )
         constraints = self.constraints(self) if self.constraints else timeless_constraints(self.checkpoint)
-        runner = StageRunner(load_layers, self.speculation, ModelledCost(me.layer_cost), constraints)
-        self.workers[name] = Worker(self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s)
+        runner = StageRunner(
+            load_layers,
+            self.speculation,
+            ModelledCost(me.layer_cost),
+            constraints,
+            self.disk_bytes,
+            me.fingerprint,
+        )
+        self.workers[name] = Worker(
+            self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s, self.disks[name]
+        )
         if mismatched:
             self.network.strangers.add(self.workers[name].process)
         self._supervise(self.workers[name], may_be_refused=mismatched)

@@ -1,0 +1,160 @@
+"""What a worker's disk holds: a file for each page, and an index that decides which of them stay.
+
+One hash of a page's key and its *scope* (the model, its arithmetic and the layers) gives both the file's name
+and the secret that encrypts it. So a file cannot be read without its tenant and its text, and one that is
+torn, damaged, or put under another's name fails its check. Nothing need ever be synced or repaired.
+
+What must always hold: the files, with those being written, take no more than the limit.
+"""
+
+import math
+import re
+from collections import OrderedDict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from hashlib import blake2b
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+EXPIRY_S = 24 * 3600.0  # Since a page was last used.
+NAME = re.compile(r"[0-9a-f]{32}\.page")
+NONCE_BYTES, _TAG_BYTES, _BLOCK_BYTES = 12, 16, 4096
+
+
+class Address(NamedTuple):
+    name: str
+    secret: bytes
+
+    @classmethod
+    def of(cls, scope: bytes, key: bytes) -> "Address":
+        digest = blake2b(key, key=scope, digest_size=48).digest()
+        return cls(f"{digest[:16].hex()}.page", digest[16:])
+
+    def encrypt(self, page: bytes | memoryview, nonce: bytes) -> bytes:
+        return nonce + AESGCM(self.secret).encrypt(nonce, page, None)
+
+    def decrypt(self, file: bytes) -> bytes | None:
+        try:
+            return AESGCM(self.secret).decrypt(file[:NONCE_BYTES], memoryview(file)[NONCE_BYTES:], None)
+        except (InvalidTag, ValueError):
+            return None
+
+
+def file_bytes(page_bytes: int) -> int:
+    return NONCE_BYTES + page_bytes + _TAG_BYTES
+
+
+class Update(NamedTuple):
+    """A request to the disk, to be done in this order. Only one is under way at a time."""
+
+    deleted: Sequence[str]
+    written: Sequence[tuple[Address, memoryview]]
+    touched: Sequence[str]
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Read:
+    """A request to the disk. Many may be under way, and they end in any order."""
+
+    addresses: Sequence[Address]
+    page_bytes: int
+
+
+class Listed(NamedTuple):
+    """The disk's first word, unasked: each file's name, size in bytes and age in seconds."""
+
+    files: Sequence[tuple[str, int, float]]
+    room_bytes: int  # What more it could take. Negative if others need some of it back.
+
+
+class Updated(NamedTuple):
+    unwritten: Sequence[str]
+    room_bytes: int
+
+
+class Found(NamedTuple):
+    read: Read
+    pages: Sequence[bytes | None]  # None for a file that is missing, or fails its check.
+
+
+DiskRequest = Update | Read
+DiskAnswer = Listed | Updated | Found
+
+
+class FileIndex:
+    """Of every scope, so that another model's pages count towards the limit, and expire too."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self.limit_bytes, self._most_bytes, self._bytes = limit_bytes, 0, 0
+        self.is_busy = True  # Until it has been listed, and then while an update is under way.
+        self._files: OrderedDict[str, tuple[int, float]] = OrderedDict()  # Size and last use, oldest first.
+        self._deleted: dict[str, None] = {}
+        self._touched: dict[str, None] = {}
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._files
+
+    @property
+    def due_s(self) -> float:
+        """When it next needs an update, even if nothing is to be written."""
+        if self._deleted or self._touched or self._bytes > self._most_bytes:
+            return -math.inf
+        return next(iter(self._files.values()))[1] + EXPIRY_S if self._files else math.inf
+
+    def on_answer(self, answer: Listed | Updated, now_s: float) -> None:
+        if isinstance(answer, Listed):
+            for name, size_bytes, age_s in sorted(answer.files, key=lambda file: -file[2]):
+                self._add(name, size_bytes, now_s - max(age_s, 0))
+        else:
+            self.delete(answer.unwritten)
+        self.is_busy, self._most_bytes = False, max(min(self.limit_bytes, self._bytes + answer.room_bytes), 0)
+
+    def touch(self, names: Iterable[str], now_s: float) -> None:
+        for name in filter(self._files.__contains__, names):
+            self._add(name, self._files[name][0], now_s)
+            self._touched.pop(name, None)
+            self._touched[name] = None
+
+    def delete(self, names: Iterable[str]) -> None:
+        for name in filter(self._files.__contains__, names):
+            self._bytes -= self._files.pop(name)[0]
+            self._touched.pop(name, None)
+            self._deleted[name] = None
+
+    def update(self, pages: Sequence[tuple[Address, memoryview]], now_s: float) -> list[Update]:
+        """Make room for these pages, and ask for all that has been decided since the last update."""
+        assert not self.is_busy
+        for address, page in pages:
+            self._add(address.name, file_bytes(len(page)), now_s)
+        while self._files:
+            name, (_, used_s) = next(iter(self._files.items()))
+            if self._bytes <= self._most_bytes and now_s < used_s + EXPIRY_S:
+                break
+            self.delete([name])
+        written = [(address, page) for address, page in pages if address.name in self._files]
+        update = Update(list(self._deleted), written, list(self._touched))
+        self._deleted, self._touched, self.is_busy = {}, {}, any(update)
+        return [update] if self.is_busy else []
+
+    def _add(self, name: str, size_bytes: int, used_s: float) -> None:
+        size_bytes = max(-(-size_bytes // _BLOCK_BYTES), 1) * _BLOCK_BYTES
+        self._bytes += size_bytes - self._files.pop(name, (0, 0))[0]
+        self._files[name] = size_bytes, used_s
+
+
+class Stored(NamedTuple):
+    """The pages of one scope that an index has, by their keys."""
+
+    files: FileIndex
+    scope: bytes
+
+    def address(self, key: bytes) -> Address:
+        return Address.of(self.scope, key)
+
+    def names(self, keys: Iterable[bytes]) -> list[str]:
+        return [self.address(key).name for key in keys]
+
+    def has(self, key: bytes) -> bool:
+        return self.address(key).name in self.files

@@ -1,0 +1,121 @@
+"""Reads pages back from the disk for the sequences that need them, one sequence after another.
+
+Loading goes on only while it keeps ahead of computing the same pages. Each page that arrives earns the time
+that it has saved, and when that runs out every sequence makes do with what it has.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from relay.backend.interface import PAGE_SLOTS, Layers
+from relay.store.files import Found, Read, Stored
+from relay.store.outlets import LEAST_TEXT_S
+
+READ_BYTES = 4 * 2**20  # Or one page, if that is more.
+MAX_READING_BYTES = 128 * 2**20  # Pages are taken in between steps, so this many must last through one.
+PATIENCE_S = 2.0  # The most time that can be saved up, and so the longest wait for a disk that has hung.
+
+
+@dataclass(slots=True, eq=False)
+class Loading:
+    keys: Sequence[bytes]  # Of the sequence's pages.
+    on_end: Callable[[], None]
+    slots: int = 0  # How many it expects to hold in the end.
+    unread: deque[bytes] = field(default_factory=deque)
+    reads: int = 0  # Under way.
+    has_missed: bool = False
+    pins: dict[bytes, int] = field(default_factory=dict)  # Or its later pages might evict its earlier ones.
+
+
+class Loads:
+    def __init__(self, layers: Layers, stored: Stored) -> None:
+        self.row_s = 0.0
+        self._layers, self._stored = layers, stored
+        self._loading: dict[Loading, None] = {}  # In the order of their turns.
+        self._reads: dict[Read, tuple[Loading, list[bytes]]] = {}
+        self._deadline_s = math.inf
+        self._is_too_slow = False  # It was given up on, and has yet to finish the reads that it had then.
+        self._pages_a_read = max(READ_BYTES // layers.page_bytes, 1)
+
+    @property
+    def wake_s(self) -> float:
+        return -math.inf if self._next_to_read() else self._deadline_s
+
+    def begin(self, keys: Sequence[bytes], held_slots: int, on_end: Callable[[], None]) -> Loading | None:
+        """None if the disk has too little to add to the slots that are in memory."""
+        if self._is_too_slow or (len(keys) * PAGE_SLOTS - held_slots) * self.row_s < LEAST_TEXT_S:
+            return None
+        loading = Loading(keys, on_end)
+        self._plan(loading)
+        if not loading.unread or (loading.slots - held_slots) * self.row_s < LEAST_TEXT_S:
+            self._layers.unpin(loading.pins)
+            return None
+        self._loading[loading] = None
+        return loading
+
+    def _plan(self, loading: Loading) -> None:
+        pages = self._layers.reachable(loading.keys, self._stored.has)
+        lacking = self._layers.refresh(loading.keys[:pages])
+        before, loading.pins = loading.pins, self._layers.pin(loading.keys[:pages])
+        self._layers.unpin(before)
+        loading.slots, loading.has_missed = pages * PAGE_SLOTS, False
+        loading.unread = deque(key for key in lacking if key not in loading.pins)
+
+    def cancel(self, loading: Loading) -> None:
+        del self._loading[loading]
+        self._layers.unpin(loading.pins)
+        if not self._loading:
+            self._deadline_s = math.inf
+
+    def _end(self, loading: Loading) -> None:
+        loading.on_end()
+        self.cancel(loading)
+
+    def _next_to_read(self) -> Loading | None:
+        if len(self._reads) * self._pages_a_read * self._layers.page_bytes >= MAX_READING_BYTES:
+            return None
+        return next((loading for loading in self._loading if loading.unread), None)
+
+    def outgoing(self, now_s: float) -> list[Read]:
+        if now_s >= self._deadline_s:
+            self._is_too_slow = bool(self._reads)
+            for each in list(self._loading):
+                self._end(each)
+        reads = []
+        while loading := self._next_to_read():
+            if self._deadline_s == math.inf:
+                self._deadline_s = now_s + min(loading.slots * self.row_s, PATIENCE_S)
+            keys = [loading.unread.popleft() for _ in range(min(self._pages_a_read, len(loading.unread)))]
+            loading.pins |= self._layers.pin(keys)  # A sequence that began alike may have loaded them since.
+            if keys := [key for key in keys if key not in loading.pins]:
+                reads.append(Read([*map(self._stored.address, keys)], self._layers.page_bytes))
+                self._reads[reads[-1]] = loading, keys
+                loading.reads += 1
+            elif not (loading.reads or loading.unread):
+                self._end(loading)
+        return reads
+
+    def on_found(self, found: Found, now_s: float) -> None:
+        if found.read not in self._reads:
+            return  # It was for layers that this worker no longer has.
+        loading, keys = self._reads.pop(found.read)
+        self._is_too_slow &= bool(self._reads)
+        names = [address.name for address in found.read.addresses]
+        self._stored.files.delete(name for name, page in zip(names, found.pages, strict=True) if not page)
+        self._stored.files.touch(names, now_s)
+        if loading not in self._loading:
+            return
+        for key, page in zip(keys, found.pages, strict=True):
+            if page:
+                self._layers.import_pages([key], page)
+                loading.pins |= self._layers.pin([key])
+                self._deadline_s = min(self._deadline_s + PAGE_SLOTS * self.row_s, now_s + PATIENCE_S)
+            else:
+                loading.has_missed, loading.unread = True, deque()
+        loading.reads -= 1
+        if loading.has_missed and not loading.reads:
+            self._plan(loading)  # A recurrent layer may now need an earlier snapshot.
+        if not (loading.reads or loading.unread):
+            self._end(loading)

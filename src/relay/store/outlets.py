@@ -1,0 +1,74 @@
+"""The two ways by which a page leaves the cache: what each costs, and the queue in front of it.
+
+The figures are a core's time, rounded up: see journal/page-store.md.
+"""
+
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import NamedTuple
+
+from relay.backend.interface import PAGE_SLOTS, Layers
+
+# A load costs its stream a trip, so a text that one stage computes in less than this is not worth the disk.
+LEAST_TEXT_S = 0.05
+# A ring with less than the first share of its capacity to spare lends none of it, and from the second it
+# lends `IDLE_BYTES_PER_S`.
+LEAST_SPARE, AMPLE_SPARE = 0.25, 0.75
+IDLE_BYTES_PER_S = 128 * 2**20
+BURST_BYTES, LONGEST_STEP_S = 4 * 2**20, 2.0  # Pages leave between steps, so a long one earns a larger burst.
+PARCEL_BYTES = 2**20  # Or one page, if that is more.
+MAX_WAITING_PAGES = 2**17
+
+
+class Outlet(NamedTuple):
+    page_s: float
+    byte_s: float
+    reserved_bytes_per_s: float  # What it may have even of a full ring.
+
+    def beats_computing(self, page_bytes: int, row_s: float) -> bool:
+        return self.page_s + page_bytes * self.byte_s < PAGE_SLOTS * row_s
+
+
+DISK = Outlet(page_s=0.0002, byte_s=2e-9, reserved_bytes_per_s=32 * 2**20)
+LINK = Outlet(page_s=0.001, byte_s=8e-9, reserved_bytes_per_s=16 * 2**20)
+
+
+def idle_bytes_per_s(spare: float) -> float:
+    return IDLE_BYTES_PER_S * min(max((spare - LEAST_SPARE) / (AMPLE_SPARE - LEAST_SPARE), 0), 1)
+
+
+class Outbox:
+    """Holds only keys. The pages wait in the cache, and one that is evicted first never leaves."""
+
+    def __init__(self, layers: Layers, now_s: float) -> None:
+        self._layers = layers
+        self._fresh: dict[bytes, None] = {}
+        self._backlog: dict[bytes, None] = {}
+        self._allowance_bytes, self._taken_s = 0.0, now_s
+
+    def __len__(self) -> int:
+        return len(self._fresh) + len(self._backlog)
+
+    def __contains__(self, key: bytes) -> bool:
+        return key in self._fresh or key in self._backlog
+
+    def add(self, keys: Iterable[bytes], *, can_wait: bool = False) -> None:
+        queue = self._backlog if can_wait else self._fresh
+        new = (key for key in keys if key not in self)
+        queue.update(dict.fromkeys(islice(new, max(MAX_WAITING_PAGES - len(queue), 0))))
+
+    def take(
+        self, reserved_per_s: float, idle_per_s: float, now_s: float
+    ) -> Iterator[tuple[list[bytes], bytes]]:
+        """Parcels of keys and contents, as many as these rates allow."""
+        elapsed_s, self._taken_s = min(now_s - self._taken_s, LONGEST_STEP_S), now_s
+        earned_bytes = self._allowance_bytes + elapsed_s * (reserved_per_s + idle_per_s)
+        self._allowance_bytes = min(earned_bytes, max(BURST_BYTES, elapsed_s * reserved_per_s))
+        while self._allowance_bytes > 0 and (queue := self._fresh or self._backlog):
+            taken = list(islice(queue, max(PARCEL_BYTES // self._layers.page_bytes, 1)))
+            for key in taken:
+                del queue[key]
+            keys, contents = self._layers.export_pages(taken)
+            self._allowance_bytes -= len(contents)
+            if keys:
+                yield keys, contents

@@ -1,0 +1,122 @@
+"""The store of one range of layers. It lasts as long as they are loaded, through every generation."""
+
+import math
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from hashlib import blake2b
+from itertools import filterfalse
+
+from relay.backend.interface import PAGE_SLOTS, Layers
+from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Pages, Text
+from relay.store.files import DiskRequest, FileIndex, Stored, Update
+from relay.store.loads import Loads
+from relay.store.outlets import DISK, LEAST_TEXT_S, LINK, Outbox, idle_bytes_per_s
+
+TICK_S = 0.1
+
+
+class PageStore:
+    def __init__(self, layers: Layers, span: range, files: FileIndex, fingerprint: str) -> None:
+        scope = blake2b(f"{fingerprint} {span} {layers.taps} {layers.page_bytes}".encode()).digest()
+        self._layers, self._span, self._files, self._stored = layers, span, files, Stored(files, scope)
+        self.loads = Loads(layers, self._stored)
+        self.spare = 1.0  # See `RingStatus`.
+        self.partner_is_behind = False  # Set from any thread. Pages then wait in the cache.
+        self._unwritten = Outbox(layers, -math.inf)
+        self._copies: Copies | None = None
+        self._sealed: list[bytes] = []
+        self._used: list[Sequence[bytes]] = []
+        self._ticked_s = -math.inf
+        self.serve(None)
+
+    def serve(self, row_s: float | None) -> None:
+        """As a stage on which a row takes this long, or as a spare, which is sent only what is worth it."""
+        page_bytes, self.loads.row_s = self._layers.page_bytes, math.inf if row_s is None else row_s
+        self._is_worth_writing = DISK.beats_computing(page_bytes, self.loads.row_s)
+        self._is_worth_sending = LINK.beats_computing(page_bytes, self.loads.row_s)
+        self._copies, self._is_spare, self._has_twin, self.spare = None, row_s is None, False, 1.0
+
+    def supply(self, texts: Mapping[int, Text], now_s: float, *, is_twin: bool) -> None:
+        """Begin on a new partner. A twin must take over at once, so it gets even cheap pages in idle time."""
+        self._copies, self._has_twin = Copies(self._layers, self._span, texts, now_s), is_twin
+
+    @property
+    def owes_twin_pages(self) -> bool:
+        """Safe to read from another thread."""
+        copies = self._copies
+        return self._has_twin and copies is not None and copies.owes_pages
+
+    def on_sealed(self, keys: Sequence[bytes], text_pages: int) -> None:
+        """They are written even if the disk has them, since they were computed for want of a sound copy."""
+        if self._copies:
+            self._sealed += keys
+        if self._keeps(text_pages):
+            self._unwritten.add(keys)
+
+    def on_used(self, keys: Sequence[bytes]) -> None:
+        if self._keeps(len(keys)):
+            self._used.append(keys)
+
+    def forget(self, keys: Sequence[bytes]) -> None:
+        self._layers.forget(keys)
+        self._files.delete(self._stored.names(keys))
+
+    def _keeps(self, text_pages: int) -> bool:
+        is_long = text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_TEXT_S
+        return is_long and self._is_worth_writing and self._files.limit_bytes > 0
+
+    def receive(self, pages: Pages) -> list[Pages]:
+        """Pages are named by their tokens, so they are right whichever generation sent them."""
+        if range(pages.first_layer, pages.stop_layer) != self._span:
+            return []
+        if pages.keys and (self._is_spare or self._has_twin):  # A stage takes nothing from its spare.
+            with suppress(ValueError):  # They are of another size, so they will be recomputed.
+                self._layers.import_pages(pages.keys, pages.contents)
+            if self._is_worth_sending and self._files.limit_bytes:
+                self._unwritten.add(pages.keys)
+        if self._copies:
+            self._copies.outbox.add(pages.wanted, can_wait=True)
+        wanted: list[bytes] = []
+        for chain in pages.in_use[:MAX_CHAINS_A_MESSAGE]:
+            lacking = self._layers.refresh(chain.keys[: self._layers.context // PAGE_SLOTS])
+            if chain.may_ask and self._is_worth_sending:
+                self.on_used(chain.keys[: self._layers.context // PAGE_SLOTS])
+                wanted += filterfalse(self._stored.has, lacking)
+            elif chain.may_ask:
+                wanted += lacking
+        return [Pages(self._span.start, self._span.stop, wanted=tuple(wanted))] if wanted else []
+
+    @property
+    def wake_s(self) -> float:
+        due_s = math.inf if self._files.is_busy else -math.inf if self._unwritten else self._files.due_s
+        if self._used or (self._copies and self._copies.has_work):
+            due_s = -math.inf
+        return min(max(due_s, self._ticked_s + TICK_S), self.loads.wake_s)
+
+    def outgoing(self, serials: tuple[int, int] | None, now_s: float) -> list[Pages | DiskRequest]:
+        """Call after each step, and at `wake_s`. For `serials`, see `Copies.add`."""
+        effects: list[Pages | DiskRequest] = [*self.loads.outgoing(now_s)]
+        idle_per_s = idle_bytes_per_s(self.spare)
+        if self._copies:
+            self._copies.add(self._sealed, serials)
+            if not self.partner_is_behind:
+                reserved_per_s = LINK.reserved_bytes_per_s if self._is_worth_sending else 0
+                effects += self._copies.outgoing(reserved_per_s, idle_per_s, now_s)
+        self._sealed = []
+        if now_s >= self._ticked_s + TICK_S:
+            self._ticked_s = now_s
+            while self._used:
+                # A text is useless without its first pages, so those become the last to be deleted.
+                self._files.touch(self._stored.names(reversed(keys := self._used.pop())), now_s)
+                self._unwritten.add(filterfalse(self._stored.has, keys), can_wait=True)
+            effects += [] if self._files.is_busy else self._write(idle_per_s, now_s)
+        return effects
+
+    def _write(self, idle_per_s: float, now_s: float) -> list[Update]:
+        size = self._layers.page_bytes
+        pages = [
+            (self._stored.address(key), memoryview(contents)[index * size : (index + 1) * size])
+            for keys, contents in self._unwritten.take(DISK.reserved_bytes_per_s, idle_per_s, now_s)
+            for index, key in enumerate(keys)
+        ]
+        return self._files.update(pages, now_s)

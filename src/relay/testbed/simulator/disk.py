@@ -1,0 +1,65 @@
+"""A machine's `kv-cache` folder, in memory and in virtual time. It outlasts the machine's workers."""
+
+import errno
+from collections.abc import Callable, Iterator
+from functools import partial
+from random import Random
+from typing import cast
+
+from relay.store.files import DiskAnswer, DiskRequest
+from relay.testbed.simulator.virtual_time import Clock, Process
+from relay.worker.page_files import Folder, answer
+
+UNSYNCED_S = 5.0  # A power cut may tear any file that is younger.
+
+
+class VirtualDisk:
+    """Has the methods of `Folder`."""
+
+    def __init__(self, clock: Clock) -> None:
+        self.files: dict[str, tuple[bytes, float]] = {}  # With when each was written or touched.
+        self.request_s, self.capacity_bytes = 0.002, 2**40
+        self._clock, self.reads = clock, 0
+
+    def start(
+        self, process: Process, on_answer: Callable[[DiskAnswer], None]
+    ) -> Callable[[DiskRequest], None]:
+        def ask(request: DiskRequest | None) -> None:
+            process.after(self.request_s, partial(do, request))
+
+        def do(request: DiskRequest | None) -> None:
+            on_answer(answer(cast(Folder, self), request))
+
+        ask(None)
+        return ask
+
+    def damage(self, rng: Random, share: float, younger_than_s: float) -> None:
+        """Cut files short, zero their ends, flip a bit, or give them another file's contents."""
+        for name, (file, at_s) in self.files.items():
+            if file and self._clock.now_s - at_s < younger_than_s and rng.random() < share:
+                head, other = file[: rng.randrange(len(file))], rng.choice(list(self.files.values()))[0]
+                flipped = head + bytes([file[len(head)] ^ 1]) + file[len(head) + 1 :]
+                self.files[name] = rng.choice([head, head.ljust(len(file), b"\0"), flipped, other]), at_s
+
+    def list(self) -> Iterator[tuple[str, int, float]]:
+        return ((name, len(file), self._clock.now_s - at_s) for name, (file, at_s) in self.files.items())
+
+    def room_bytes(self) -> int:
+        return self.capacity_bytes - sum(len(file) for file, _ in self.files.values())
+
+    def read(self, name: str, most_bytes: int) -> bytes:
+        self.reads += 1
+        return self.files.get(name, (b"", 0))[0][:most_bytes]
+
+    def write(self, name: str, contents: bytes) -> None:
+        if len(contents) > self.room_bytes():
+            raise OSError(errno.ENOSPC, "the disk is full")
+        self.files[name] = contents, self._clock.now_s
+
+    def touch(self, name: str) -> None:
+        if name not in self.files:
+            raise FileNotFoundError(name)
+        self.files[name] = self.files[name][0], self._clock.now_s
+
+    def delete(self, name: str) -> None:
+        self.files.pop(name, None)

@@ -1,0 +1,97 @@
+"""How much of a ring the store may use, and what it does to a real folder."""
+
+import math
+import os
+import stat
+
+import numpy as np
+import pytest
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.backend.layers import LayerRange
+from relay.store.copies import KeyChain, Pages
+from relay.store.files import Address, FileIndex, Read, Update
+from relay.store.outlets import LINK, PARCEL_BYTES
+from relay.store.page_store import PageStore
+from relay.testbed.simulator.models import toy_checkpoint
+from relay.worker.page_files import Folder, answer
+
+PAGES, SPAN = 3000, range(2, 4)
+KEYS = [b"%d" % number for number in range(PAGES)]
+CHEAP_ROW_S, DEAR_ROW_S = 40e-6, 2e-3
+
+
+class Text:
+    sealed_keys = KEYS
+
+
+def stage(row_s: float | None, *, is_twin: bool = True, pages: int = PAGES) -> tuple[PageStore, LayerRange]:
+    layers = LayerRange(toy_checkpoint(), SPAN, PAGES * PAGE_SLOTS)
+    layers.import_pages(KEYS[:pages], bytes(pages * layers.page_bytes))
+    store = PageStore(layers, SPAN, FileIndex(0), "")
+    store.serve(row_s)
+    if row_s:
+        store.supply({0: Text()}, 0, is_twin=is_twin)
+        store.on_sealed(KEYS[:pages], pages)
+    return store, layers
+
+
+def sent_bytes(store: PageStore, partner: PageStore, from_s: float, until_s: float) -> int:
+    total = 0
+    for now_s in np.arange(from_s, until_s, 0.02):
+        for pages in store.outgoing(None, now_s):
+            total += len(pages.contents)
+            for reply in partner.receive(pages):
+                store.receive(reply)
+    return total
+
+
+def test_a_full_ring_copies_no_cheap_page_until_it_has_room_again():
+    (store, layers), (twin, _) = stage(CHEAP_ROW_S), stage(CHEAP_ROW_S, pages=0)
+    store.spare = 0
+    assert sent_bytes(store, twin, 0, 5) == 0
+    store.spare = 1
+    assert sent_bytes(store, twin, 5, 8) == layers.context // PAGE_SLOTS * layers.page_bytes
+    assert not store.owes_twin_pages
+
+
+def test_a_full_ring_copies_dear_pages_within_the_reserved_share():
+    (store, _), (spare, _) = stage(DEAR_ROW_S, is_twin=False), stage(None, pages=0)
+    store.spare = 0
+    assert sent_bytes(store, spare, 0, 2) == pytest.approx(2 * LINK.reserved_bytes_per_s, abs=PARCEL_BYTES)
+
+
+def test_a_stage_takes_no_page_from_its_spare():
+    store, layers = stage(DEAR_ROW_S, is_twin=False, pages=0)
+    store.receive(Pages(SPAN.start, SPAN.stop, (b"0",), bytes(layers.page_bytes), (KeyChain((b"0",), True),)))
+    assert layers.refresh([b"0"]) == [b"0"]
+
+
+ADDRESS, PAGE = Address.of(b"scope", b"key"), b"a tenant's page" * 100
+
+
+def test_a_file_is_private_and_is_of_no_use_without_its_key(tmp_path):
+    folder = Folder(path := tmp_path / "kv-cache")
+    answer(folder, Update([], [(ADDRESS, memoryview(PAGE))], []))
+
+    assert [stat.S_IMODE(each.stat().st_mode) for each in (path, path / ADDRESS.name)] == [0o700, 0o600]
+    assert b"tenant" not in (path / ADDRESS.name).read_bytes()
+    others = [Address.of(b"scope", b"another key"), Address.of(b"another scope", b"key")]
+    for other in others:
+        os.link(path / ADDRESS.name, path / other.name)
+    assert answer(folder, Read([ADDRESS, *others], len(PAGE))).pages == [PAGE, None, None]
+
+
+def test_only_what_relay_made_is_deleted_or_written_to(tmp_path):
+    folder, theirs = Folder(tmp_path), tmp_path / "notes.page"
+    theirs.write_bytes(b"theirs")
+    (link := tmp_path / Address.of(b"scope", b"link").name).symlink_to(theirs)
+    written = [(ADDRESS, memoryview(PAGE)), (Address.of(b"scope", b"link"), memoryview(PAGE))]
+    assert answer(folder, Update([], written, [])).unwritten == [link.name]
+
+    index = FileIndex(limit_bytes=0)
+    index.on_answer(answer(folder, None), 0)
+    answer(folder, *index.update([], 0))
+
+    assert set(tmp_path.iterdir()) == {theirs, link} and theirs.read_bytes() == b"theirs"
+    assert index.due_s == math.inf

@@ -1,0 +1,191 @@
+"""Stored pages spare a restart or a replacement its work, and no state of a disk can change a token."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.speculation.config import SpeculationConfig
+from relay.store.files import EXPIRY_S
+from relay.store.loads import PATIENCE_S
+from relay.testbed.profile import Profile
+from relay.testbed.simulator import Simulation
+from relay.testbed.simulator.client import Stream
+from relay.testbed.simulator.models import tiny_checkpoint
+from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
+
+ROW_S = 0.02
+PROMPT = tuple(Random(0).choices(range(1, 60), k=400))
+COLD_S = len(PROMPT) * ROW_S  # For one stage.
+KINDS = ["attention", "hybrid", "windowed"]
+
+
+def cluster(kinds: str = "attention", **settings) -> Simulation:
+    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=ROW_S * 1e6)
+    usual = {"profile": profile, "speculation": SpeculationConfig("off"), "spares": 0}
+    return Simulation(checkpoint=tiny_checkpoint(kinds=kinds), **usual | settings)
+
+
+def after_a_turn(kinds: str = "attention", **settings) -> Simulation:
+    sim = cluster(kinds, **settings)
+    sim.submit(PROMPT, 5)
+    sim.finish()
+    sim.run_for(10)
+    return sim
+
+
+def restart(sim: Simulation, *names: str) -> None:
+    """By default, every worker."""
+    generation = sim.plans[0].generation
+    for name in names or list(sim.workers):
+        sim.crash(name)
+        sim.restart(name)
+    sim.run_until(lambda: 0 in sim.plans and sim.plans[0].generation > generation and sim.is_whole)
+    sim.run_for(10)
+
+
+def next_turn(sim: Simulation, tenant: str = "tenant") -> Stream:
+    stream = sim.submit_job(replace(sim.streams[0].job, prompt=(*PROMPT, 7, 7), tenant=tenant))
+    assert_exact_and_freed(sim)
+    return stream
+
+
+def wait_s(stream: Stream) -> float:
+    return stream.arrivals_s[0] - stream.sent_s
+
+
+def rows_computed(sim: Simulation) -> list[int]:
+    """By each stage, in the latest generation."""
+    return [load.work.rows for load in max(sim.statuses, key=lambda status: status.generation).loads]
+
+
+@pytest.mark.parametrize("kinds", KINDS)
+def test_a_restarted_cluster_finds_its_pages(kinds):
+    sim = after_a_turn(kinds)
+    restart(sim)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+    assert not any(status.tally.rebuilds for status in sim.statuses)
+
+
+@pytest.mark.parametrize("kinds", KINDS)
+def test_pages_that_have_left_memory_come_back_from_the_disk(kinds):
+    sim = after_a_turn(kinds, capacity_pages=40)
+    for first in range(3):
+        sim.submit((first, *PROMPT), 5)
+    sim.finish()
+    before = rows_computed(sim)
+    next_turn(sim)
+    assert all(now - then < 2 * PAGE_SLOTS for now, then in zip(rows_computed(sim), before, strict=True))
+
+
+@pytest.mark.parametrize("stage", range(4))
+@pytest.mark.parametrize("kinds", KINDS)
+@pytest.mark.parametrize("spares", [0, 1])
+def test_a_lost_stage_is_not_computed_again(spares, kinds, stage):
+    """With a spare its machine loses power. With none its worker restarts."""
+    sim = cluster(kinds, spares=spares)
+    streams = [sim.submit((first, *PROMPT), 100) for first in range(3)]
+    sim.run_until(lambda: all(len(stream.tokens) > 20 for stream in streams))
+    lost_s = sim.clock.now_s
+
+    sim.crash(name := sim.stage(stage), power_loss=bool(spares))
+    if not spares:
+        sim.restart(name)
+
+    assert_exact_and_freed(sim)
+    assert all(not each.failures and each.arrivals_s[-1] > lost_s for each in streams)
+    assert max(rows_computed(sim)) < len(PROMPT)  # Of three prompts, and with what they still had to write.
+
+
+def test_a_replacement_with_no_pages_costs_only_its_own_work():
+    sim = cluster()
+    streams = [sim.submit((first, *PROMPT), 100) for first in range(8)]
+    sim.run_until(lambda: all(len(stream.tokens) > 5 for stream in streams))
+    others, rows = (
+        [sim.stage(stage) for stage in (0, 1, 3)],
+        sum(len(PROMPT) + len(s.tokens) for s in streams),
+    )
+
+    sim.crash(name := sim.stage(2))
+    sim.disks[name].files.clear()
+    sim.restart(name)
+
+    assert_unnoticed(sim, longest_gap_s=1.3 * rows * ROW_S)
+    assert [sim.stage(stage) for stage in (0, 1, 3)] == others and len(sim.statuses) == 2
+
+
+@pytest.mark.parametrize("kinds", KINDS)
+@pytest.mark.parametrize("share", [0.05, 1])
+def test_a_damaged_file_is_a_miss_and_is_mended(share, kinds):
+    sim = after_a_turn(kinds)
+    for disk in sim.disks.values():
+        disk.damage(sim.rng, share, EXPIRY_S)
+    restart(sim)
+    next_turn(sim)
+    assert max(rows_computed(sim)) > 2 * PAGE_SLOTS
+
+    restart(sim)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
+def test_another_tenants_pages_and_other_layers_are_misses():
+    sim = after_a_turn()
+    first, second = (sim.disks[sim.stage(stage)] for stage in (1, 2))
+    first.files, second.files = second.files, first.files
+    restart(sim)
+    next_turn(sim)
+    assert [rows > len(PROMPT) for rows in rows_computed(sim)] == [False, True, True, False]
+
+    restart(sim)
+    next_turn(sim, tenant="another")
+    assert min(rows_computed(sim)) > len(PROMPT)
+
+
+@pytest.mark.parametrize("stage", [0, 2])
+def test_a_hung_disk_is_given_up_on_once(stage):
+    sim = after_a_turn()
+    cold_s = wait_s(sim.streams[0])
+    sim.submit((9, *PROMPT), 5)
+    sim.finish()
+    restart(sim)
+    sim.disks[sim.stage(stage)].request_s = 1e6
+
+    assert wait_s(next_turn(sim)) < cold_s + PATIENCE_S
+    again = sim.submit((9, *PROMPT), 5)
+    assert_exact_and_freed(sim)
+    assert wait_s(again) < cold_s + PATIENCE_S / 4
+
+
+@pytest.mark.parametrize("bound", ["limit", "disk"])
+def test_a_store_with_too_little_room_keeps_the_newest_text(bound):
+    one_text = max(disk.capacity_bytes - disk.room_bytes() for disk in after_a_turn().disks.values())
+    sim = cluster(disk_bytes=int(2.5 * one_text) if bound == "limit" else 2**30)
+    for disk in sim.disks.values():
+        disk.capacity_bytes = int(2.5 * one_text) if bound == "disk" else 2**30
+    for prompt in (PROMPT, *((first, *PROMPT) for first in range(4)), PROMPT):
+        sim.submit(prompt, 5)
+        sim.finish()
+        assert all(disk.capacity_bytes - disk.room_bytes() <= 2.5 * one_text for disk in sim.disks.values())
+    sim.run_for(1)
+    restart(sim)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
+def test_pages_expire():
+    sim = after_a_turn()
+    for disk in sim.disks.values():
+        disk.files = {name: (file, at_s - EXPIRY_S + 60) for name, (file, at_s) in disk.files.items()}
+    restart(sim)
+    assert all(sim.disks[name].files for name in sim.workers)
+    sim.run_for(60)
+    assert not any(disk.files for disk in sim.disks.values())
+
+
+def test_what_is_quicker_to_compute_is_neither_stored_nor_sent():
+    sim = after_a_turn(profile=Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=20), spares=1)
+    assert not any(disk.files for disk in sim.disks.values())
+    assert not any(spec.spare for spec in sim.plans[0].stages)
