@@ -60,6 +60,10 @@ class ServingOptions:
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")
     ] = 20
+    max_model_len: Annotated[
+        int | None,
+        Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's"),
+    ] = None
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,

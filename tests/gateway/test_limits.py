@@ -124,9 +124,24 @@ def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_
                 http.post("/v1/completions", json=request(prompt=[5] * length, max_tokens=1000))
                 for length in (slots - 7, slots)
             )
+            assert http.get("/v1/models").json()["data"][0]["max_model_len"] == slots
 
     assert (cut.json()["choices"][0]["finish_reason"], cut.json()["usage"]["completion_tokens"]) == (
         "length",
         7,
     )
-    assert (refused.status_code, refused.json()["error"]["code"]) == (400, "too_large")
+    assert (refused.status_code, refused.json()["error"]["code"]) == (400, "context_length_exceeded")
+
+
+def test_max_model_len_is_advertised_and_held_to(tmp_path):
+    with closing(Machines(tmp_path)) as machines:
+        short = machines.serve("toy", "--max-model-len=64")
+        machines.wait_until(short.is_serving)
+        with connect(short.url) as http:
+            card = http.get("/v1/models").json()["data"][0]
+            fits, passes = (
+                http.post("/v1/completions", json=request(prompt=[5] * 60, max_tokens=n)) for n in (4, 5)
+            )
+
+    assert (card["max_model_len"], fits.json()["usage"]["total_tokens"]) == (64, 64)
+    assert (passes.status_code, passes.json()["error"]["code"]) == (400, "context_length_exceeded")

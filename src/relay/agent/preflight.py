@@ -49,6 +49,8 @@ def check_serving(
     layers = checkpoint.config.layers
     if not 1 <= stages <= layers:
         raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
+    if (serving.max_model_len or 0) > (context := checkpoint.config.context):
+        raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
     speculation = SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():

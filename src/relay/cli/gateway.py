@@ -62,6 +62,7 @@ def gateway(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
     ) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
-        served = ServedModel(checkpoint, options.listed(serving.served_model_name), serving.chat_template)
+        names = options.listed(serving.served_model_name)
+        served = ServedModel(checkpoint, names, serving.chat_template, serving.max_model_len)
         host = RealHost(Credentials.load(tls_dir, name), [], proxy, datagrams=not serving.tcp_only)
         uvloop.run(serve(listener, host, settings, checkpoint, served, keys, api, drain_s))

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
-from relay.gateway.errors import ApiError
+from relay.gateway.errors import ApiError, context_exceeded
 from relay.gateway.interface import Cluster
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
@@ -15,10 +15,17 @@ MAX_OPEN_PROMPT_TOKENS = 2**21
 
 
 class AdmissionControl:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, most_context: int) -> None:
+        self._most_context = most_context
         self.unsent_bytes = Ledger()
         self.cluster = cluster
         self._choices, self._prompt_tokens = Ledger(), Ledger()
+
+    @property
+    def context(self) -> int:
+        """The longest sequence that both the model and some ring's KV cache can hold."""
+        slots = (PAGE_SLOTS * plan.capacity_pages for plan in self.cluster.view.plans.values())
+        return min(self._most_context, max(slots, default=self._most_context))
 
     def check_share(self, request: ParsedRequest) -> None:
         rings = max(1, len(self.cluster.view.plans))
@@ -30,6 +37,8 @@ class AdmissionControl:
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
+        if (longest := max(len(prompt.job.prompt) for prompt in request.prompts)) >= self.context:
+            raise context_exceeded("prompt", self.context, longest)
         slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self.cluster.view.plans.values())
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")

@@ -56,7 +56,7 @@ class Api:
         self, model: ServedModel, preprocessor: Preprocessor, cluster: Cluster, metrics: RequestMetrics
     ) -> None:
         self._model, self._preprocessor, self._metrics = model, preprocessor, metrics
-        self._admissions = AdmissionControl(cluster)
+        self._admissions = AdmissionControl(cluster, model.context)
         self._started = int(time.time())
 
     def router(self) -> APIRouter:
@@ -86,7 +86,7 @@ class Api:
             "created_at": created_at,
             "lifecycle": "active",
         }
-        return card | for_anthropic | {"max_model_len": self._model.context}
+        return card | for_anthropic | {"max_model_len": self._admissions.context}
 
     def _handler(self, path: str, route: Route) -> Callable[[Request], Awaitable[Response]]:
         async def handle(request: Request) -> Response:

@@ -18,11 +18,15 @@ COUNTED_CHARS = 2**14
 
 class ServedModel:
     def __init__(
-        self, checkpoint: Checkpoint, names: Sequence[str] = (), template: Path | None = None
+        self,
+        checkpoint: Checkpoint,
+        names: Sequence[str] = (),
+        template: Path | None = None,
+        context: int | None = None,
     ) -> None:
         self.names = names or [checkpoint.name]
         self.name = self.names[0]
-        self.context = checkpoint.config.context
+        self.context = context or checkpoint.config.context
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
