@@ -103,6 +103,7 @@ class Load(Struct, frozen=True, array_like=True):
     owes_pages: bool = False  # This stage has KV cache pages that it has yet to copy to its twin.
     work: Work = Work()
     loading: tuple[Id, ...] = ()  # The sequences whose pages it is reading from its disk.
+    stored_bytes: Id = 0
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -87,7 +87,7 @@ class FileIndex:
     """Of every scope, so that another model's pages count towards the limit, and expire too."""
 
     def __init__(self, limit_bytes: int) -> None:
-        self.limit_bytes, self._most_bytes, self._bytes = limit_bytes, 0, 0
+        self.limit_bytes, self._most_bytes, self.held_bytes = limit_bytes, 0, 0
         self.is_busy = True  # Until it has been listed, and then while an update is under way.
         self._files: OrderedDict[str, tuple[int, float]] = OrderedDict()  # Size and last use, oldest first.
         self._deleted: dict[str, None] = {}
@@ -99,7 +99,7 @@ class FileIndex:
     @property
     def due_s(self) -> float:
         """When it next needs an update, even if nothing is to be written."""
-        if self._deleted or self._touched or self._bytes > self._most_bytes:
+        if self._deleted or self._touched or self.held_bytes > self._most_bytes:
             return -math.inf
         return next(iter(self._files.values()))[1] + EXPIRY_S if self._files else math.inf
 
@@ -109,7 +109,10 @@ class FileIndex:
                 self._add(name, size_bytes, now_s - max(age_s, 0))
         else:
             self.delete(answer.unwritten)
-        self.is_busy, self._most_bytes = False, max(min(self.limit_bytes, self._bytes + answer.room_bytes), 0)
+        self.is_busy, self._most_bytes = (
+            False,
+            max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0),
+        )
 
     def touch(self, names: Iterable[str], now_s: float) -> None:
         for name in filter(self._files.__contains__, names):
@@ -119,7 +122,7 @@ class FileIndex:
 
     def delete(self, names: Iterable[str]) -> None:
         for name in filter(self._files.__contains__, names):
-            self._bytes -= self._files.pop(name)[0]
+            self.held_bytes -= self._files.pop(name)[0]
             self._touched.pop(name, None)
             self._deleted[name] = None
 
@@ -130,7 +133,7 @@ class FileIndex:
             self._add(address.name, file_bytes(len(page)), now_s)
         while self._files:
             name, (_, used_s) = next(iter(self._files.items()))
-            if self._bytes <= self._most_bytes and now_s < used_s + EXPIRY_S:
+            if self.held_bytes <= self._most_bytes and now_s < used_s + EXPIRY_S:
                 break
             self.delete([name])
         written = [(address, page) for address, page in pages if address.name in self._files]
@@ -140,7 +143,7 @@ class FileIndex:
 
     def _add(self, name: str, size_bytes: int, used_s: float) -> None:
         size_bytes = max(-(-size_bytes // _BLOCK_BYTES), 1) * _BLOCK_BYTES
-        self._bytes += size_bytes - self._files.pop(name, (0, 0))[0]
+        self.held_bytes += size_bytes - self._files.pop(name, (0, 0))[0]
         self._files[name] = size_bytes, used_s
 
 

@@ -11,9 +11,8 @@ from dataclasses import dataclass, field
 
 from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.files import Found, Read, Stored
-from relay.store.outlets import LEAST_TEXT_S
+from relay.store.outlets import LEAST_TEXT_S, PARCEL_BYTES
 
-READ_BYTES = 4 * 2**20  # Or one page, if that is more.
 MAX_READING_BYTES = 128 * 2**20  # Pages are taken in between steps, so this many must last through one.
 PATIENCE_S = 2.0  # The most time that can be saved up, and so the longest wait for a disk that has hung.
 
@@ -37,7 +36,7 @@ class Loads:
         self._reads: dict[Read, tuple[Loading, list[bytes]]] = {}
         self._deadline_s = math.inf
         self._is_too_slow = False  # It was given up on, and has yet to finish the reads that it had then.
-        self._pages_a_read = max(READ_BYTES // layers.page_bytes, 1)
+        self._pages_a_read = max(PARCEL_BYTES // layers.page_bytes, 1)
 
     @property
     def wake_s(self) -> float:

@@ -150,7 +150,12 @@ class Dispatcher:
         """Add to this stage's `Load` what the stage itself does not know: its link and its store."""
         link = self._shell.links.report(self._assignments.next_stage)
         store = self._runner.store
-        ours = replace(message.loads[-1], link=link, owes_pages=store is not None and store.owes_twin_pages)
+        ours = replace(
+            message.loads[-1],
+            link=link,
+            owes_pages=store is not None and store.owes_twin_pages,
+            stored_bytes=self._runner.files.held_bytes,
+        )
         return replace(message, loads=(*message.loads[:-1], ours))
 
     def _learn(self, plans: Sequence[Plan], now_s: float) -> None:

@@ -63,7 +63,7 @@ class StageRunner:
         fingerprint: str = "",
     ) -> None:
         """`load` takes layers and a capacity in pages. Only pages of this `fingerprint` are loaded."""
-        self._files, self._fingerprint = FileIndex(disk_bytes), fingerprint
+        self.files, self._fingerprint = FileIndex(disk_bytes), fingerprint
         self.store: PageStore | None = None
         self.loaded: Loaded | None = None
         self.nan_guard, self._constraints = NanGuard(), constraints
@@ -84,7 +84,7 @@ class StageRunner:
             self._leave()
             self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
             self.loaded, self._shard = self._load(*shard), shard
-            self.store = PageStore(self.loaded.layers, shard.layers, self._files, self._fingerprint)
+            self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
             self._constraints.prepare(shard.layers)
             return_freed_memory()
 
@@ -171,10 +171,10 @@ class StageRunner:
 
     def on_disk(self, answer: DiskAnswer, now_s: float) -> list[Effect]:
         if not isinstance(answer, Found):
-            self._files.on_answer(answer, now_s)
+            self.files.on_answer(answer, now_s)
         elif self.store:
             self.store.loads.on_found(answer, now_s)
-        return [*self._files.update([], now_s)] if isinstance(answer, Listed) else []
+        return [*self.files.update([], now_s)] if isinstance(answer, Listed) else []
 
     def disconnect(self, source: GatewayId) -> None:
         if self._first_stage:

@@ -73,6 +73,8 @@ _STAGE_GAUGES: dict[str, tuple[str, Callable[[Load], float]]] = {
     "relay:stage_busy_ratio": ("Share of its time that a stage is running.", lambda load: load.busy_share),
     "relay:stage_held_seconds": ("The latest batch's time at a stage.", lambda load: load.held_s),
     "relay:stage_used_pages": ("KV cache pages that open requests hold.", lambda load: load.used_pages),
+    "relay:stage_stored_bytes": ("KV cache pages on its disk.", lambda load: load.stored_bytes),
+    "relay:stage_loading_requests": ("Waiting for pages from its disk.", lambda load: len(load.loading)),
     "relay:stage_non_finite_steps": (
         "Steps that gave a NaN on this worker.",
         lambda load: load.non_finite_steps,
