@@ -8,8 +8,9 @@ import pytest
 from relay.backend.interface import Sampling
 from relay.placement.placements import Send
 from relay.placement.record import Reason
-from relay.ring.messages import Job
+from relay.ring.messages import Job, Submit
 from relay.speculation.config import SpeculationConfig
+from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.client import Stream
@@ -214,3 +215,70 @@ def test_a_flood_of_long_jobs_reaches_a_ring_one_at_a_time_and_others_pass_it():
 
     placer.close(records[0])
     assert sent(placer.tick(now_s)) == ["mallory"]
+
+
+def test_a_stage_of_a_full_ring_is_not_replaced_for_answering_pings_late():
+    sim = cluster()
+    plans = sim.plans
+    offer(sim, 3 * CAPACITY, 12)
+    sim.run_for(3)
+    sim.network.impairments[sim.stage(1)] = Impairment(delay_s=0.2)  # As a crowded event loop would.
+    sim.run_for(9)
+    assert sim.plans == plans
+
+
+def test_a_straggler_keeps_its_place_if_every_spare_is_slower_still():
+    sim = cluster(40e-6, slowness_of=lambda name: 1 if int(name.split("-")[1]) < 4 else 5)
+    plans = sim.plans
+    sim.run_for(3)
+    sim.network.impairments[sim.stage(2)] = Impairment(delay_s=0.3)
+    sim.run_for(12)
+    assert sim.gateways["gateway-0"].placer.monitor.observe().stragglers and sim.plans == plans
+
+
+def test_short_prompts_start_no_more_streams_than_a_ring_has_places_for():
+    sim = cluster()
+    streams = [sim.submit_job(job(sim.rng, f"t{number}", 1, 400)) for number in range(1500)]
+    sim.run_for(25)
+    assert sum(bool(stream.tokens) for stream in streams) * ROW_S < 1.5  # Seconds for a token.
+
+
+def test_a_full_cache_is_asked_about_one_request_at_a_time_and_leaves_its_streams_room_to_grow():
+    sim = cluster(40e-6, capacity_pages=2000, poison=False)
+    first_stage, submits = sim.workers[sim.stage(0)].runner, []
+    receive = first_stage.receive
+    first_stage.receive = lambda message, *rest: submits.append(type(message)) or receive(message, *rest)
+    for number in range(300):
+        sim.submit_job(job(sim.rng, f"t{number}", 383, 100))
+    sim.run_for(10)
+    assert submits.count(Submit) < 250 and sim.statuses[0].sequences * 30 <= 0.95 * 2000
+
+
+def test_a_paused_gateway_gives_up_on_no_ring():
+    sim = cluster(40e-6, rings=2, stall_s=3)
+    for _ in range(8):
+        sim.submit_job(job(sim.rng, "a", max_tokens=40))
+    sim.run_for(2)
+    (gateway := sim.gateways["gateway-0"]).process.pause()
+    sim.run_for(4)
+    gateway.process.resume()
+    assert_unnoticed(sim, longest_gap_s=5)
+    assert not gateway.placement_counts.recoveries
+
+
+def test_a_slow_ring_whose_first_stage_has_gone_is_down_within_seconds():
+    sim = Simulation(profile=Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=500), spares=0)
+    sim.run_for(2)
+    sim.crash(sim.stage(0), power_loss=True)
+    sim.run_until(lambda: not sim.gateways["gateway-0"].ready, limit_s=4)
+
+
+def test_a_gateway_that_cannot_keep_up_refuses_though_its_ring_has_room():
+    sim = cluster(40e-6, max_queue_s=2)
+    process = sim.gateways["gateway-0"].process
+    for turn in range(40):  # Each pass of its event loop takes a fifth of a second.
+        sim.clock.after(0.2 * turn, process.pause)
+        sim.clock.after(0.2 * turn + 0.199, process.resume)
+    streams = offer(sim, 50, 8)
+    sim.finish()
+    assert sum(bool(stream.failures) for stream in streams) > 0.1 * len(streams)

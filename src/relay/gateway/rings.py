@@ -209,18 +209,20 @@ class Rings:
         return self._clock.at(self._host.now_s())
 
     async def _tick(self) -> None:
-        monitor, straggling = self._placer.monitor, list[int]()
+        monitor, straggling, lag_s = self._placer.monitor, list[int](), 0.0
         while True:
             self._links.heartbeat(self._host.now_s())
             for worker in monitor.tick(now_s := self._now_s()):
                 self._links.send(worker, wire.Ping(now_s))
-            self._perform(self._placer.tick(now_s))
+            self._perform(self._placer.tick(now_s, lag_s))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)
             if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
+            due_s = self._host.now_s() + HEARTBEAT_S
             await asyncio.sleep(HEARTBEAT_S)
+            lag_s = max(self._host.now_s() - due_s, 0)
 
     def _on_view(self, view: View) -> None:
         self._placer.monitor.watch(view, now_s := self._now_s())

@@ -21,7 +21,7 @@ def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
     """Call when the twin has just answered, so that nothing is hedged while everything is down."""
     ring.look(now_s)
     if POLICIES[ring.state].left_by == "hedge" and twin.takes("hedge"):
-        overdue = (each for each in _movable(ring, twin, now_s) if ring.is_overdue(each.placements[0], now_s))
+        overdue = _movable(ring.overdue(now_s), twin, now_s)
         yield from _affordable(filter(_may_be_hedged, overdue), twin)
 
 
@@ -41,8 +41,10 @@ def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, 
     if not ring.is_being_left:  # Each gateway evens out only its own streams, so that none corrects another.
         ours = sum(len(each.record.placements) == 1 for each in ring.placements.values())
         count = max(int(ours - len(target.placements) - UNEVEN_SHARE * ours - UNEVEN_STREAMS + 1) // 2, 0)
-    begun = (record for record in _movable(ring, target, now_s) if record.tokens)
-    yield from ((record, target) for record in _affordable(islice(begun, count), target))
+    # The newest have the most left to gain.
+    newest = (each.record for each in reversed(list(ring.placements.values())) if each.record.tokens)
+    for record in _affordable(islice(_movable(newest, target, now_s), count), target):
+        yield record, target
 
 
 def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ring, Lane] | None:
@@ -71,10 +73,8 @@ def _may_be_hedged(record: Record) -> bool:
     return record.hedged_at is None or len(record.tokens) >= record.hedged_at + CLEARING_TOKENS
 
 
-def _movable(ring: Ring, target: Ring, now_s: float) -> Iterator[Record]:
-    """Newest first: they have the most left to gain."""
-    for placement in list(reversed(ring.placements.values())):
-        record = placement.record
+def _movable(records: Iterator[Record], target: Ring, now_s: float) -> Iterator[Record]:
+    for record in records:
         if len(record.placements) == 1 and record.retry_s <= now_s and record.length < target.slots:
             yield record
 

@@ -7,6 +7,7 @@ prompts mostly the room that its streams leave, so a limit on what is owed slows
 
 import math
 from collections import Counter, deque
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Literal
 
 from msgspec.structs import replace
@@ -75,16 +76,18 @@ class Ring:
             self.see(Seen.SILENCE)
         # While other streams are answered, a late one is only queueing.
         elif quiet_s > max(self._steps_s / 2, HEARTBEAT_S) and (
-            quiet_s > self.timeout_s or any(self.is_overdue(each, now_s) for each in self.placements.values())
+            quiet_s > self.timeout_s or next(self.overdue(now_s), None)
         ):
             self.see(Seen.OVERDUE)
         elif quiet_s > self._timing.unheard_s:
             self.see(Seen.PAUSE)
 
-    def is_overdue(self, placement: "Placement", now_s: float) -> bool:
-        """A little before the timeout: a trip is rarely that slow."""
-        since_s = min(placement.record.advanced_s if placement.has_answered else now_s, self.answered_s)
-        return now_s - since_s > self.timeout_s - min(self._steps_s / 2, 1.5 * HEARTBEAT_S)
+    def overdue(self, now_s: float) -> Iterator["Record"]:
+        """Newest first. A token is overdue a little before the timeout: a trip is rarely that slow."""
+        due_s = now_s - self.timeout_s + min(self._steps_s / 2, 1.5 * HEARTBEAT_S)
+        for each in reversed(list(self.placements.values())):
+            if self.answered_s < due_s or (each.has_answered and each.record.advanced_s < due_s):
+                yield each.record
 
     def takes(self, purpose: Purpose) -> bool:
         is_optional = purpose in ("start", "move")
