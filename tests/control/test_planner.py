@@ -223,6 +223,13 @@ def test_nobody_is_blamed_during_an_outage_or_for_as_long_again():
     assert cluster.workers()[1] == "mel1"
 
 
+def test_a_stage_that_hears_nothing_is_not_believed_about_its_neighbours():
+    cluster = Cluster(2)
+    cluster.seen = Observation(deaf={cluster.members["per0"].peer})
+    cluster.accuse(1)
+    assert cluster.decide() == []
+
+
 def test_gateways_must_agree():
     cluster = Cluster(2)
     cluster.join("mel-gateway", role="gateway")

@@ -1,7 +1,9 @@
 """A busy ring is not a broken one. Rows here are dear, as a real model's are."""
 
+from functools import partial
 from itertools import chain, pairwise
 from random import Random
+from statistics import median
 
 import pytest
 
@@ -178,9 +180,9 @@ def test_a_ring_at_the_toys_cost_runs_a_thousand_streams_at_once():
 
 def test_a_newcomer_preempts_nobody_where_no_tenant_has_much_of_the_cache():
     sim = cluster(capacity_pages=400)
-    for number in range(24):
-        sim.submit_job(job(sim.rng, f"old-{number}", 300, 30))
-    sim.run_for(10)
+    for number in range(16):
+        sim.submit_job(job(sim.rng, f"old-{number}", 300, 90))
+    sim.run_for(12)
     for number in range(10):
         sim.submit_job(job(sim.rng, f"new-{number}", 8, 8))
     assert_unnoticed(sim, longest_gap_s=1)
@@ -222,7 +224,7 @@ def test_a_stage_of_a_full_ring_is_not_replaced_for_answering_pings_late():
     plans = sim.plans
     offer(sim, 3 * CAPACITY, 12)
     sim.run_for(3)
-    sim.network.impairments[sim.stage(1)] = Impairment(delay_s=0.2)  # As a crowded event loop would.
+    sim.network.impairments[sim.stage(1)] = Impairment(delay_s=0.5)  # As a crowded event loop would.
     sim.run_for(9)
     assert sim.plans == plans
 
@@ -239,11 +241,11 @@ def test_a_straggler_keeps_its_place_if_every_spare_is_slower_still():
 def test_short_prompts_start_no_more_streams_than_a_ring_has_places_for():
     sim = cluster()
     streams = [sim.submit_job(job(sim.rng, f"t{number}", 1, 400)) for number in range(1500)]
-    sim.run_for(25)
-    assert sum(bool(stream.tokens) for stream in streams) * ROW_S < 1.5  # Seconds for a token.
+    sim.run_for(40)
+    assert sum(bool(stream.tokens) for stream in streams) * ROW_S < 1.2  # Seconds for a token.
 
 
-def test_a_full_cache_is_asked_about_one_request_at_a_time_and_leaves_its_streams_room_to_grow():
+def test_a_full_cache_is_asked_about_one_request_at_a_time():
     sim = cluster(40e-6, capacity_pages=2000, poison=False)
     first_stage, submits = sim.workers[sim.stage(0)].runner, []
     receive = first_stage.receive
@@ -251,7 +253,7 @@ def test_a_full_cache_is_asked_about_one_request_at_a_time_and_leaves_its_stream
     for number in range(300):
         sim.submit_job(job(sim.rng, f"t{number}", 383, 100))
     sim.run_for(10)
-    assert submits.count(Submit) < 250 and sim.statuses[0].sequences * 30 <= 0.95 * 2000
+    assert submits.count(Submit) < 250
 
 
 def test_a_paused_gateway_gives_up_on_no_ring():
@@ -282,3 +284,21 @@ def test_a_gateway_that_cannot_keep_up_refuses_though_its_ring_has_room():
     streams = offer(sim, 50, 8)
     sim.finish()
     assert sum(bool(stream.failures) for stream in streams) > 0.1 * len(streams)
+
+
+def test_the_expected_wait_allows_for_what_the_streams_take_of_the_ring():
+    sim = cluster(max_queue_s=4)
+    jobs = (job(sim.rng, "a", prompt_tokens=30, max_tokens=60) for _ in range(600))
+    streams = [sim.submit_job(each, number / 15, retries=False) for number, each in enumerate(jobs)]
+    sim.finish()
+    assert 3 < median(wait_s(stream) for stream in streams[400:] if stream.tokens) < 5.5
+
+
+def test_a_slow_stage_keeps_its_place_while_its_twin_is_too_full_to_relieve_it():
+    sim = cluster(standby=True)
+    plans, engine = sim.plans, sim.workers[sim.stage(1)].engine
+    offer(sim, 4 * CAPACITY, 12)
+    for step in range(50):
+        sim.clock.after(2 + 0.2 * step, partial(engine.stall, 0.199))
+    sim.run_for(12)
+    assert sim.gateways["gateway-0"].placer.monitor.rings[0].stragglers.has_one and sim.plans == plans

@@ -12,7 +12,7 @@ from hashlib import blake2b
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
-from relay.ring.kv_budget import LEAN_SLOTS, STARTS_BELOW
+from relay.ring.kv_budget import LEAN_SLOTS
 from relay.ring.messages import Job, RingStatus
 from relay.speculation.row_weight import NEAR_SLOTS
 
@@ -51,7 +51,7 @@ class Candidate(NamedTuple):
 
     def has_room(self, tokens: int) -> bool:
         pages = (self.unreported + 1) * ((tokens + LEAN_SLOTS) // PAGE_SLOTS + 1)
-        return self.status.reserved_pages + pages <= STARTS_BELOW * self.status.capacity_pages
+        return self.status.reserved_pages + pages <= self.status.capacity_pages
 
 
 class Router:

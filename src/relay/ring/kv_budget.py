@@ -22,9 +22,7 @@ _AMPLE_BELOW = 0.25  # Of the capacity.
 # A tenant is preempted only for one that would still hold clearly less. Otherwise the two would keep
 # preempting each other.
 _CLEARLY_MORE = 1.25
-# New requests leave the rest of the cache for the streams to grow into. One may take it, and even preempt,
-# only if another tenant holds both clearly more and the second share.
-STARTS_BELOW, _LARGE_SHARE = 0.95, 1 / 8
+_LARGE_SHARE = 1 / 8  # A tenant with less of the cache is not preempted for a newcomer, which can wait.
 
 
 class KvBudget:
@@ -45,13 +43,10 @@ class KvBudget:
         """The sequences to preempt so that this one can start, often none. None if it must be refused."""
         pages = self._pages_ahead(sequence, LEAN_SLOTS)
         lacking = self.granted_pages + pages - self.capacity_pages
-        is_new = self.granted_pages and not (sequence.has_begun or sequence.can_wait)
-        if lacking + (1 - STARTS_BELOW) * self.capacity_pages * bool(is_new) <= 0:
+        if lacking <= 0:
             return []
         ours, held = self._held[sequence.job.tenant] + pages, self._held.copy()
         most = max(_CLEARLY_MORE * ours, _LARGE_SHARE * self.capacity_pages)
-        if max(held.values(), default=0) <= most:
-            return None
         newest_first = {tenant: reversed(grants.items()) for tenant, grants in self._grants.items()}
         victims = []
         while lacking > 0:

@@ -1,0 +1,39 @@
+"""What a gateway concludes of a ring from its plans and reports."""
+
+import pytest
+from msgspec.structs import replace
+
+from relay.control.plan import Peer, Plan, StageSpec
+from relay.placement.monitor import Monitor
+from relay.placement.stragglers import Stragglers
+from relay.placement.timing import Timing
+from relay.ring.messages import Cost, Load, Work
+
+COST = Cost(0.005, 0.001)
+STAGES = tuple(
+    StageSpec(Peer(f"w{n}", n, "", ""), n, n + 1, COST, Peer(f"twin{n}", n, "", "")) for n in range(4)
+)
+PLAN = Plan(0, 1, 1, STAGES, 100)
+
+
+@pytest.mark.parametrize(("others_rows", "culprit"), [(24, 2), (1, None)])
+def test_a_stage_is_slow_only_beside_stages_that_computed_the_same_rows(others_rows, culprit):
+    """Its rows take five times as long as theirs. If they computed others, it may be at a longer context."""
+    stragglers = Stragglers(PLAN, Timing())
+    for step in range(60):
+        others, own = (
+            Work(step, others_rows * step, COST.of(others_rows) * step),
+            Work(step, 24 * step, 0.145 * step),
+        )
+        stragglers.on_answer([Load(COST, work=own if stage == 2 else others) for stage in range(4)])
+        stragglers.judge([0] * 4, None, may_blame=True)
+    assert stragglers.culprit == culprit
+
+
+@pytest.mark.parametrize(("worker", "has_pages"), [(STAGES[2].twin, True), (Peer("spare", 9, "", ""), False)])
+def test_a_new_generation_has_its_streams_pages_only_if_its_new_stage_was_the_twin(worker, has_pages):
+    monitor = Monitor(Timing())
+    monitor.begin_generation(PLAN, 0)
+    before, stages = monitor.rings[0], (*STAGES[:2], replace(STAGES[2], worker=worker), STAGES[3])
+    monitor.begin_generation(replace(PLAN, generation=2, stages=stages), 0)
+    assert (before.copy is monitor.rings[0]) == has_pages
