@@ -105,8 +105,20 @@ def never_slower(rows: Rows) -> Figure:
     return figure
 
 
+def busy_ring(rows: Rows) -> Figure:
+    figure = Figure(figsize=(6, 3.5), layout="constrained")
+    axes = figure.subplots()
+    for (version, runs), colour in zip(grouped(rows, "version").items(), (RED, BLUE), strict=True):
+        offered, completed = ([float(run[column]) for run in runs] for column in ("offered", "completed"))
+        axes.plot(offered, completed, "o-", color=colour, label=version)
+    axes.set(xlabel="offered, over capacity", ylabel="completed, over capacity", ylim=(0, 1.1))
+    axes.set_title("Virtual time. Clients hang up after 30 s.")
+    axes.legend()
+    return figure
+
+
 def main() -> None:
-    for draw in (first_drafters, residual_correction, sparse_drafter, attacks, never_slower):
+    for draw in (first_drafters, residual_correction, sparse_drafter, attacks, never_slower, busy_ring):
         name = draw.__name__.replace("_", "-")
         draw(read(name)).savefig(PLOTS / f"{name}.png", dpi=90)
 

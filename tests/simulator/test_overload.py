@@ -239,8 +239,8 @@ def test_a_straggler_keeps_its_place_if_every_spare_is_slower_still():
 
 
 def test_short_prompts_start_no_more_streams_than_a_ring_has_places_for():
-    sim = cluster()
-    streams = [sim.submit_job(job(sim.rng, f"t{number}", 1, 400)) for number in range(1500)]
+    sim = cluster(capacity_pages=30_000, poison=False)
+    streams = [sim.submit_job(job(sim.rng, f"t{number}", 2, 400)) for number in range(1500)]
     sim.run_for(40)
     assert sum(bool(stream.tokens) for stream in streams) * ROW_S < 1.2  # Seconds for a token.
 
@@ -302,3 +302,12 @@ def test_a_slow_stage_keeps_its_place_while_its_twin_is_too_full_to_relieve_it()
         sim.clock.after(2 + 0.2 * step, partial(engine.stall, 0.199))
     sim.run_for(12)
     assert sim.gateways["gateway-0"].placer.monitor.rings[0].stragglers.has_one and sim.plans == plans
+
+
+def test_a_mended_ring_is_not_believed_about_the_rows_that_only_its_first_stage_has():
+    sim = cluster(rings=4, poison=False)
+    streams = [sim.submit_job(job(sim.rng, f"t{number}", 400, 110)) for number in range(48)]
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    alone_s = sim.gateways["gateway-0"].rings[0].sequences * 400 * ROW_S
+    sim.crash(sim.stage(2))
+    assert_unnoticed(sim, longest_gap_s=0.75 * alone_s)
