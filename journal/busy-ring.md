@@ -1,1 +1,102 @@
 # A busy ring is not a broken one
+
+**The choice.** Requests wait at the gateway until a ring can serve them well, and every remedy comes out of what a ring
+says that it has to spare. A ring's state is one table, in which load does not appear. Offered four times its capacity, a
+ring now completes what it does at its best, with no gap of a second, and starts no remedy.
+
+**The problem.** Nothing refused a request until the KV cache was full. By then SmolLM2's ring ran 3,000 streams, and
+preempted some for two minutes. With twins, late answers started hedges, which made more answers late: 58,000 recoveries
+with no fault. In a recovery only the new stage computes, so it was taken for slow and replaced, eleven times over.
+
+![Completions against offered load, before and after](plots/busy-ring.png)
+
+That is `python -m experiments.overload.virtual --scale 8 --hang-up-s 30 --phases M:100,M:140`, in its last 140 s, at
+`0eb620f` and with `--max-queue-s 10`. One run a point. Virtual time charges nothing for reading messages, so it shows the
+work wasted on clients that have left, but not the twins' collapse. [Real machines](../docs/overload.md) have their own page.
+
+## Admission
+
+A prompt is *owed* the bottleneck's time until its first token is back, and a ring may owe three of its timeouts. That is
+TCP's window. It needs no forecast of an answer's length: the first stage runs streams before prompts, so as a ring fills,
+first tokens come back more slowly, and fewer prompts are sent. Streams that have lost their ring use the same window, which
+replaced a pacing of their own that began at three rings and changed at eight.
+
+| also considered, and not built | why not |
+|---|---|
+| A fixed number of streams | It admits a cohort in a burst. They end together, so waits swing by a request's lifetime. |
+| Charging each request its expected output | `max_tokens` is usually the whole context, and a mean is wrong for the first minutes. |
+| The queue at the first stage | It sees every gateway. But a queue there dies with the ring, and cannot go to the ring that is free first. |
+
+Three limits were added when a run showed that the window was not enough.
+
+- **A tenant could fill the window,** with prompts that its own 1,024 streams left no room for. Another's first token took
+  4.9 s. Now the window counts no tenant for more than the one who asks, other tenants' prompts get a fifth of a step, and it
+  takes 0.5 s. That fifth would let streams grow for ever, so a row for each must also fit in two timeouts.
+- **The gateway was the bottleneck.** Twins serve some 5,000 tokens a second, and so does one gateway's event loop. Its queue
+  stayed empty while requests waited to be read. So a gateway whose own heartbeat is late sends one prompt at a time.
+- **Long prompts** have a window of their own, of 16 whatever they cost, since only the ring knows which are cached.
+
+## How long would it wait?
+
+Tenants take turns, so later requests pass earlier ones. In virtual time, with 40 uneven tenants at twice the capacity
+and `--max-queue-s 10`:
+
+| the estimate | first token's p99 |
+|---|---|
+| The work that is ahead now, times how late the tenant's oldest request is | 40.7 s |
+| **A turn of every waiting tenant for each of its own requests** | 13.2 s |
+
+The second would refuse much of a burst of 1,000 requests, so it is capped: tenants are expected to go on sending for three
+times as long as the queue has lasted. Both are multiplied by how slowly the queue has really moved, which covers the
+streams' share of the ring and other gateways'. **It still misses as overload begins.** The largest tenant's early requests are
+accepted before the others have shown up, and then get only their share. With two gateways, that p99 was 24 s.
+
+No prompt counts for more than an eighth of the default bound. That is deliberately untrue: eight agents with 100,000 tokens
+each would rather wait than be refused.
+
+## One budget
+
+*Spare* is one less the share of the bottleneck's time that committed rows take, less the backlog. Hedges, moves and help
+with another ring's lost streams may be owed that share of one timeout. We began with three timeouts, and bystanders'
+streams then paused for 0.41 s where their bound is 0.35. Even one lost stream cost them 0.355 s, because a first stage holds
+back its running streams for any that has stalled. So such help is now marked as able to wait. In virtual time a killed,
+paused or hung stage of a twin leaves a longest gap of 0.65 to 0.74 s, as before.
+
+A stream is hedged at most once in eight tokens. Otherwise a request that kills stages was hedged back and forth, and broke
+each twin as soon as it was mended.
+
+## Stragglers
+
+A stage now reports its steps, rows and seconds. It is slow if it takes three times what the slowest *witness* would have
+for the same steps and rows, and a witness must have computed those rows too. Our first version compared busy time alone, and
+missed a stage ten times too slow: the first stage ran four times as many steps as the others, and so hid it. Late pings do not
+count on a full ring. The first and last stages do work of their own, so only a twin can witness for them, and without one
+a slow processor there goes unnoticed. The check for a slow path between two workers had no test, and is gone.
+
+A stage that sends but hears nothing stops answering pings while its heartbeats go on. Gateways report that, and its own
+accusations are ignored. It is replaced within 0.25 s of when a dead one would be, where it took 11 s.
+
+## Promise 5
+
+`tests/simulator/test_never_slower.py` compares speculation with off, on cheap and dear rows, with 8 streams and 150. It
+found two misses at hops of 1 ms with 8 streams. A drafter that claims a half and is never right costs 70 wrong drafts
+before it is rested: 0.88 of off over 48 tokens, 0.95 over 120 and 0.98 over 300. That case is marked as a known failure. And
+with a drafter whose noting costs a quarter of its stage, where the toy's costs 4%, two more cases gave 0.94. Nothing prices
+noting.
+
+## What is left
+
+| | before | now |
+|---|---|---|
+| Lines that judge rings and place streams, with the router and isolation | LINES_BEFORE | LINES_NOW, with admission |
+| Predicates of a ring's health | 10 | 6 states |
+| Definitions of overdue at a gateway | 5 | 1 timeout |
+| Behaviours that switch on by the cluster's size | 4 | none; two became budgets, of datagram links and of sends |
+
+`Timing` has 13 fields, three of them options. With the heartbeat they replace the named times of the gateway, and those of
+the planner's liveness, repair and handover. Links, the watchdog, the mirror, forming a ring and the token budget keep their
+own. Seven detectors remain: a neighbour's heartbeats, a lease, a gateway's pings, a ring's answers, stragglers, a stream's
+deadline and a worker's watchdog. The planner's excuse for an outage, and isolation, weigh what those find.
+
+We switched off 19 rules in turn. Ten survived the tests that we had aimed at them. One, a watermark in the KV cache, was
+deleted, since growing streams took its room anyway. The other nine now have a test each.

@@ -8,6 +8,7 @@ from statistics import median
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.gateway.rings import WAKES_A_PASS
 from relay.placement.placements import Send
 from relay.placement.record import Reason
 from relay.ring.messages import Job, Submit
@@ -275,15 +276,20 @@ def test_a_slow_ring_whose_first_stage_has_gone_is_down_within_seconds():
     sim.run_until(lambda: not sim.gateways["gateway-0"].ready, limit_s=4)
 
 
-def test_a_gateway_that_cannot_keep_up_refuses_though_its_ring_has_room():
-    sim = cluster(40e-6, max_queue_s=2)
-    process = sim.gateways["gateway-0"].process
-    for turn in range(40):  # Each pass of its event loop takes a fifth of a second.
-        sim.clock.after(0.2 * turn, process.pause)
-        sim.clock.after(0.2 * turn + 0.199, process.resume)
-    streams = offer(sim, 50, 8)
+def test_a_pass_of_a_gateways_event_loop_serves_only_a_few_streams():
+    sim = cluster(40e-6, poison=False, capacity_pages=8000)
+    streams = [sim.submit_job(job(sim.rng, "a", 2, 20)) for _ in range(200)]
+    loop, counts = sim.gateways["gateway-0"].process.loop, []
+
+    def count(passes: int) -> None:
+        counts.append(sum(len(stream.tokens) for stream in streams))
+        if passes:
+            loop.call_soon(count, passes - 1)
+
+    receive = sim.gateways["gateway-0"].placer.receive
+    sim.gateways["gateway-0"].placer.receive = lambda *message: count(40) or receive(*message)
     sim.finish()
-    assert sum(bool(stream.failures) for stream in streams) > 0.1 * len(streams)
+    assert max(b - a for a, b in pairwise(counts)) == WAKES_A_PASS
 
 
 def test_the_expected_wait_allows_for_what_the_streams_take_of_the_ring():

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import secrets
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
@@ -35,6 +36,10 @@ from relay.ring.messages import Commits, Job, LinkReport, ProtocolError, RingSta
 from relay.ring.stage_cache import pages_for
 from relay.speculation.drafters.distilled.file import fitted_layers
 
+# Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
+# stream's then leave a few at a time, and passes stay short for refusals, pings and etcd.
+WAKES_A_PASS = 8
+
 log = structlog.get_logger()
 
 
@@ -60,7 +65,11 @@ class Reader:
     def __init__(self, rings: "Rings", record: Record) -> None:
         self.news = asyncio.Event()
         self._rings, self._record = rings, record
-        self._read = len(record.tokens)
+        self._read = self._resumed = len(record.tokens)
+
+    @property
+    def has_begun(self) -> bool:
+        return self._read > self._resumed
 
     @property
     def cached_tokens(self) -> int:
@@ -106,6 +115,8 @@ class Rings:
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Reader] = {}
+        self._unwoken: OrderedDict[Reader, None] = OrderedDict()
+        self._is_waking = False
         self._no_readers = asyncio.Event()
         self._no_readers.set()
 
@@ -209,20 +220,18 @@ class Rings:
         return self._clock.at(self._host.now_s())
 
     async def _tick(self) -> None:
-        monitor, straggling, lag_s = self._placer.monitor, list[int](), 0.0
+        monitor, straggling = self._placer.monitor, list[int]()
         while True:
             self._links.heartbeat(self._host.now_s())
             for worker in monitor.tick(now_s := self._now_s()):
                 self._links.send(worker, wire.Ping(now_s))
-            self._perform(self._placer.tick(now_s, lag_s))
+            self._perform(self._placer.tick(now_s))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)
             if (suspicions := tuple(monitor.suspicions())) != self.membership.member.suspicions:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            due_s = self._host.now_s() + HEARTBEAT_S
             await asyncio.sleep(HEARTBEAT_S)
-            lag_s = max(self._host.now_s() - due_s, 0)
 
     def _on_view(self, view: View) -> None:
         self._placer.monitor.watch(view, now_s := self._now_s())
@@ -252,7 +261,18 @@ class Rings:
             if isinstance(effect, Send):
                 self._links.send(effect.worker, effect.message)
             elif reader := self._readers.get(effect.record):
-                reader.news.set()
+                self._unwoken[reader] = None
+                if not reader.has_begun:
+                    self._unwoken.move_to_end(reader, last=False)
+        if not self._is_waking:
+            self._wake_readers()
+
+    def _wake_readers(self) -> None:
+        for _ in range(min(len(self._unwoken), WAKES_A_PASS)):
+            self._unwoken.popitem(last=False)[0].news.set()
+        self._is_waking = bool(self._unwoken)
+        if self._is_waking:
+            asyncio.get_running_loop().call_soon(self._wake_readers)
 
 
 def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:

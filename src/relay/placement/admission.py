@@ -10,7 +10,7 @@ from collections.abc import Container, Sequence
 
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
-from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.placement.timing import HEARTBEAT_S
 
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
@@ -64,9 +64,7 @@ class FairQueue:
 
 
 class Admission:
-    def __init__(self, timing: Timing) -> None:
-        self.is_lagging = False  # The gateway itself is the bottleneck, so it would refuse late too.
-        self._timing = timing
+    def __init__(self) -> None:
         self.queues: dict[Lane, FairQueue] = {"short": FairQueue(), "long": FairQueue()}
         self._waited_s = self._started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.
 
@@ -86,23 +84,20 @@ class Admission:
             self._forget(work_s)
             self._started_s += work_s
 
-    def tick(self, is_serving: bool, lag_s: float) -> None:
-        self.is_lagging, elapsed_s = lag_s > self._timing.max_lag_s, HEARTBEAT_S + min(lag_s, 1)
+    def tick(self, is_serving: bool) -> None:
         for queue in self.queues.values():
-            queue.lasted_s = queue.lasted_s + elapsed_s if queue else 0
+            queue.lasted_s = queue.lasted_s + HEARTBEAT_S if queue else 0
         if self.queues["short"] and is_serving:
-            self._waited_s += elapsed_s
+            self._waited_s += HEARTBEAT_S
         else:
-            self._forget(elapsed_s)
+            self._forget(HEARTBEAT_S)
 
     def _forget(self, seconds: float) -> None:
         kept = math.exp(-seconds / _MEMORY_S)
         self._waited_s, self._started_s = kept * self._waited_s, kept * self._started_s
 
 
-def can_start(record: Record, ring: Ring, is_lagging: bool, now_s: float) -> bool:
-    if is_lagging and ring.owed_s[record.lane]:
-        return False
+def can_start(record: Record, ring: Ring, now_s: float) -> bool:
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
     has_room = has_seat or ring.can_owe_more(record.lane) or _is_under_share(record, ring)
     if not (has_room and ring.has_place_for(record.job.tenant)) or now_s - ring.refused_s < HEARTBEAT_S / 2:

@@ -33,7 +33,7 @@ FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INV
 class Placer:
     def __init__(self, timing: Timing) -> None:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
-        self.admission = Admission(timing)
+        self.admission = Admission()
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
@@ -205,8 +205,8 @@ class Placer:
         record.spoilings += 1
         return effects
 
-    def tick(self, now_s: float, lag_s: float = 0) -> list[Effect]:
-        """Call at every heartbeat, after `monitor.tick`. `lag_s` is how late this call is."""
+    def tick(self, now_s: float) -> list[Effect]:
+        """Call at every heartbeat, after `monitor.tick`."""
         effects: list[Effect] = []
         taking = [ring for ring in self._rings.values() if ring.takes("start")]
         for ring in self._rings.values():
@@ -215,7 +215,7 @@ class Placer:
             for record, target in moves(self.monitor, ring, now_s):
                 if not self._isolation.is_suspect(record):
                     effects.append(self.placements.place(record, target, "move", "spare", now_s))
-        self.admission.tick(bool(taking), lag_s)
+        self.admission.tick(is_serving=bool(taking))
         effects += self._resume_lost(now_s) + self._start_queued(now_s)
         slots = max((ring.slots for ring in taking), default=0)
         for record in [record for own in self._records.values() for record in own]:
@@ -261,8 +261,7 @@ class Placer:
                 if not any(record.length < ring.slots for ring in self._rings.values() if ring.is_open):
                     effects += self._fail_unplaced(record)
                     continue
-                large = (ring for ring in able if record.length < ring.slots)
-                ready = _best(r for r in large if can_start(record, r, self.admission.is_lagging, now_s))
+                ready = _best(r for r in able if record.length < r.slots and can_start(record, r, now_s))
                 if not ready:
                     if not any(record.job.tenant in ring.streams for ring in able):
                         break  # Even a tenant that holds nothing must wait.

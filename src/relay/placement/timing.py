@@ -40,11 +40,6 @@ class Timing:
         return self.suspect_s / 2
 
     @property
-    def max_lag_s(self) -> float:
-        """A gateway whose own heartbeat is later than this has all the streams that it can serve well."""
-        return max(self.max_queue_s / 200, HEARTBEAT_S / 2)
-
-    @property
     def twin_grace_s(self) -> float:
         """How long a suspicion must stand where a twin has the streams. The repair precedes giving up."""
         return self.confirm_s - self.retry_s
