@@ -27,13 +27,15 @@ replaced a pacing of their own that began at three rings and changed at eight.
 | Charging each request its expected output | `max_tokens` is usually the whole context, and a mean is wrong for the first minutes. |
 | The queue at the first stage | It sees every gateway. But a queue there dies with the ring, and cannot go to the ring that is free first. |
 
-Three limits were added when a run showed that the window was not enough.
+Runs showed three things that the window alone does not cover.
 
 - **A tenant could fill the window,** with prompts that its own 1,024 streams left no room for. Another's first token took
   4.9 s. Now the window counts no tenant for more than the one who asks, other tenants' prompts get a fifth of a step, and it
   takes 0.5 s. That fifth would let streams grow for ever, so a row for each must also fit in two timeouts.
-- **The gateway was the bottleneck.** Twins serve some 5,000 tokens a second, and so does one gateway's event loop. Its queue
-  stayed empty while requests waited to be read. So a gateway whose own heartbeat is late sends one prompt at a time.
+- **The gateway was the bottleneck.** Twins serve about 4,400 tokens a second, which is all that one event loop can write
+  one by one. Its passes grew so long that requests waited to be *parsed*, for up to 216 s, while the queue stayed empty. We
+  first admitted less whenever its heartbeat was late, and replaced that before measuring it: a tenant's bodies are parsed two at
+  a time, so even passes of 50 ms are too long. Now a pass wakes eight readers, and the rest get their tokens a few at a time.
 - **Long prompts** have a window of their own, of 16 whatever they cost, since only the ring knows which are cached.
 
 ## How long would it wait?
@@ -88,12 +90,12 @@ noting.
 
 | | before | now |
 |---|---|---|
-| Lines that judge rings and place streams, with the router and isolation | LINES_BEFORE | LINES_NOW, with admission |
+| Lines that judge rings and place streams, with the router and isolation | 1,408 | 1,480, of which admission is new |
 | Predicates of a ring's health | 10 | 6 states |
 | Definitions of overdue at a gateway | 5 | 1 timeout |
 | Behaviours that switch on by the cluster's size | 4 | none; two became budgets, of datagram links and of sends |
 
-`Timing` has 13 fields, three of them options. With the heartbeat they replace the named times of the gateway, and those of
+**It is not smaller.** What was rewritten shrank, and the queue and its estimate took that back. `Timing` has 13 fields, three of them options. With the heartbeat they replace the named times of the gateway, and those of
 the planner's liveness, repair and handover. Links, the watchdog, the mirror, forming a ring and the token budget keep their
 own. Seven detectors remain: a neighbour's heartbeats, a lease, a gateway's pings, a ring's answers, stragglers, a stream's
 deadline and a worker's watchdog. The planner's excuse for an outage, and isolation, weigh what those find.

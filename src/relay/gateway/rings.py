@@ -134,6 +134,7 @@ class Rings:
 
     @asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
+        self._loop = asyncio.get_running_loop()
         await self.membership.join()
         try:
             async with asyncio.TaskGroup() as group:
@@ -272,7 +273,7 @@ class Rings:
             self._unwoken.popitem(last=False)[0].news.set()
         self._is_waking = bool(self._unwoken)
         if self._is_waking:
-            asyncio.get_running_loop().call_soon(self._wake_readers)
+            self._loop.call_soon(self._wake_readers)
 
 
 def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:
