@@ -1,5 +1,7 @@
 # A small sibling model as the drafter
 
+*A sibling now shares [the heads' path](heads.md). It reads only the end of a prompt, and keeps no prefix cache.*
+
 **The problem.** A user with an 8B and its 1B sibling wants speculative decoding today, without training anything. The
 sibling needs a KV cache of its own, and that cache has to follow draft trees, rollbacks, preemption, the prefix cache
 and failover. It may also cost half a stage, so it must be possible to leave it out of any step.

@@ -1,3 +1,89 @@
 # Drafting with the heads that models ship with
 
-**A model's own MTP head, an EAGLE-3 head and a small sibling all draft through one path, with no training.**
+**A model's own MTP head, an EAGLE-3 head and a small sibling all draft through one path, with no training.** They run on
+the backend's ordinary layers, and draft the same tokens as llama.cpp's. With a hit rate *planted* at 0.75, a model of
+Llama 8B's shape runs over three times as fast as without speculation for one stream: [the
+table](../docs/drafters.md#what-a-head-gives-a-large-model) has every run. No trained head could be had, so none has been run.
+
+**The problem.** With no training, SmolLM2 gained 1.2 to 1.3 times when it answered questions. Distilling lifts that, but
+would cost an 8B 230 core-hours. Current models ship with a trained drafter, which Relay could not load. Such a head reads
+the model's hidden states, and on one machine those are at hand. Here they are in other cities: EAGLE-3 reads layers on
+three stages, and MTP the last.
+
+## How the states come back
+
+A head needs the true states only of *accepted* rows, and deeper drafts run on its own predictions. A reject's verdict is
+just when it needs them. The options were weighed on paper, and only the last was built.
+
+| option | why not, or why |
+|---|---|
+| Each stage adds its share of EAGLE-3's mixing matrix to a second vector in every row | Nothing else in the ring would change. But it doubles every prompt's bytes, and those of requests with speculation off. Every stage needs some of the head's weights, and a head that norms the three states together cannot be split so. |
+| Send states with the prompt's rows | A prefix-cache hit or a failover sends no such rows. And 256 rows are 2 MB on the way to the first token. |
+| Each stage sends its own to the first, once it learns what was accepted | A middle stage learns that from the next window, a trip too late. |
+| **Stages keep the tapped outputs in their pages, and a window asks for them** | Only decode and draft rows carry any, at a byte a number, and only while the drafter is in use. One rule covers a new prompt, a cached one, a failover and a pause in drafting: *ask for whatever is lacking, up to 256 rows back.* |
+
+The first window does not ask for earlier rows, so the first token never waits for them. The head drafts from one row's
+context for a trip, and then starts again with 256. The first stage's own tap never travels. `ring/feedback.py` is all of it,
+and the distilled drafter's feedback now goes the same way. Retrieval, which never read its feedback, is no longer sent any.
+
+**A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and the last 512 for a sibling. Reading
+12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. What
+this costs a trained drafter's hit rate is not known, since a planted one needs only two tokens.
+
+**True states wait for a reject.** Using one as it arrives means running the live tree again, a level at a time. Most trees
+are rejected within their first trip, so that is done only when the tree is shallow, or 32 states are waiting.
+
+## The readout
+
+A 1B's readout in NumPy cost more than its layers, and Qwen3.6's output matrix is twelve times the weights that its MTP layer
+multiplies by. So `backend/shortlist.py` reads out the first 32,768 tokens, and the 4,096 others that were seen most lately.
+A fixed list would draft nothing in Chinese, whose tokens come late in Qwen's vocabulary. It uses the sampler's own kernel,
+so `top_p` and its like are honoured. Large matrices of floats are rounded to eight bits as they are loaded.
+
+## Several levels in a step
+
+A head needs nothing from the first stage's layers, so it can draft several levels before a step, where retrieval and a
+distilled drafter add one level a step. In virtual time, with steps of 11 ms, that was worth 2.5%, and we nearly left it out.
+On machines whose steps take 22 ms it is worth more. Tokens a second, with the planted EAGLE-3 head:
+
+| | 1 stream, three runs | 8 streams, one run |
+|---|---|---|
+| one level a step | 13.4, 12.5, 12.8 | 8.3 |
+| **up to four, while the passes cost under 0.7 of a step** | 12.7, 15.6, 14.4 | 8.1 |
+| that, at about half the price for a draft row | | 8.7 |
+
+A step that carries a prompt never drafts ahead. We left the price alone, on one run's evidence.
+
+## A poor head
+
+A drafter's stated chances were corrected within each request. They are now also corrected across the ring, by depth, since a
+head grows worse with each level. The runners-up have their own counts: they used to get whatever the first choice was found
+not to deserve, so a head that was always wrong made its second choice look good. And a drafter whose hit rate is under 0.25
+is run only at lower prices, in proportion, and is asked for no states meanwhile.
+
+## The split
+
+`SpeculationConfig.policy` priced a draft in rows of the *first* stage, so with one layer there it never drafted. It now uses
+the slowest stage's. The planner counts a trained drafter at 1.5 runs for each row. If that is half a stage's work, as a
+sibling's is, and the first city has a machine beyond its last spare, that machine goes in front with one layer. In virtual
+time this took an 8B with a 1B from 2.45 to 3.1 times off at 8 streams. It has not been measured on machines.
+
+## Planting a hit rate
+
+`experiments/large_models/planted.py` makes the model a random trigram model, with one real attention head to fetch the
+previous token. A head can learn that token only from the state that it is given, so fed the row before's it is right 0.05 of the
+time. Its error is a setting of its own small file. llama.cpp accepts the same share of its drafts.
+
+Our first 8B measured 0.70 where 0.75 was planted. We blamed the rare tokens, and recalibrated for nothing. The attention head
+read its constant from one column, which random layers disturb by 1%; on scores of 2,000 that picked the wrong token in a tenth
+of rows. It now averages 64 columns, and measures 0.756 (`python -m experiments.large_models.hit_rates`).
+
+## What was deleted, and what was not
+
+Pruning is gone. It served only the toy, and only because zeros were not charged. The toy has its earlier, dense drafter again:
+in virtual time `steady` is 14.95 tokens a second against 5.31 with speculation off, or 2.82 times, where the pruned one gave
+2.98. [Its entry](sparse-drafter.md) stays, and its code is at `0eb620f`.
+
+The distilled drafter is not on the heads' path. Its hit rate comes from reading the first stage's output for the very row that
+it drafts after, and from [correcting itself](residual-correction.md) within a request, and a head does neither. We did not train
+one of a head's shape to compare. It is gathered in `speculation/drafters/distilled/`.

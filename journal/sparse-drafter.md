@@ -1,5 +1,7 @@
 # A deep drafter, pruned
 
+*Pruning has since been [deleted](heads.md#what-was-deleted-and-what-was-not), and the toy's drafter is dense again. The code is at `0eb620f`.*
+
 **The problem.** The [main job](README.md#the-setup-behind-the-figures) had to pass three times speculation off, and was
 bound by the drafter's hit rate for its cost. [The last drafter](cheaper-drafter.md) was one dense block, and was full:
 more training did nothing, and more weights cost as much speed as they gained. **The choice:** train a network three
