@@ -6,8 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from huggingface_hub import constants
 from safetensors.numpy import load_file, save_file
 
+from relay.agent.preflight import find_draft_model
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
@@ -19,6 +21,7 @@ from relay.ring.messages import Job
 from relay.speculation import interface
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
+from relay.terminal import open_terminal
 from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.simulator import Simulation
 from relay.worker.loading import load
@@ -202,3 +205,17 @@ def test_a_cheap_drafter_that_needs_no_states_sends_several_levels_in_a_step(tmp
         return stream.arrivals_s[-1] - stream.arrivals_s[0]
 
     assert streaming_s(drafts_ahead=True) < 0.9 * streaming_s(drafts_ahead=False)
+
+
+def test_a_head_may_be_named_by_its_hub_id(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    (model, head), repository, commit = write_pair("eagle3", tmp_path), tmp_path / "models--a--head", "c" * 40
+    shutil.copytree(head, repository / "snapshots" / commit)
+    (repository / "refs").mkdir()
+    (repository / "refs/main").write_text(commit)
+
+    with open_terminal() as terminal:
+        path = find_draft_model(Path("a/head"), terminal)
+
+    assert "EAGLE-3" in open_draft_model(path, open_checkpoint(model)).describe()

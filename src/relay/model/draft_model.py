@@ -153,6 +153,12 @@ def _eagle3(path: Path, served: Checkpoint, config: Config, tensors: Tensors, fi
         all(0 <= tap < model.layers for tap in taps), path, served, "it reads layers that the model lacks"
     )
     _require(config.vocabulary == model.vocabulary, path, served, "their vocabularies differ")
+    _require(
+        TOKEN_IDS not in tensors or tensors[TOKEN_IDS].kind == "I64",
+        path,
+        served,
+        "its d2t is not of integers",
+    )
     tapped, width = len(taps) * model.width, config.width
     listed = tensors[TOKEN_IDS].shape[0] if TOKEN_IDS in tensors else model.vocabulary
     needed = {FUSE: (width, tapped), STATE_NORM: (width,), OUTPUT_NORM: (width,)}

@@ -91,7 +91,7 @@ class PathCache:
 
     def absorb(self, text: Sequence[int], position: int, state: Floats) -> None:
         """Give a head the served model's state at a position. After a gap, its context starts again there."""
-        held = self._sequences.get(id(text))
+        held = self._find(text)
         if not held or held.start + held.in_place + len(held.waiting) != position + 1:
             held = self._open(text, position + 1)
             self._evict()
@@ -104,7 +104,7 @@ class PathCache:
         self._passes, self._rows = self._passes + 1, {}
         depths = {self._find(path.text): len(path.drafts) for path in sorted(paths, key=_depth)}
         self._evict()
-        asked = (each for each in depths if each and id(each.text) in self._sequences)
+        asked = (each for each in depths if each and self._sequences.get(id(each.text)) is each)
         ready = {each for each in sorted(asked, key=_lag) if self._catch_up(each, depths[each])}
         ends = {}
         for index, path in enumerate(paths):
