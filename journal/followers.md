@@ -1,6 +1,6 @@
 # Drafts with no training: several followers, under the noise
 
-*A split model now drafts by [retrieval](retrieval.md). Followers still give the drafts that leave before a drafter has run, and all of them when none does.*
+*Followers have been [deleted](heads.md#what-was-deleted-and-what-was-not), since beside [retrieval](retrieval.md) they no longer paid. The code and the experiment are at `0eb620f`.*
 
 **The problem.** A model with no trained drafter has only n-gram lookup in the request's own text. That proposed one token, the one that followed the longest earlier match, and judged its chance by the match's length alone. With only a few streams the ring has room for many drafts, and we had no more to offer it.
 

@@ -84,6 +84,10 @@ Pruning is gone. It served only the toy, and only because zeros were not charged
 in virtual time `steady` is 14.95 tokens a second against 5.31 with speculation off, or 2.82 times, where the pruned one gave
 2.98. [Its entry](sparse-drafter.md) stays, and its code is at `0eb620f`.
 
+[Followers](followers.md) are gone too. They ranked several n-gram candidates for a row that no drafter had run on, but
+retrieval now runs on every row that is worth a branch. For the toy with retrieval, in virtual time, the median stream made 9.97
+tokens a second with them and without at 12 streams, and 7.84 against 7.88 at 300.
+
 The distilled drafter is not on the heads' path. Its hit rate comes from reading the first stage's output for the very row that
 it drafts after, and from [correcting itself](residual-correction.md) within a request, and a head does neither. We did not train
 one of a head's shape to compare. It is gathered in `speculation/drafters/distilled/`.

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.interface import Ints
-from relay.backend.kernels.jit import inline, inner, kernel
+from relay.backend.kernels.jit import inner, kernel
 
 LONGEST_MATCH = 32
 EVEN_MATCH = 3.5  # A match of this many tokens goes on about half the time.
@@ -41,19 +41,9 @@ def hints_along(tokens: Ints) -> tuple[Ints, Ints]:
     return followers, lengths
 
 
-@inline
-def prior_of_long_match(length: int) -> float:
-    return length / (length + EVEN_MATCH)
-
-
-@inner
-def bucket_of(token: int) -> int:
-    return token % _BUCKETS
-
-
 @kernel
 def append(index: NgramIndex, token: int) -> None:
-    after, bucket = index.length[0] + 1, bucket_of(token)
+    after, bucket = index.length[0] + 1, token % _BUCKETS
     index.text[after - 1], index.length[0] = token, after
     index.previous[after], index.latest[bucket] = index.latest[bucket], after
 
@@ -66,14 +56,14 @@ def longest_match(index: NgramIndex, end: int) -> tuple[int, int]:
     """
     text, best, source = index.text, 0, 0
     for after in range(end - 1, index.length[0], -1):  # The path is not indexed, and short.
-        matched = match_length(text, after, end) if best < LONGEST_MATCH else 0
+        matched = _match_length(text, after, end) if best < LONGEST_MATCH else 0
         if matched > best:
             best, source = matched, after
-    after = index.latest[bucket_of(text[end - 1])]
+    after = index.latest[text[end - 1] % _BUCKETS]
     for _ in range(_MAX_CANDIDATES):
         if after == 0 or best == LONGEST_MATCH:
             break
-        matched = match_length(text, after, end) if after < end else 0
+        matched = _match_length(text, after, end) if after < end else 0
         if matched > best:
             best, source = matched, after
         after = index.previous[after]
@@ -95,7 +85,7 @@ def _hints_along(index: NgramIndex, tokens: Ints, followers: Ints, lengths: Ints
 
 
 @inner
-def match_length(text: Ints, after: int, end: int) -> int:
+def _match_length(text: Ints, after: int, end: int) -> int:
     matched = 0
     while matched < min(after, LONGEST_MATCH) and text[after - 1 - matched] == text[end - 1 - matched]:
         matched += 1

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Sampling
 from relay.backend.kernels.jit import inline
+from relay.speculation.prompt_lookup.ngram import EVEN_MATCH
 
 _MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths and depths, in buckets.
@@ -48,15 +49,15 @@ class MatchTable:
 
 
 @inline
-def chance_of_match(acceptance: AcceptanceStats, length: int, prior: float) -> float:
-    """The calibrated chance of the n-gram index's best candidate, after a match of this length."""
-    on_ring = _correct(acceptance.by_length[_bucket_of(length)], prior)
+def chance_of_match(acceptance: AcceptanceStats, length: int) -> float:
+    """The calibrated chance of the n-gram index's hint, after a match of this length."""
+    on_ring = _correct(acceptance.by_length[_bucket_of(length)], _prior(length))
     return max(_correct(acceptance.by_source[_MATCHES], on_ring), _MIN_CHANCE)
 
 
 @inline
-def observe_match(acceptance: AcceptanceStats, length: int, prior: float, hit: bool) -> None:
-    bucket = acceptance.by_length[_bucket_of(length)]
+def observe_match(acceptance: AcceptanceStats, length: int, hit: bool) -> None:
+    bucket, prior = acceptance.by_length[_bucket_of(length)], _prior(length)
     _observe(acceptance.by_source[_MATCHES], _correct(bucket, prior), hit, _REQUEST_FADE)
     _observe(bucket, prior, hit, _RING_FADE)
 
@@ -89,6 +90,11 @@ def chance_of_second(acceptance: AcceptanceStats, depth: int, share: float) -> f
 @inline
 def observe_second(acceptance: AcceptanceStats, depth: int, share: float, hit: bool) -> None:
     _observe(acceptance.by_depth[1, _bucket_of(depth + 1)], share, hit, _RING_FADE)
+
+
+@inline
+def _prior(length: int) -> float:
+    return length / (length + EVEN_MATCH)
 
 
 @inline

@@ -19,17 +19,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Ints, Sampling
-from relay.backend.kernels.gumbel import noise_key
 from relay.backend.kernels.jit import inline, inner
 from relay.speculation.interface import CANDIDATES
-from relay.speculation.prompt_lookup.followers import FOLLOWER, MAX_FOLLOWERS, Followers, find_followers
 from relay.speculation.prompt_lookup.ngram import (
     LONGEST_MATCH,
     NgramIndex,
     append,
     index_text,
     longest_match,
-    prior_of_long_match,
 )
 from relay.speculation.tree.acceptance import (
     AcceptanceStats,
@@ -43,8 +40,6 @@ from relay.speculation.tree.acceptance import (
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
 MAX_FORCED = 3
-LONG_MATCH = 16  # After a match this long, no other n-gram candidates are looked for.
-_FULL_HEAT = 0.8  # The temperature at which the followers' weights were fitted.
 _SPEED_SPAN_S = 2.0
 _MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
 
@@ -58,8 +53,6 @@ _NODE = np.dtype(
         ("hint", "i4"),  # What the n-gram index says comes next...
         ("source", "i4"),  # ...from this place in its text...
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
-        ("follower", "i4"),  # The likeliest of the tokens that have followed any match...
-        ("prior", "f4"),  # ...and its chance, before `acceptance` has calibrated it.
         ("claim", "f4"),  # The drafter's stated chance for its best candidate, or zero.
         ("second_share", "f4"),  # The share of the rest that it gave its second.
         ("claim_depth", "i2"),  # The node's depth when the drafter was run on it.
@@ -79,8 +72,6 @@ _STATE = np.dtype(
         ("total", "i8"),  # The length of the finished text.
         ("limit_slots", "i8"),
         ("tenant", "i8"),
-        ("seed", "u8"),
-        ("heat", "f8"),  # How much the sampling noise counts, from zero to one.
         ("has_root", "u1"),
         ("root", "i8"),
         ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.
@@ -112,7 +103,6 @@ class Tree(NamedTuple):
     nodes: NDArray[np.void]
     state: Any  # An array of one `_STATE`.
     ngrams: NgramIndex
-    followers: Followers  # Scratch space.
     acceptance: AcceptanceStats
 
 
@@ -129,8 +119,7 @@ def make_tree(info: SequenceInfo, acceptance: AcceptanceStats) -> Tree:
     state["total"], state["limit_slots"], state["speed_at_s"] = info.total, info.limit_slots, math.inf
     state["unseen"] = 1
     state["tenant"] = int.from_bytes(blake2b(info.tenant.encode(), digest_size=7).digest())
-    state["seed"], state["heat"] = info.sampling.seed, min(info.sampling.temperature / _FULL_HEAT, 1)
-    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, np.zeros(MAX_FOLLOWERS, FOLLOWER), acceptance)
+    return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, acceptance)
 
 
 @inline
@@ -176,19 +165,17 @@ def plant(tree: Tree, root: int, now_s: float) -> None:
 
 @inner
 def grow(tree: Tree, parent_slot: int, token: int, now_s: float) -> Node:
-    """Add a draft token in the next free slot, and look up the n-gram candidates for the token after it."""
+    """Add a draft token in the next free slot, and look up the n-gram candidate for the token after it."""
     state = tree.state[0]
     parent, node = node_at(tree, parent_slot), node_at(tree, state.stop)
     state.stop += 1
     node.token, node.parent, node.position, node.sent_s = token, parent_slot, parent.position + 1, now_s
     _attach(parent, node)
     goes_on = parent.matched and parent.hint == token
-    copying = goes_on and parent.source + 1 < tree.ngrams.length[0]
-    if not copying or parent.matched + 1 < LONG_MATCH:
-        _write_path(tree, node)
-    if copying:
+    if goes_on and parent.source + 1 < tree.ngrams.length[0]:
         node.source, node.matched = parent.source + 1, parent.matched + 1
     else:
+        _write_path(tree, node)
         node.source, node.matched = longest_match(tree.ngrams, _end_of_path(tree, node))
         if goes_on:
             node.matched = max(node.matched, parent.matched + 1)  # The index caps its lengths.
@@ -213,36 +200,11 @@ def _write_path(tree: Tree, node: Node) -> None:
 
 @inner
 def _take_hint(tree: Tree, node: Node) -> None:
-    """Give a new node its candidates from prompt lookup."""
+    """Give a new node its candidate from prompt lookup."""
     node.claim = node.queried = node.children = node.candidates = node.forced = 0
     node.hint = tree.ngrams.text[node.source]
-    if node.matched >= LONG_MATCH:
-        node.follower, node.prior = node.hint, prior_of_long_match(node.matched)
-        _add_candidate(node, node.hint, chance_of_match(tree.acceptance, node.matched, node.prior))
-    elif node.matched:
-        _take_followers(tree, node)
-
-
-@inner
-def _take_followers(tree: Tree, node: Node) -> None:
-    state, followers = tree.state[0], tree.followers
-    key, end = noise_key(state.seed, node.position + 1), _end_of_path(tree, node)
-    count, scale = find_followers(tree.ngrams, end, node.source, key, state.heat, followers), 0.0
-    for rank in range(min(count, CANDIDATES)):
-        best = followers[0]
-        for place in range(count):
-            best = followers[place] if followers[place].chance > best.chance else best
-        if rank == 0:
-            node.follower, node.prior = best.token, best.chance
-            _add_candidate(node, best.token, chance_of_match(tree.acceptance, node.matched, best.chance))
-            # Scale the other candidates to match. If the best is wrong more often than it claims, the text is
-            # not being copied, so the others are no likelier for it.
-            scale = min(
-                (1 - node.chances[0]) / max(1 - best.chance, _MIN_DOUBT), node.chances[0] / best.chance
-            )
-        elif best.chance * scale >= _MIN_CHANCE:
-            _add_candidate(node, best.token, best.chance * scale)
-        best.chance = 0
+    if node.matched:
+        _add_candidate(node, node.hint, chance_of_match(tree.acceptance, node.matched))
 
 
 @inner
@@ -355,7 +317,7 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
 @inline
 def _learn(tree: Tree, node: Node, token: int) -> None:
     if node.matched:
-        observe_match(tree.acceptance, node.matched, node.prior, node.follower == token)
+        observe_match(tree.acceptance, node.matched, node.hint == token)
     if node.claim:
         observe_claim(tree.acceptance, node.claim_depth, node.claim, node.tokens[0] == token)
         if node.candidates > 1 and node.tokens[0] != token:
