@@ -80,6 +80,23 @@ def test_a_head_for_another_model_is_refused_in_one_line(converted, other, tmp_p
         open_draft_model(path, stranger)
 
 
+@pytest.mark.parametrize(
+    ("name", "tensor"),
+    [
+        ("fc_norm.0.weight", np.ones(32, "f4")),
+        ("midlayer.self_attn.q_norm.weight", np.ones(16, "f4")),
+        ("d2t", np.zeros(40, "f4")),
+        ("d2t", np.zeros(0, "i8")),
+    ],
+)
+def test_a_head_that_would_be_misread_is_refused(name, tensor, tmp_path):
+    model, head = write_pair("eagle3", tmp_path)
+    save_file(load_file(head / "model.safetensors") | {name: tensor}, head / "model.safetensors")
+
+    with pytest.raises(CheckpointError, match=r"no use for|no list of tokens"):
+        open_draft_model(head, open_checkpoint(model))
+
+
 def test_a_head_that_drafts_tokens_outside_the_vocabulary_is_passed_over(tmp_path):
     model, head = write_pair("eagle3", tmp_path)
     tensors = load_file(head / "model.safetensors")

@@ -43,7 +43,7 @@ class DraftNetwork:
         return self.layers.run(rows, self._embed(tokens))
 
     def for_readout(self, states: Floats) -> Floats:
-        return self._norm(states, OUTPUT_NORM)
+        return states if self._draft.norms_output else self._norm(states, OUTPUT_NORM)
 
     def _embed(self, tokens: Ints) -> Floats:
         return self._embedding[np.minimum(tokens, self._last_token)]
@@ -78,9 +78,6 @@ class MtpNetwork(DraftNetwork):
         pair = self._norm(self._embed(tokens), names.MTP_TOKEN_NORM), self._norm(before, names.MTP_STATE_NORM)
         return self._norm(self.layers.run(rows, self._project(self._fuse, np.hstack(pair))), OUTPUT_NORM)
 
-    def for_readout(self, states: Floats) -> Floats:
-        return states
-
 
 class Eagle3Network(DraftNetwork):
     """A state is a mix of the tapped layers' outputs. The token enters only through the layer's attention."""
@@ -99,7 +96,8 @@ class Eagle3Network(DraftNetwork):
 
     def run(self, rows: Rows, tokens: Ints, before: Floats) -> Floats:
         pair = self._norm(self._embed(tokens), "blk.0.attn_norm.weight"), self._norm(before, names.STATE_NORM)
-        return self.layers.run(rows, pair[1] if self._draft.norms_residual else before, np.hstack(pair))
+        states = self.layers.run(rows, pair[1] if self._draft.norms_residual else before, np.hstack(pair))
+        return self._norm(states, OUTPUT_NORM) if self._draft.norms_output else states
 
 
 def load_network(draft: DraftModel, served: Checkpoint, capacity_slots: int) -> DraftNetwork:

@@ -43,6 +43,7 @@ _MTP_FOLDER = {
     "mtp.pre_fc_norm_hidden.weight": MTP_STATE_NORM,
     "mtp.norm.weight": OUTPUT_NORM,
 }
+_TAPS = "eagle_aux_hidden_state_layer_ids"
 _EAGLE_LAYER = re.compile(r"^(midlayer|layers\.0)\.")
 _EAGLE_FOLDER = {
     "fc.weight": FUSE,
@@ -59,6 +60,7 @@ class DraftModel(NamedTuple):
     checkpoint: Checkpoint
     taps: tuple[int, ...] = ()  # A sibling has none.
     norms_residual: bool = False  # EAGLE-3's `norm_before_residual`.
+    norms_output: bool = False  # Its `norm_output`: the next level takes the state that the readout does.
     ids_are_offsets: bool = False  # In a folder, `TOKEN_IDS` holds each token less its index.
 
     def describe(self) -> str:
@@ -66,33 +68,47 @@ class DraftModel(NamedTuple):
         return f"the {kinds[self.checkpoint.config.head]} {self.checkpoint.name}"
 
 
-def open_draft_model(path: Path | None, served: Checkpoint) -> DraftModel | None:
-    """The one at `path`, or else the served model's own head, if it has one. Raises CheckpointError."""
+class _MismatchError(CheckpointError):
+    """The files are sound, but cannot draft for this model."""
+
+
+def open_draft_model(
+    path: Path | None, served: Checkpoint, *, checks_tokens: bool = True
+) -> DraftModel | None:
+    """The one at `path`, or else the served model's own head, if it has one. Raises CheckpointError.
+
+    Comparing a sibling's tokens takes seconds, which a stage that only needs the taps need not spend.
+    """
     if path is None and not served.has_head:
         return None
     path = path.expanduser().absolute() if path else served.path
-    with reading(path):
-        head = (_head_in_folder if path.is_dir() else _head_in_gguf)(path, served)
-    return head or _sibling(open_checkpoint(path), served)
+    try:
+        with reading(path):
+            head = (_head_in_folder if path.is_dir() else _head_in_gguf)(path, served)
+        return head or _sibling(open_checkpoint(path), served, checks_tokens)
+    except _MismatchError as error:
+        raise CheckpointError(
+            f"{path.name} cannot draft for {served.name}: {error}. "
+            "Give --draft-model a head that was trained for this model, or a small model of its family"
+        ) from None
 
 
 def usable_draft_model(
-    path: Path | None, served: Checkpoint, tell: Callable[[str], object]
+    path: Path | None, served: Checkpoint, tell: Callable[[str], object], *, checks_tokens: bool = False
 ) -> DraftModel | None:
     """A drafter decides no token, so one that cannot be opened is reported, and the ring does without."""
     try:
-        return open_draft_model(path, served)
+        return open_draft_model(path, served, checks_tokens=checks_tokens)
     except CheckpointError as error:
         tell(f"passing over the draft model: {error}")
         return None
 
 
-def _sibling(draft: Checkpoint, served: Checkpoint) -> DraftModel:
-    ours, theirs = served.tokenizer().get_vocab(), draft.tokenizer().get_vocab()
-    shared = len(ours.items() & theirs.items()) / len(ours)
-    _require(
-        shared >= MIN_SHARED_VOCABULARY, draft.path, served, f"they share only {shared:.0%} of their tokens"
-    )
+def _sibling(draft: Checkpoint, served: Checkpoint, checks_tokens: bool) -> DraftModel:
+    if checks_tokens:
+        ours, theirs = served.tokenizer().get_vocab(), draft.tokenizer().get_vocab()
+        shared = len(ours.items() & theirs.items()) / len(ours)
+        _require(shared >= MIN_SHARED_VOCABULARY, f"they share only {shared:.0%} of their tokens")
     draft.tensors |= _in_eight_bits(draft.tensors)
     return DraftModel(draft)
 
@@ -116,69 +132,71 @@ def _head_in_gguf(path: Path, served: Checkpoint) -> DraftModel | None:
     own = {
         _MTP_GGUF.get(key, key): each for key, each in gguf_file.own_layers(own, architecture, 1, 1).items()
     }
-    config = _as_mtp(path, served, architecture.from_gguf(config, shape))
+    config = _as_mtp(served, architecture.from_gguf(config, shape))
     return _mtp(path, served, config, unfuse(config, own))
 
 
 def _head_in_folder(path: Path, served: Checkpoint) -> DraftModel | None:
     fields = hugging_face.read_json(path / "config.json")
-    if path != served.path and "draft_vocab_size" not in fields:
-        return None
-    if not any(path.glob("*.safetensors")):
-        raise CheckpointError(f"{path} has no safetensors; convert it with llama.cpp's convert_hf_to_gguf.py")
-    listing = hugging_face.list_folder(path)
-    if path == served.path:
-        config = _as_mtp(path, served, served.config)
-        extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in _MTP_FOLDER.items()}
-        extras = {name: each._replace(less_one=name != MTP_FUSE) for name, each in extras.items()}
-        layer = {name.replace("mtp.", "model.", 1): each for name, each in listing.items() if "mtp." in name}
-        tensors = hugging_face.find_all(layer, for_hugging_face(fields["model_type"]), config)
-        return _mtp(path, served, config, tensors | extras)
-    fields = {**fields, **fields.get("transformer_layer_config", {}), **fields.get("eagle_config", {})}
+    if path != served.path:
+        return _eagle3_in_folder(path, served, fields) if "draft_vocab_size" in fields else None
+    config, listing = _as_mtp(served, served.config), hugging_face.list_folder(path)
+    extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in _MTP_FOLDER.items()}
+    extras = {name: each._replace(less_one=name != MTP_FUSE) for name, each in extras.items()}
+    layer = {name.replace("mtp.", "model.", 1): each for name, each in listing.items() if "mtp." in name}
+    tensors = hugging_face.find_all(layer, for_hugging_face(fields["model_type"]), config)
+    return _mtp(path, served, config, tensors | extras)
+
+
+def _eagle3_in_folder(path: Path, served: Checkpoint, fields: Fields) -> DraftModel:
+    _require(any(path.glob("*.safetensors")), "it has no safetensors, so convert it with llama.cpp first")
+    fields = {**fields, **fields.get("transformer_layer_config", {})}
     config = replace(hugging_face.read_config({**fields, "model_type": "llama"}, ()), head="eagle3")
-    listing = {_EAGLE_LAYER.sub("model.layers.0.", name): each for name, each in listing.items()}
-    found = (pair for pair in _EAGLE_FOLDER.items() if pair[0] in listing)
-    extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in found}
-    layers = served.config.layers
-    inputs = fields.get("eagle_aux_hidden_state_layer_ids") or [2, layers // 2, layers - 3]
-    tensors = hugging_face.find_all(listing, LLAMA, config) | extras
-    head = _eagle3(path, served, config, tensors, {**fields, "target_layers": inputs})
+    listing = {
+        _EAGLE_LAYER.sub("model.layers.0.", name): x for name, x in hugging_face.list_folder(path).items()
+    }
+    known = {"t2d", *map(LLAMA.hugging_face_name, config.shapes)}
+    others = {
+        _EAGLE_FOLDER.get(name, name): hugging_face.locate(listing, name) for name in listing.keys() - known
+    }
+    layers, nested = served.config.layers, (fields.get("eagle_config") or {}).get(_TAPS) or [0]
+    # SGLang takes a list that begins with one to name the layers whose outputs are read.
+    inputs = [layer + (nested[0] == 1) for layer in nested if layer] or fields.get(_TAPS)
+    fields = {**fields, "target_layers": inputs or [2, layers // 2, layers - 3]}
+    head = _eagle3(path, served, config, hugging_face.find_all(listing, LLAMA, config) | others, fields)
     return head._replace(ids_are_offsets=True)
 
 
 def _eagle3(path: Path, served: Checkpoint, config: Config, tensors: Tensors, fields: Fields) -> DraftModel:
     """Its files name the layers whose inputs it reads."""
     model, taps = served.config, tuple(int(layer) - 1 for layer in fields["target_layers"])
-    _require(
-        all(0 <= tap < model.layers for tap in taps), path, served, "it reads layers that the model lacks"
-    )
-    _require(config.vocabulary == model.vocabulary, path, served, "their vocabularies differ")
-    _require(
-        TOKEN_IDS not in tensors or tensors[TOKEN_IDS].kind == "I64",
-        path,
-        served,
-        "its d2t is not of integers",
-    )
+    _require(all(0 <= tap < model.layers for tap in taps), "it reads layers that the model lacks")
+    _require(config.vocabulary == model.vocabulary, "their vocabularies differ")
     tapped, width = len(taps) * model.width, config.width
-    listed = tensors[TOKEN_IDS].shape[0] if TOKEN_IDS in tensors else model.vocabulary
-    needed = {FUSE: (width, tapped), STATE_NORM: (width,), OUTPUT_NORM: (width,)}
+    needed: Shapes = {FUSE: (width, tapped), STATE_NORM: (width,), OUTPUT_NORM: (width,)}
     needed |= {FUSE_NORM: (tapped,)} if fields.get("norm_before_fc") else {}
-    needed |= {TOKEN_IDS: (listed,), OUTPUT: (listed, width)} if TOKEN_IDS in tensors else {}
+    if ids := tensors.get(TOKEN_IDS):
+        _require(ids.kind == "I64" and ids.shape[0] > 0, "its d2t is no list of tokens")
+        needed |= {TOKEN_IDS: ids.shape[:1], OUTPUT: (ids.shape[0], width)}
     checkpoint = _head(path, served, replace(config, head="eagle3"), tensors, needed)
-    return DraftModel(checkpoint, taps, bool(fields.get("norm_before_residual")))
+    return DraftModel(
+        checkpoint, taps, bool(fields.get("norm_before_residual")), bool(fields.get("norm_output"))
+    )
 
 
-def _as_mtp(path: Path, served: Checkpoint, config: Config) -> Config:
+def _as_mtp(served: Checkpoint, config: Config) -> Config:
     """An MTP head is one of its model's attention layers."""
     sizes = [(each.layers, each.width, each.vocabulary) for each in (config, served.config)]
-    _require(sizes[0] == sizes[1], path, served, "it is the head of a model of another size")
+    _require(sizes[0] == sizes[1], "it is the head of a model of another size")
     return replace(config, layers=1, recurrent_layers=(), delta_net=None, head="mtp")
 
 
 def _mtp(path: Path, served: Checkpoint, config: Config, tensors: Tensors) -> DraftModel:
     norms = dict.fromkeys((MTP_TOKEN_NORM, MTP_STATE_NORM, OUTPUT_NORM), (config.width,))
     needed = {MTP_FUSE: (config.width, 2 * config.width), **norms}
-    return DraftModel(_head(path, served, config, tensors, needed), (served.config.layers - 1,))
+    return DraftModel(
+        _head(path, served, config, tensors, needed), (served.config.layers - 1,), norms_output=True
+    )
 
 
 def _head(path: Path, served: Checkpoint, config: Config, tensors: Tensors, needed: Shapes) -> Checkpoint:
@@ -189,10 +207,11 @@ def _head(path: Path, served: Checkpoint, config: Config, tensors: Tensors, need
     for name, shape in shapes.items():
         found = tensors.get(name) or borrowed.get(name)
         complaint = f"its {name} is {found.shape if found else 'missing'}, not {shape}"
-        _require(found is not None and found.shape == shape, path, served, complaint)
-    own = {name: tensors[name] for name in shapes if name in tensors}
+        _require(found is not None and found.shape == shape, complaint)
+    unused = tensors.keys() - shapes.keys()  # Such a tensor means arithmetic that we do not have.
+    _require(not unused, f"Relay has no use for its {min(unused, default=None)}")
     config = replace(config, context=model.context, tied=False)
-    return Checkpoint(path, Source(config, own | _in_eight_bits(own), (), served.tokenizer, None, {}))
+    return Checkpoint(path, Source(config, tensors | _in_eight_bits(tensors), (), served.tokenizer, None, {}))
 
 
 def _in_eight_bits(tensors: Tensors) -> Tensors:
@@ -208,9 +227,6 @@ def _in_eight_bits(tensors: Tensors) -> Tensors:
     }
 
 
-def _require(condition: bool, path: Path, served: Checkpoint, complaint: str) -> None:
+def _require(condition: bool, complaint: str) -> None:
     if not condition:
-        raise CheckpointError(
-            f"{path.name} cannot draft for {served.name}: {complaint}. "
-            "Give --draft-model a head that was trained for this model, or a small model of its family"
-        )
+        raise _MismatchError(complaint)

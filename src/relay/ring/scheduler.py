@@ -267,7 +267,8 @@ class Scheduler:
         """A window for each sequence with committed `rows` or drafts, and whether the drafter notes it."""
         drafts, _, noting, wants_feedback = drafting
         windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
-        tap_room = MAX_LEAD_IN_ROWS
+        # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
+        tap_room = 0 if self.queue.prompts or max(rows.values(), default=0) > 1 else MAX_LEAD_IN_ROWS
         for number in {**rows, **drafts}:
             sequence, speculating = self._sequences[number], number in drafts or number in self._forest
             committed, own = rows.get(number, 0), drafts.get(number, no_drafts)

@@ -50,8 +50,9 @@ def load(
     config = checkpoint.config
     speculates = len(layers) < config.layers and serving.speculation == "adaptive"
     drafts = speculates and layers.start == 0
-    has_choice = speculates and not serving.drafter
-    draft = usable_draft_model(serving.draft_model, checkpoint, log.warning) if has_choice else None
+    draft = None
+    if speculates and not serving.drafter:
+        draft = usable_draft_model(serving.draft_model, checkpoint, log.warning, checks_tokens=drafts)
     for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
     checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
