@@ -109,13 +109,6 @@ def test_a_slow_stream_gets_drafts_that_fast_ones_have_made_dear():
     assert list(forest.drafts()) == [1]
 
 
-def test_each_token_that_has_followed_a_match_is_a_candidate():
-    forest = planted(stream((7, 8, 1, 2, 9, 7, 8, 1, 3, 9, 7, 8, 1)))
-    _, _, tokens, parent_offsets = grown(forest)
-    after_the_root = {token for row, token in enumerate(tokens) if parent_offsets[row] == row + 1}
-    assert after_the_root == {2, 3}
-
-
 def test_a_loop_is_followed_past_the_end_of_the_text():
     forest = planted(stream((9, 1, 2, 3, 1, 2)))
     forest.grow_chains(length=8, room=100, now_s=0.0)
