@@ -32,6 +32,12 @@ class Played:
     def run(self, rows, states):
         return states
 
+    def run_by_layer(self, rows, x):
+        return iter([1])
+
+    def refresh(self, keys):
+        return list(keys)
+
     def recall(self, sequence, start, stop):
         return np.zeros((stop - start, 1), np.float32)
 

@@ -245,3 +245,24 @@ def test_a_row_whose_parent_never_ran_is_not_finite():
     states = model.run(rows_of((sequence, 0, 1), (sequence, 9, 1)), model.embed(np.array([1, 2], np.int32)))
 
     assert np.isfinite(states).all(axis=1).tolist() == [True, False]
+
+
+@either_kind
+@pytest.mark.parametrize("capacity_slots", [2400, 16_384])
+def test_rows_that_run_between_a_chunks_layers_change_no_bit_of_either(kind, capacity_slots):
+    """In the smaller cache, they take every state that they may, and so evict the chunk's snapshots."""
+    model, tokens, theirs = small(capacity_slots, **kind), some_tokens(1000), some_tokens(5, seed=1)
+    sequence, _ = model.open(len(tokens), [])
+    x, others = model.embed(np.array(tokens, np.int32)), []
+
+    for _ in model.run_by_layer(rows_of(*((sequence, slot, 1) for slot in range(len(tokens)))), x):
+        while len(others) < min(model.max_sequences - 1, 60):
+            feed(model, (other := model.open(8, [])[0]), 0, theirs[:4])
+            others.append(other)
+    model.seal(sequence, 0, keys_of(tokens))
+
+    assert same_bits(x, straight(model, tokens))
+    assert all(same_bits(feed(model, other, 4, theirs[4:]), straight(model, theirs)[4:]) for other in others)
+    for each in (sequence, *others):
+        model.close(each)
+    assert same_bits(read(model, tokens)[1], x[-1:])

@@ -25,7 +25,7 @@ from relay.backend.footprint import (
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kv_cache import IDLE_SHARE, PagedCache
 from relay.backend.memory import reserve
-from relay.backend.recurrent_plan import TARGET, Recurrence, RowTree
+from relay.backend.recurrent_plan import COPY, INPUT, TARGET, Recurrence, RowTree
 from relay.model.config import Config
 
 # A next turn most often needs the last turn's newest snapshot, so that outlives the others this many times.
@@ -104,7 +104,7 @@ class HybridCache(PagedCache):
         return Rows(*np.array(columns, np.int32).reshape(-1, 3).T), inputs
 
     def plan(self, rows: Rows) -> Recurrence:
-        """For rows that lack no others. It must be run before anything else is asked of this cache."""
+        """For rows that lack no others. It must be run at once, unless it `may_pause`."""
         updates, starts, logged, snapshots = [], [0], [], []
         by_sequence = self._by_sequence(rows)
         self.states.soft_limit = self._idle_states + STATES_A_SEQUENCE * len(self._sequences)
@@ -126,6 +126,19 @@ class HybridCache(PagedCache):
         scratch = max(int(table[:, TARGET].max(initial=0)) + 1 - len(self._states), 0)
         lists = np.array(starts, np.int32), np.array(logged, np.int32).reshape(-1, 2)
         return Recurrence(self._states, self._log, table, *lists, scratch)
+
+    @staticmethod
+    def may_pause(plan: Recurrence, rows: Rows) -> bool:
+        """Whether other sequences may run between its layers. They could take the entries that it replays."""
+        return bool((plan.updates[:, INPUT] < len(rows.slots)).all())
+
+    def resume(self, plan: Recurrence, rows: Rows) -> None:
+        """After a pause, write no more of any snapshot that has been evicted meanwhile."""
+        records = [self._sequences[sequence] for sequence in set(rows.sequences.tolist())]
+        ours = {self.states.find(key) for record in records for key in record.unsealed.values()}
+        for update in np.flatnonzero(plan.updates[:, COPY] != plan.updates[:, TARGET]):
+            if plan.updates[update, COPY] not in ours:
+                plan.updates[update, COPY] = plan.updates[update, TARGET]
 
     def rewind(self, sequence: int, length: int, moved: Sequence[int]) -> None:
         super().rewind(sequence, length, moved)

@@ -8,7 +8,7 @@ What must always hold: a row's bits depend on the tokens on its path and on noth
 the thread count nor the machine may change them.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -158,6 +158,12 @@ class Layers(Protocol):
         """Run rows through the layers, writing their slots. A slot with no descendant may be skipped.
 
         The same rows may be run again. A NaN or an infinity anywhere in a row must reach its output.
+        """
+
+    def run_by_layer(self, rows: Rows, x: Floats) -> Iterator[float]:
+        """Likewise, turning `x` into the outputs. After each layer it yields the share that is done.
+
+        Meanwhile other sequences may run. If one of its own is closed, it must not be resumed.
         """
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:

@@ -1,6 +1,6 @@
 """A range of a checkpoint's layers on the CPU, with their cache: Relay's own implementation of `Layers`."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -11,7 +11,7 @@ from relay.backend.footprint import efficient_rows, max_sequences, number_bytes,
 from relay.backend.formats import Bytes
 from relay.backend.hybrid_cache import HybridCache
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
-from relay.backend.kernels.forward import forward
+from relay.backend.kernels.forward import Step, forward
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import keep_scratch_between_steps
@@ -118,24 +118,45 @@ class LayerRange:
         self.cache.settle(sequence, slot)
 
     def run(self, rows: Rows, states: Floats, mixer_input: Floats | None = None) -> Floats:
-        rows, read = kernel_rows(rows), _no_input(states) if mixer_input is None else mixer_input
-        assert states.shape == (len(rows.slots), self.width), states.shape
-        outputs = np.array(states, np.float32, order="C")
+        x = np.array(states, np.float32, order="C")
+        for _ in self._run(rows, x, _no_input(x) if mixer_input is None else mixer_input, self.count):
+            pass
+        return x
+
+    def run_by_layer(self, rows: Rows, x: Floats) -> Iterator[float]:
+        return self._run(rows, x, _no_input(x), 1)
+
+    def _run(self, rows: Rows, x: Floats, mixer_input: Floats, stride: int) -> Iterator[float]:
+        rows = kernel_rows(rows)
+        assert x.shape == (len(rows.slots), self.width), x.shape
         self.cache.reach(rows)
         for table in self._rotaries:
             table.reach(self.cache.furthest_slot)
-        for start in range(0, len(outputs), MAX_ROWS_AT_ONCE):
-            some = slice(start, start + MAX_ROWS_AT_ONCE)
-            part = Rows(rows.sequences[some], rows.slots[some], rows.parent_offsets[some])
-            if isinstance(self.cache, HybridCache):
-                outputs[some] = self._run_hybrid(self.cache, part, outputs[some])
-            else:
-                forward(
-                    self.weights, self.cache.slots, NO_RECURRENCE, part, outputs[some], read[some], threads()
-                )
-        return outputs
+        parts = -(-len(x) // MAX_ROWS_AT_ONCE)
+        for part in range(parts):
+            some = slice(part * len(x) // parts, (part + 1) * len(x) // parts)
+            own = Rows(rows.sequences[some], rows.slots[some], rows.parent_offsets[some])
+            for layers in self._run_part(own, x[some], mixer_input[some], stride):
+                yield (part + layers / self.count) / parts
 
-    def _run_hybrid(self, cache: HybridCache, rows: Rows, x: Floats) -> Floats:
+    def _run_part(self, rows: Rows, out: Floats, mixer_input: Floats, stride: int) -> Iterator[int]:
+        """Yields how many layers are done, after each `stride` of them."""
+        x, recurrence, cache = out, NO_RECURRENCE, self.cache
+        if isinstance(cache, HybridCache):
+            rows, x = self._with_lost(cache, rows, x)
+            recurrence, mixer_input = cache.plan(rows), _no_input(x)
+            stride = stride if stride == self.count or cache.may_pause(recurrence, rows) else self.count
+        projected = np.empty((len(x), self.weights.projected_width), np.float32)
+        for start in range(0, self.count, stride):
+            if start and isinstance(cache, HybridCache):
+                cache.resume(recurrence, rows)
+            step = Step(cache.slots, recurrence, rows, x, projected, mixer_input)
+            forward(self.weights, step, start, start + stride, threads())
+            if x is not out:
+                out[:] = x[len(x) - len(out) :]
+            yield start + stride
+
+    def _with_lost(self, cache: HybridCache, rows: Rows, x: Floats) -> tuple[Rows, Floats]:
         """Ancestors whose effect on a recurrent state has been lost are run again, ahead of these rows."""
         cache.admit(rows, x)
         lost, inputs = cache.lost(rows)
@@ -143,11 +164,8 @@ class LayerRange:
             self.rerun_rows += len(inputs)
             self.run(lost, np.array(inputs))
             lost, inputs = cache.lost(rows)
-        if inputs:
-            self.rerun_rows += len(inputs)
-            rows, x = kernel_rows(Rows(*np.hstack([lost, rows]))), np.vstack([inputs, x])
-        forward(self.weights, cache.slots, cache.plan(rows), rows, x, _no_input(x), threads())
-        return x[len(inputs) :]
+        self.rerun_rows += len(inputs)
+        return (kernel_rows(Rows(*np.hstack([lost, rows]))), np.vstack([inputs, x])) if inputs else (rows, x)
 
     def recall(self, sequence: int, start: int, stop: int) -> Floats:
         return self.cache.recall(sequence, start, stop)

@@ -30,9 +30,8 @@ class NanGuard:
         self.glitches = 0  # Those of them that did not when run again.
         self.is_broken = False
 
-    def run(self, layers: Layers, rows: Rows, inputs: Floats) -> Floats:
-        """Call `layers.run`, and call it again if this machine's own arithmetic gave a non-finite value."""
-        outputs = layers.run(rows, inputs)
+    def check(self, layers: Layers, rows: Rows, inputs: Floats, outputs: Floats) -> Floats:
+        """Returns the outputs, run again if this machine's own arithmetic gave a non-finite value."""
         if np.isfinite(outputs).all() or not _is_our_doing(rows, inputs, outputs):
             return outputs
         self.events += 1

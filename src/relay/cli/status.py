@@ -46,6 +46,8 @@ def status(
     for drafter in sorted({ring.report["drafter"] for ring in cluster.rings if ring.report}):
         console.print(f"Drafter: {drafter}.", markup=False)
     console.print(_ring_table(cluster), _node_table(cluster))
+    if (prompts := _prompt_table(cluster)).row_count:
+        console.print(prompts)
     if cluster.links:
         console.print(_link_table(cluster))
 
@@ -96,6 +98,21 @@ def _ring_figures(ring: "Ring") -> list[str]:
         f"{report['price']:.2f}",
         f"{tally['accepted']} of {tally['drafts']}",
     ]
+
+
+def _prompt_table(cluster: "Status") -> "Table":
+    table = _table("long prompt", "ring", "tokens read", "of", "", "waited")
+    for ring in cluster.rings:
+        for turn, prompt in enumerate(ring.report.get("prompts", ()) if ring.report else (), 1):
+            done, tokens = prompt["done_tokens"], prompt["tokens"]
+            figures = (
+                f"{done:,}",
+                f"{tokens:,}",
+                f"{done / max(tokens, 1):.0%}",
+                f"{prompt['waited_s']:.0f} s",
+            )
+            table.add_row(str(turn), str(ring.ring), *figures)
+    return table
 
 
 def _node_table(cluster: "Status") -> "Table":

@@ -1,5 +1,7 @@
 """The queue in front of every stage but the first. It merges the batches that are waiting into one step.
 
+Ordinary batches overtake long ones, and never the other way round.
+
 Rollbacks raise their fences, and ended sequences are freed, as soon as a batch arrives. So rows that are
 already queued, and have become useless, are never run.
 """
@@ -45,6 +47,7 @@ class BatchQueue:
     def __init__(self, generation: int, cache: StageCache, load_meter: LoadMeter) -> None:
         self._generation, self._cache, self._load_meter = generation, cache, load_meter
         self._queue: deque[tuple[Batch, int, float, int]] = deque()  # With its rows, arrival and bytes.
+        self._long: deque[tuple[Batch, int, float, int]] = deque()
         self._queued_bytes = 0
 
     def put(self, batch: Batch | Verdicts, now_s: float) -> None:
@@ -64,17 +67,29 @@ class BatchQueue:
             self._cache.take_live_sequences(batch.live_sequences)
         for fetch in batch.fetches:
             self._cache.fetch(fetch)
-        if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) < MAX_QUEUED_BATCHES:
-            self._queue.append((batch, rows, now_s, size := message_bytes(batch)))
+        if self._queued_bytes < MAX_QUEUED_BYTES and len(self._queue) + len(self._long) < MAX_QUEUED_BATCHES:
+            (self._long if batch.is_long else self._queue).append(
+                (batch, rows, now_s, size := message_bytes(batch))
+            )
             self._queued_bytes += size
 
+    @property
+    def first_long_serial(self) -> int | None:
+        return self._long[0][0].serial if self._long else None
+
     def take(self) -> MergedBatches | None:
-        """Admit the first batch, and those behind it that fit in one step."""
-        if not self._queue:
+        """Admit the first ordinary batch, and those behind it that fit in one step."""
+        return self._take(self._queue) if self._queue else None
+
+    def take_long(self) -> MergedBatches | None:
+        if not self._long or (self._queue and self._queue[0][0].serial < self._long[0][0].serial):
             return None
-        merged = MergedBatches(arrived_s=self._queue[0][2])
-        while self._queue and (not merged.batches or self._can_merge(merged, *self._queue[0][:2])):
-            batch, _, _, size = self._queue.popleft()
+        return self._take(self._long)
+
+    def _take(self, queue: deque[tuple[Batch, int, float, int]]) -> MergedBatches:
+        merged = MergedBatches(arrived_s=queue[0][2])
+        while queue and (not merged.batches or self._can_merge(merged, *queue[0][:2])):
+            batch, _, _, size = queue.popleft()
             self._queued_bytes -= size
             merged.size += size
             merged.batches.append(batch)
@@ -87,7 +102,7 @@ class BatchQueue:
 
     @staticmethod
     def _can_merge(merged: MergedBatches, batch: Batch, rows: int) -> bool:
-        if merged.rows + rows > batch.step_rows or merged.size > MAX_STEP_BYTES:
+        if batch.is_long or merged.rows + rows > batch.step_rows or merged.size > MAX_STEP_BYTES:
             return False
         # A rollback moves and cuts slots, so the rows before it must have been run.
         waiting = {window.sequence for _, window, _ in merged.admitted}

@@ -25,6 +25,7 @@ def check_batch(batch: Batch, layers: Layers) -> None:
     _require(len(batch.states) == rows * layers.row_bytes, "states do not match the windows")
     for fetch in batch.fetches:
         _require(0 < fetch.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
+    _require(not batch.is_long or len(batch.windows) <= 1, "a long batch of several windows")
     sequences = set()
     for window in batch.windows:
         _check_window(window, layers)

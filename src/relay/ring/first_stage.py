@@ -6,17 +6,20 @@ layers run in `step` and the drafter in `follow_up`, so that a batch need not wa
 
 import math
 from copy import copy
-from typing import Literal, NamedTuple
+from itertools import islice
+from typing import Literal
 
 from relay.backend.constraint import Constraints
+from relay.backend.interface import Ints
 from relay.fields import MAX_SECONDS
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Reply, Step
+from relay.ring.lanes import Lanes
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
 from relay.ring.model_runner import ModelRunner, StepResult
 from relay.ring.scheduler import Scheduler, StepPlan
-from relay.ring.stage_cache import StageCache, StepOutput
+from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.interface import Drafter
 from relay.speculation.windows import Window
@@ -24,12 +27,7 @@ from relay.speculation.windows import Window
 TICK_S = 0.1
 LIVE_SEQUENCES_S = 0.5
 QUEUED_S = 0.5  # A gateway is told this often which of its requests have waited at least this long.
-
-
-class _Running(NamedTuple):
-    began_s: float
-    ran: StepOutput
-    windows: tuple[Window, ...]
+MAX_REPORTED_PROMPTS = 32
 
 
 class FirstStage:
@@ -53,7 +51,9 @@ class FirstStage:
         self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
-        self._running: _Running | None = None
+        self._lanes = Lanes()
+        self._chunk: tuple[StepPlan, Ints] | None = None  # The latest to have been begun, and its tokens.
+        self._running: tuple[StepPlan, StepResult] | None = None
         self._undrafted: tuple[StepPlan, StepResult] | None = None
         self._sent_s = self._listed_s = now_s - LIVE_SEQUENCES_S
         self._tick_s = self._stepped_s = self._reported_s = now_s
@@ -101,15 +101,31 @@ class FirstStage:
         return [*self._scheduler.on_verdicts(message, now_s)]
 
     def step(self, now_s: float) -> Step | None:
-        plan = self._scheduler.schedule(now_s)
-        self._retry_s = self._scheduler.retry_s or math.inf
-        if not plan:
+        self._scheduler.retry_s = math.inf
+        step = self._lanes.step(self._step_ordinary, self._step_long, now_s)
+        self._retry_s = self._scheduler.retry_s
+        return step
+
+    def _step_ordinary(self, now_s: float) -> Step | None:
+        if not (plan := self._scheduler.schedule(now_s)):
             self._scheduler.budget.on_idle()
             return None
         result = self._runner.execute(plan)
-        self._running, self._undrafted = _Running(now_s, result.ran, plan.windows), (plan, result)
+        self._running = self._undrafted = plan, result
         drafted, self._runner.drafted_ahead = self._runner.drafted_ahead, 0
         return Step(len(result.ran.computed), drafted=drafted)
+
+    def _step_long(self, now_s: float) -> Step | None:
+        if not self._cache.is_paused:
+            if not (plan := self._scheduler.schedule_chunk(now_s)):
+                return None
+            self._chunk = plan, self._runner.begin_chunk(plan)
+            self._lanes.begin_chunk()
+        assert self._chunk
+        (plan, tokens), (step, ran) = self._chunk, self._cache.run_layer()
+        if ran:
+            self._running = self._undrafted = plan, self._runner.result_of(plan, ran, tokens)
+        return step
 
     def follow_up(self) -> Step:
         if not self._undrafted:
@@ -122,31 +138,41 @@ class FirstStage:
         )
 
     def finish(self, now_s: float) -> list[Effect]:
-        assert self._running
-        (began_s, ran, windows), self._running = self._running, None
-        self._stepped_s = now_s
-        self._load_meter.observe_step(ran, began_s, began_s, now_s)
-        return [self._send(windows, self._cache.layers.encode_rows(ran.outputs), began_s, now_s)]
+        began_s, self._stepped_s = self._lanes.finish(now_s), now_s
+        if not self._running:
+            return []
+        (plan, result), self._running = self._running, None
+        self._load_meter.observe_step(result.ran, began_s, began_s, now_s)
+        states = self._cache.layers.encode_rows(result.ran.outputs)
+        return [self._send(plan.windows, states, None if plan.is_long else began_s, now_s)]
 
-    def _send(self, windows: tuple[Window, ...], states: bytes, began_s: float, now_s: float) -> Forward:
+    def _send(
+        self, windows: tuple[Window, ...], states: bytes, began_s: float | None, now_s: float
+    ) -> Forward:
+        """A long batch has no `began_s`: its time round the ring is not that of a trip."""
         scheduler, live_sequences = self._scheduler, None
-        if now_s - self._listed_s >= LIVE_SEQUENCES_S:
+        serial, is_long = scheduler.budget.on_send(began_s), began_s is None
+        if is_long:
+            scheduler.long.on_send(serial)
+        elif now_s - self._listed_s >= LIVE_SEQUENCES_S:
             live_sequences, self._listed_s = scheduler.live_sequences, now_s
-        self._sent_s = now_s
+        self._sent_s = self._sent_s if is_long else now_s
         number_bytes: Literal[2, 4] = 4 if self._cache.layers.row_bytes == 4 * self._cache.layers.width else 2
         batch = Batch(
             self._generation,
-            scheduler.budget.on_send(began_s),
+            serial,
             sent_s=now_s,
             step_rows=scheduler.step_rows,
             windows=windows,
             states=states,
-            ended=scheduler.take_ended(),
+            ended=() if is_long else scheduler.take_ended(),
             live_sequences=live_sequences,
             loads=(self._load_meter.load(self._cache, now_s),),
             pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
             spare=self.spare,
             fetches=scheduler.take_fetches(),
+            is_long=is_long,
+            cleared=serial,
         )
         return Forward(batch)
 
@@ -157,7 +183,7 @@ class FirstStage:
         self._tick_s = now_s + TICK_S
         self._scheduler.rebuild_lost(now_s)
         self._scheduler.restart_preempted(now_s)
-        self.spare = self._scheduler.budget.spare(self._scheduler.queue.rows, now_s)
+        self.spare = self._scheduler.budget.spare(self._scheduler.waiting_rows, now_s)
         effects: list[Effect] = [Announce(self._status(now_s))]
         is_loading = self._scheduler.fetching and self._scheduler.budget.flowing(now_s)
         if now_s - self._reported_s >= QUEUED_S and (self._stepped_s > self._reported_s or is_loading):
@@ -171,6 +197,7 @@ class FirstStage:
         tickets: dict[GatewayId, list[int]] = {}
         for sequence in (
             *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
+            *self._scheduler.long,
             *self._scheduler.preempted,
             *self._scheduler.fetching,
         ):
@@ -184,8 +211,8 @@ class FirstStage:
             self._generation,
             spare=self.spare,
             sequences=len(scheduler) + len(scheduler.preempted),
-            waiting_prompts=scheduler.queue.prompts + len(scheduler.preempted),
-            waiting_rows=scheduler.queue.rows,
+            waiting_prompts=scheduler.queue.prompts + len(scheduler.long) + len(scheduler.preempted),
+            waiting_rows=scheduler.waiting_rows,
             reserved_pages=scheduler.kv.granted_pages,
             capacity_pages=scheduler.kv.capacity_pages,
             price=scheduler.price,
@@ -193,6 +220,7 @@ class FirstStage:
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
             loads=budget.loads,
+            prompts=tuple(islice(scheduler.long.progress(now_s), MAX_REPORTED_PROMPTS)),
             tally=copy(scheduler.tally),
             drafter=self._drafter_description,
         )

@@ -37,6 +37,7 @@ class Step(NamedTuple):
     rows: int = 0  #  Through the stage's layers.
     noted: int = 0  #  Into the drafter's memory.
     drafted: int = 0  #  Through the drafter.
+    share: float = 1  #  Of the stage's layers. A long prompt's chunk goes through them one at a time.
 
 
 class Stage(Protocol):

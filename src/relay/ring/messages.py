@@ -123,6 +123,8 @@ class Batch(Struct, frozen=True, tag=True):
     pack_by: Literal[2, 4] | None = None
     spare: Chance = 0  # As in `RingStatus`. The store may use some of it.
     fetches: tuple[Fetch, ...] = ()
+    is_long: bool = False  # It is one chunk of a long prompt, and other batches may overtake it.
+    cleared: Id = 0  # It has overtaken no batch up to this serial.
 
 
 class Verdicts(Struct, frozen=True, tag=True):
@@ -137,6 +139,7 @@ class Verdicts(Struct, frozen=True, tag=True):
     loads: tuple[Load, ...]
     spoiled: tuple[Id, ...] = ()  # Sequences that met a non-finite value, and must be run again.
     too_costly: tuple[Id, ...] = ()  # Sequences whose grammar has passed a limit on its cost.
+    cleared: Id = 0  # As in `Batch`.
 
 
 class Job(Struct, frozen=True):
@@ -198,6 +201,7 @@ class Commit(Struct, frozen=True, array_like=True, gc=False):
     logprobs: tuple[Logprobs, ...] = ()
     trace: tuple[TraceEvent, ...] = ()
     prompt_logprobs: tuple[Logprobs, ...] = ()
+    cached_tokens: Count = 0  # With the first token. It may have found more since its `Admission`.
 
 
 class Commits(Struct, frozen=True, tag=True):
@@ -226,6 +230,12 @@ class Tally(Struct):
     spoiled: Id = 0  # Sequences ended by a non-finite value.
 
 
+class PromptProgress(Struct, frozen=True, array_like=True):
+    done_tokens: Count  # Every stage has these.
+    tokens: Count
+    waited_s: Annotated[float, Meta(ge=0, le=2**53)]
+
+
 class RingStatus(Struct, frozen=True, tag=True):
     """What a first stage tells every gateway, several times a second."""
 
@@ -242,5 +252,6 @@ class RingStatus(Struct, frozen=True, tag=True):
     answered: Id = 0  # The serial of the latest batch to have come back.
     longest_step_s: Seconds = 0  # The longest that a healthy step takes. Gateways scale their timeouts by it.
     loads: tuple[Load, ...] = ()
+    prompts: tuple[PromptProgress, ...] = ()  # The long ones, in the order of their turns.
     tally: Tally = field(default_factory=Tally)
     drafter: Annotated[str, Meta(max_length=500)] = ""  # A description, for `relay status`.

@@ -30,13 +30,24 @@ class ModelRunner:
 
     def execute(self, plan: StepPlan) -> StepResult:
         """Run the layers."""
+        rows, tokens = self._admit(plan)
+        return self.result_of(plan, self._cache.run(rows, self._cache.layers.embed(tokens)), tokens)
+
+    def begin_chunk(self, plan: StepPlan) -> Ints:
+        """Returns its tokens."""
+        rows, tokens = self._admit(plan)
+        self._cache.begin_chunk(rows, self._cache.layers.embed(tokens))
+        return tokens
+
+    def _admit(self, plan: StepPlan) -> tuple[StepRows, Ints]:
         rows = StepRows()
         for window in plan.windows:
             state = self._cache.admit(window, gaps=[])
             assert state, window
             rows.add(state, window)
-        tokens = np.array([token for window in plan.windows for token in window.tokens], np.int32)
-        ran = self._cache.run(rows, self._cache.layers.embed(tokens))
+        return rows, np.array([token for window in plan.windows for token in window.tokens], np.int32)
+
+    def result_of(self, plan: StepPlan, ran: StepOutput, tokens: Ints) -> StepResult:
         if not self._drafter:
             return StepResult(tokens, ran, ran.computed[:0], ran.computed[:0])
         wanted = np.repeat(plan.noted, [len(window.tokens) for window in plan.windows])[ran.computed]

@@ -7,11 +7,14 @@ It runs no model. The path of a draft token through this file is:
 3. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
    back to the waiting queue. Its next window carries the rollback.
 
+A long prompt goes another way, by `schedule_chunk`: see `long_prompts`.
+
 What must always hold: every sequence is in the waiting queue, or is *fetching* stored pages, or has its
 newest committed token in flight. If the batch that carried it comes back without a verdict, something was
 lost, and the sequence is *rebuilt*: a new epoch sends its committed rows again.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -23,6 +26,7 @@ from msgspec.structs import replace
 from relay.backend.constraint import Constraints
 from relay.ring.interface import GatewayId, Reply
 from relay.ring.kv_budget import KvBudget, Preempted
+from relay.ring.long_prompts import LongPrompts
 from relay.ring.messages import (
     Admission,
     Commit,
@@ -56,6 +60,7 @@ class StepPlan(NamedTuple):
     noted: tuple[bool, ...]  # For each window: whether the drafter is to note its rows.
     queries: Queries | None  # The rows after which the drafter is to propose tokens.
     get_paths: Callable[[], list[Path]] = list  # The token paths to those rows, computed only if asked for.
+    is_long: bool = False
 
 
 class _Fetching(NamedTuple):
@@ -75,14 +80,12 @@ class Scheduler:
     ) -> None:
         """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
-        self.budget, self.queue, self.tally = (
-            TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows),
-            WaitingQueue(row_bytes),
-            Tally(),
-        )
+        self.budget, self.tally = TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows), Tally()
+        self.long = LongPrompts(self.budget)
+        self.queue = WaitingQueue(row_bytes, self.long)
         self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
-        self.retry_s: float | None = None  # When there will be room again, if `schedule` found none.
+        self.retry_s = math.inf  # When there will be room again, if `schedule` found none.
         self.kv, self.preempted = KvBudget(capacity_pages, cache.layers.max_sequences), Preempted()
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
@@ -100,6 +103,10 @@ class Scheduler:
     @property
     def live_sequences(self) -> LiveSequences:
         return LiveSequences(self._next_sequence, frozenset(self._sequences))
+
+    @property
+    def waiting_rows(self) -> int:
+        return self.queue.rows + self.long.rows
 
     def take_ended(self) -> tuple[int, ...]:
         """The sequences that have ended since the last call."""
@@ -194,7 +201,7 @@ class Scheduler:
 
         None if there is nothing to run.
         """
-        budget, self.retry_s = self.budget, None
+        budget = self.budget
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
@@ -202,8 +209,10 @@ class Scheduler:
         if (lacking := self.step_rows // 2 - room) > 0:
             # The slowest stage still has over half a step queued. Wait until half a step fits, or else every
             # step would carry a few rows, and prompts would pay a step's fixed cost for each few.
-            room, self.retry_s = 0, now_s + lacking * budget.row_s
-        committed, left = self.queue.take(room, budget.even_share(len(self)), budget.far_share)
+            room, self.retry_s = 0, min(self.retry_s, now_s + lacking * budget.row_s)
+        committed, left = self.queue.take(
+            room, budget.even_share(len(self)), budget.far_share, self._look_again
+        )
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
@@ -211,7 +220,7 @@ class Scheduler:
         drafting = self._plan_drafts(
             roots,
             budget.draft_room(room, int(left)),
-            self.queue.rows - chunked_rows,
+            self.waiting_rows - chunked_rows,
             max(rows.values(), default=0) > 1,
             now_s,
         )
@@ -221,6 +230,24 @@ class Scheduler:
         self._charge(windows, now_s)
         budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
         return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
+
+    def schedule_chunk(self, now_s: float) -> StepPlan | None:
+        """Decide the next chunk of a long prompt. It has no drafts, and the drafter does without its rows."""
+        if not self.long or not self.budget.flowing(now_s):
+            return None
+        if not (chunk := self.long.take(self._look_again, now_s)):
+            self.retry_s = min(self.retry_s, self.long.ready_s if self.long.ready_s > now_s else math.inf)
+            return None
+        sequence, rows = chunk
+        self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
+        return StepPlan(*self._cut_windows({sequence.number: rows}, DraftPlan(), now_s), None, is_long=True)
+
+    def _look_again(self, sequence: Sequence) -> None:
+        """As a prompt's turn comes, those before it may have put more of it in the prefix cache."""
+        if sequence.is_new and (more := self._cache.look_again(sequence.number, sequence.keys())):
+            sequence.cached_tokens = self._cache.sequences[sequence.number].held
+            sequence.rebuild(sequence.cached_tokens)
+            self.tally.cached_rows += more
 
     def _charge(self, windows: tuple[Window, ...], now_s: float) -> None:
         budget, rows = self.budget, sum([len(window.tokens) for window in windows])
@@ -301,6 +328,7 @@ class Scheduler:
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Reply]:
         self.budget.on_answer(message.serial, message.loads, now_s)
+        self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
         for gap in message.gaps:
             if (sequence := self._sequences.get(gap.sequence)) and gap.epoch == sequence.epoch:
@@ -376,7 +404,11 @@ class Scheduler:
     def rebuild_lost(self, now_s: float) -> None:
         """Rebuild each sequence whose latest batch has come back without the verdict that was due."""
         for sequence in self._sequences.values():
-            if not sequence.unsent and sequence.last_serial <= self.budget.answered:
+            if (
+                not sequence.unsent
+                and sequence.last_serial <= self.budget.answered
+                and sequence not in self.long
+            ):
                 self._rebuild(sequence, len(sequence.text), now_s)
 
     def _rebuild(self, sequence: Sequence, held: int, now_s: float) -> None:

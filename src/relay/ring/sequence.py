@@ -42,6 +42,7 @@ class Sequence:
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
+        self.cached_tokens = 0  # Set only if it found more in the prefix cache while it waited.
         self.can_wait = submit.can_wait
         self.next_tapped = 0  # The position whose taps would continue those that have come.
         self._was_tapped = self._has_lead_in = False
@@ -60,6 +61,11 @@ class Sequence:
     def has_begun(self) -> bool:
         """Whether its client is mid-stream. Such a sequence is prefilled first, unless it can wait."""
         return len(self.text) > len(self.job.prompt) and not self.can_wait
+
+    @property
+    def is_new(self) -> bool:
+        """Whether it has yet to send a window."""
+        return not self.last_serial
 
     @property
     def finished(self) -> bool:
@@ -180,7 +186,9 @@ class Sequence:
                 self._move_root(outcome, now_s)
         self._tally.committed += len(tokens)
         trace, self._trace = tuple(self._trace), []
-        return Commit(self.ticket, offset, tokens, logprobs, trace)
+        return Commit(
+            self.ticket, offset, tokens, logprobs, trace, cached_tokens=0 if offset else self.cached_tokens
+        )
 
     def _move_root(self, outcome: Outcome, now_s: float) -> None:
         """The newest committed token was either in flight as a draft, or must now be sent."""

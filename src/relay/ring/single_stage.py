@@ -23,7 +23,8 @@ class SingleStage:
 
     def step(self, now_s: float) -> Step | None:
         step = self._first.step(now_s)
-        return step and self._first.follow_up()._replace(rows=step.rows)  # Draft before verifying.
+        # It drafts before it verifies.
+        return step and self._first.follow_up()._replace(rows=step.rows, share=step.share)
 
     def follow_up(self) -> Step:
         return Step()
@@ -51,4 +52,4 @@ class SingleStage:
             sources += [first + offset for offset in self._verifier.select(window)]
             first += len(window.tokens)
         outputs = self._cache.layers.decode_rows(batch.states)
-        return answer(batch, self._verifier.verify(outputs[sources]), (), batch.loads)
+        return answer(batch, self._verifier.verify(outputs[sources]), (), batch.loads, batch.cleared)

@@ -8,7 +8,7 @@ What must always hold: a sequence that has ended is never opened again, and the 
 more than the layers' capacity.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from itertools import repeat
 from typing import NamedTuple
@@ -17,6 +17,7 @@ import numpy as np
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.backend.nan_guard import NanGuard, non_finite_rows
+from relay.ring.interface import Step
 from relay.ring.messages import Fetch, Gap, LiveSequences
 from relay.ring.sequence_state import Fit, SequenceState
 from relay.speculation.windows import Window
@@ -68,22 +69,28 @@ class StepRows:
             state.written = self._slots[-1] + 1
         self._handles += repeat(state.handle, len(self._slots) - len(self._handles))
 
-    def run(self, layers: Layers, nan_guard: NanGuard, inputs: Floats) -> StepOutput:
+    def recall(self, layers: Layers, inputs: Floats) -> StepOutput:
+        """The step's output so far: the rows that are yet to be computed have none."""
         rows = Rows(*np.array([self._handles, self._slots, self._parent_offsets], np.int32).reshape(3, -1))
-        if self._slots and not self._recalls:
-            return StepOutput(nan_guard.run(layers, rows, inputs), rows, np.arange(len(self), dtype=np.int32))
         outputs, fresh = np.empty_like(inputs), np.ones(len(self), bool)
         for index, handle, start, stop in self._recalls:
             outputs[index : index + stop - start] = layers.recall(handle, start, stop)
             fresh[index : index + stop - start] = False
-        computed = np.flatnonzero(fresh).astype(np.int32)
-        if len(computed):
-            outputs[computed] = nan_guard.run(layers, pick(rows, computed), inputs[computed])
-        return StepOutput(outputs, rows, computed)
+        return StepOutput(outputs, rows, np.flatnonzero(fresh).astype(np.int32))
+
+
+class _Paused(NamedTuple):
+    sequences: dict[int, SequenceState]
+    layers: Iterator[tuple[Step, StepOutput | None]]
 
 
 def pick(rows: Rows, indices: Ints) -> Rows:
     return Rows(rows.sequences[indices], rows.slots[indices], rows.parent_offsets[indices])
+
+
+def _to_compute(ran: StepOutput, inputs: Floats) -> tuple[Rows, Floats]:
+    is_all = len(ran.computed) == len(inputs)
+    return (ran.rows, inputs) if is_all else (pick(ran.rows, ran.computed), inputs[ran.computed])
 
 
 class StageCache:
@@ -96,6 +103,7 @@ class StageCache:
         self.held_pages = 0
         self.fenced_windows = self.fenced_rows = 0
         self._live_sequences = LiveSequences(0, frozenset())
+        self._paused: _Paused | None = None
         self._ended: set[int] = set()  # Ended sequences that `_live_sequences` does not yet account for.
         self.loading: dict[int, SequenceState] = {}
 
@@ -153,6 +161,14 @@ class StageCache:
     def _can_open(self, keys: Sequence[bytes]) -> bool:
         return len(self.sequences) < self.layers.max_sequences and self._has_room(len(keys))
 
+    def look_again(self, sequence: int, keys: Sequence[bytes]) -> int:
+        """For a sequence with no rows yet. Returns how many more of its slots are now in the prefix cache."""
+        state = self.sequences[sequence]
+        if not (wanted := keys[state.sealed_slots // PAGE_SLOTS :][:1]) or self.layers.refresh(wanted):
+            return 0
+        self._free(sequence)
+        return self.open(sequence, state.epoch, state.limit_slots, keys).held - state.held
+
     def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         """Apply the window to its sequence, rolling the KV cache back if it says so.
 
@@ -167,6 +183,9 @@ class StageCache:
         fit, stop = state.fit(window), window.start + len(window.tokens)
         if fit is Fit.STALE:
             self._count_fenced(window)
+            return None
+        if self._paused and window.sequence in self._paused.sequences:  # It has overtaken its own chunk.
+            gaps.append(Gap(window.sequence, window.epoch, state.sealed_slots))
             return None
         if fit is Fit.GAP or (stop > state.pages * PAGE_SLOTS and not self._reach(state, stop)):
             gaps.append(Gap(window.sequence, window.epoch, state.held))
@@ -194,7 +213,40 @@ class StageCache:
         self.fenced_rows += len(window.tokens)
 
     def run(self, rows: StepRows, inputs: Floats) -> StepOutput:
-        ran = rows.run(self.layers, self.nan_guard, inputs)
+        ran = rows.recall(self.layers, inputs)
+        fresh, given = _to_compute(ran, inputs)
+        if len(given):
+            ran.outputs[ran.computed] = self.nan_guard.check(
+                self.layers, fresh, given, self.layers.run(fresh, given)
+            )
+        return self._record(rows, inputs, ran)
+
+    @property
+    def is_paused(self) -> bool:
+        """Whether a chunk has been begun and not finished. One whose sequence ends is given up."""
+        return self._paused is not None
+
+    def begin_chunk(self, rows: StepRows, inputs: Floats) -> None:
+        """As `run`, but `run_layer` does the work."""
+        self._paused = _Paused(rows.sequences, self._layers_of(rows, inputs))
+
+    def run_layer(self) -> tuple[Step, StepOutput | None]:
+        """The output comes with the last."""
+        assert self._paused
+        return next(self._paused.layers)
+
+    def _layers_of(self, rows: StepRows, inputs: Floats) -> Iterator[tuple[Step, StepOutput | None]]:
+        ran = rows.recall(self.layers, inputs)
+        fresh, given = _to_compute(ran, inputs)
+        x, before = np.array(given, np.float32, order="C"), 0.0
+        for done in self.layers.run_by_layer(fresh, x):
+            if done < 1:
+                yield Step(len(x), share=done - before), None
+                before = done
+        ran.outputs[ran.computed], self._paused = self.nan_guard.check(self.layers, fresh, given, x), None
+        yield Step(len(x), share=1 - before), self._record(rows, inputs, ran)
+
+    def _record(self, rows: StepRows, inputs: Floats, ran: StepOutput) -> StepOutput:
         self._spoil(rows.sequences.values(), inputs, ran)
         for state in rows.sequences.values():
             first = state.sealed_slots // PAGE_SLOTS
@@ -237,6 +289,8 @@ class StageCache:
         )
 
     def _free(self, sequence: int) -> None:
+        if self._paused and sequence in self._paused.sequences:
+            self._paused = None
         if state := self.sequences.pop(sequence, None):
             if state.loading:
                 self._store.loads.cancel(state.loading)

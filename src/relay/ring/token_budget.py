@@ -15,6 +15,7 @@ from statistics import median_low
 from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
 from relay.ring.sizes import MAX_STEP_BYTES
+from relay.speculation.row_weight import row_weight
 
 # The size of a step. See journal/step-timing.md.
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
@@ -27,6 +28,10 @@ _EVENNESS = 1.4  # A step may carry this many times its even share of the stream
 # When committed rows fill a step, drafts may still add this share to it: the step's fixed cost is paid
 # anyway. That holds only if the first stage is the bottleneck. A link has no fixed cost to share.
 _EXTRA_DRAFT_SHARE = 0.6
+
+# The size of a long prompt's chunk. See journal/long-prompts.md.
+_MAX_CHUNK_BYTES = 2 * 2**20  # A token may wait for one of these on each link.
+_FETCH_SHARE = 1 / 8  # Fetching a stage's weights costs at least this share of `efficient_rows`.
 
 # When to stop sending.
 _MIN_TIMEOUT_S, _TIMEOUT_TRIPS = 1.0, 3  # The ring is down after the longer of these with no answer.
@@ -55,6 +60,8 @@ class TokenBudget:
     def __init__(self, costs: list[Cost], row_bytes: int, now_s: float, efficient_rows: int = 1) -> None:
         self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
+        self._max_chunk_rows = min(MAX_STEP_ROWS, -(-_MAX_CHUNK_BYTES // row_bytes))
+        self.stages = len(costs)
         self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
         self.trip_s = 0.0  # Round the ring: a moving mean.
         self.loads: tuple[Load, ...] = ()
@@ -92,8 +99,15 @@ class TokenBudget:
         return max(_MIN_STEP_ROWS, int(efficient))
 
     @property
+    def link_row_s(self) -> float:
+        return max([load.link_row_s for load in self.loads], default=0)
+
+    @property
     def links_are_slowest(self) -> bool:
-        return any(load.link_row_s >= self.row_s for load in self.loads)
+        return self.link_row_s >= self.row_s
+
+    def weight(self, slot: int) -> float:
+        return row_weight(slot, self.far_share)
 
     @property
     def _excess_queue_s(self) -> float:
@@ -115,6 +129,17 @@ class TokenBudget:
         wanted_s = waiting_rows * self.row_s / _WAITING_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
         return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
+
+    def chunk_rows(self, work_rows: float, weight: float) -> int:
+        """The rows of this weight in a chunk, when the long prompts come to `work_rows` in all.
+
+        Each chunk pays a fixed cost, and the last must then pass the other stages. This minimises the sum.
+        """
+        fixed_s = max(
+            self.step_s, _FETCH_SHARE * self._efficient_rows * self.row_s, _MIN_STEP_S / _STEP_RATIO
+        )
+        chunk_s = min(math.sqrt(fixed_s * work_rows * self.row_s / max(self.stages - 1, 1)), _MAX_EFFICIENT_S)
+        return min(max(int(chunk_s / (weight * self.row_s)), _MIN_STEP_ROWS), self._max_chunk_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:
         """The rows that may be sent now: a step's, less those that the bottleneck has yet to get through."""
@@ -181,10 +206,16 @@ class TokenBudget:
         self._began_s = now_s
         self._last_rows = rows
 
-    def on_send(self, began_s: float) -> int:
-        """Returns the serial number for a batch that is leaving."""
+    def on_chunk(self, rows: int, weight: float, now_s: float) -> None:
+        self.last_row_weight = weight
+        self.rows.add(rows * weight, now_s)
+        self.needed_rows.add(rows * weight, now_s)
+
+    def on_send(self, began_s: float | None) -> int:
+        """Returns the serial number for a batch that is leaving. With no `began_s`, its trip is not timed."""
         self.serial += 1
-        self._sent.append((self.serial, began_s))
+        if began_s is not None:
+            self._sent.append((self.serial, began_s))
         return self.serial
 
     def on_answer(self, serial: int, loads: tuple[Load, ...], now_s: float) -> None:
@@ -205,7 +236,8 @@ class TokenBudget:
             self._carrying_from_s = min(self._carrying_from_s, self._answered_s)
         self.step_s = median_low(load.cost.step_s for load in loads)
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
-        self.far_share = max(load.cost.far_slot_s for load in loads) / self.row_s
+        # While one stage recomputes, the others recall. They last measured single rows, which cost far more.
+        self.far_share = max(loads, key=lambda load: load.busy_share).cost.far_slot_s / self.row_s
         self.first_is_bottleneck = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)
         self._held_share += _BLEND * (min(held_s / self.trip_s, 1) - self._held_share)

@@ -7,10 +7,12 @@ request does not wait for a long one to finish, and a long one is never starved.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
+from relay.ring.long_prompts import LongPrompts
 from relay.ring.sequence import Sequence
 from relay.speculation.row_weight import row_weight
 
@@ -44,7 +46,9 @@ class _Tenant:
 
 
 class WaitingQueue:
-    def __init__(self, row_bytes: int) -> None:
+    def __init__(self, row_bytes: int, long: LongPrompts | None = None) -> None:
+        """Prompts that are `long` are handed to that."""
+        self._long = long
         self._row_bytes = row_bytes  # To count a sequence's header as rows.
         self._tokens: dict[Sequence, None] = {}
         self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
@@ -67,6 +71,9 @@ class WaitingQueue:
         return [sequence for sequence, added_s in self._prompts.items() if added_s <= since_s]
 
     def add(self, sequence: Sequence, now_s: float) -> None:
+        if self._long is not None and self._long.accepts(sequence, now_s):
+            self._remove(sequence)
+            return
         if sequence in self._prompts:
             return
         if sequence.unsent == 1 and sequence.header_bytes < self._row_bytes:
@@ -77,6 +84,11 @@ class WaitingQueue:
         self._tenants.setdefault(sequence.job.tenant, _Tenant()).prompts[sequence] = None
 
     def discard(self, sequence: Sequence) -> None:
+        self._remove(sequence)
+        if self._long is not None:
+            self._long.discard(sequence)
+
+    def _remove(self, sequence: Sequence) -> None:
         self._tokens.pop(sequence, None)
         if self._prompts.pop(sequence, None) is not None:
             tenant = self._tenants[sequence.job.tenant]
@@ -84,10 +96,16 @@ class WaitingQueue:
             if not tenant.prompts:
                 del self._tenants[sequence.job.tenant]
 
-    def take(self, room: float, max_tokens: int, far_share: float) -> Taken:
+    def take(
+        self,
+        room: float,
+        max_tokens: int,
+        far_share: float,
+        on_turn: Callable[[Sequence], None] = lambda _: None,
+    ) -> Taken:
         """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
 
-        At most `max_tokens` of them are decode rows.
+        At most `max_tokens` of them are decode rows. `on_turn` is called as a prompt's turn comes.
         """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
@@ -103,7 +121,7 @@ class WaitingQueue:
         while self._tenants and room >= 1:
             name = next(iter(self._tenants))
             self._tenants[name] = tenant = self._tenants.pop(name)
-            sequence = tenant.next_prompt()
+            on_turn(sequence := tenant.next_prompt())
             rows[sequence], room = self._take_chunk(sequence, room, far_share)
         return Taken(rows, room)
 
@@ -122,5 +140,5 @@ class WaitingQueue:
         weight = row_weight(sequence.slots, far_share)
         count = min(sequence.unsent, math.ceil(room / weight))
         if count == sequence.unsent:
-            self.discard(sequence)
+            self._remove(sequence)
         return count, room - count * weight - sequence.header_bytes // self._row_bytes

@@ -18,7 +18,7 @@ class ModelledCost(NamedTuple):
     layer: Cost
 
     def least_times(self, step: Step, loaded: Loaded) -> LeastTimes:
-        layers_s = self._pass_s(loaded.layers.count, step.rows)
+        layers_s = self._pass_s(step.share * loaded.layers.count, step.rows)
         if not (drafter := loaded.drafter):
             return LeastTimes(layers_s, 0)
         noting_s = self._pass_s(drafter.note_share, step.noted)

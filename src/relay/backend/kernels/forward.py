@@ -187,22 +187,12 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
 
 
 @kernel
-def forward(
-    weights: Weights,
-    cache: Slots,
-    recurrence: Recurrence,
-    rows: Rows,
-    x: Floats,
-    mixer_input: Floats,
-    threads: int,
-) -> None:
-    """Turn the rows' inputs `x` into their outputs."""
-    step = Step(
-        cache, recurrence, rows, x, np.empty((len(x), weights.projected_width), np.float32), mixer_input
-    )
-    link_rows(cache, rows, len(weights.attention.rotary))
-    layers, slice_rows = range(len(weights.matrices) + 1), _slice_rows(weights, len(x), threads)
-    if slice_rows < len(x):
+def forward(weights: Weights, step: Step, start: int, stop: int, threads: int) -> None:
+    """Take the rows through these layers. After the last, `step.x` has their outputs."""
+    if start == 0:
+        link_rows(step.cache, step.rows, len(weights.attention.rotary))
+    layers, slice_rows = range(start + (start > 0), stop + 1), _slice_rows(weights, len(step.x), threads)
+    if slice_rows < len(step.x):
         for layer in layers:
             _advance_slices(threads, (weights, layer, step, slice_rows, np.zeros(1, np.int64)))
     else:

@@ -64,4 +64,8 @@ function drawFigures(status, report) {
     ...figures.map(([name, value, meaning]) =>
       html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"), html("small", {}, meaning))),
   );
+  byId("prompts").replaceChildren(
+    ...(report?.prompts ?? []).map(({ done_tokens: value, tokens: max, waited_s: waitedS }) =>
+      html("li", {}, html("progress", { value, max }), ` ${whole(value)} of a prompt's ${whole(max)} tokens read, after ${whole(waitedS)} s`)),
+  );
 }

@@ -125,7 +125,8 @@ def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> Ring:
         "loads": [
             asdict(load) | {"cost": asdict(load.cost), "link": load.link and asdict(load.link)}
             for load in report.loads
-        ]
+        ],
+        "prompts": [asdict(prompt) for prompt in report.prompts],
     }
     del figures["ring"], figures["generation"]
     if not POLICIES[state].is_up:

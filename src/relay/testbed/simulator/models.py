@@ -15,11 +15,11 @@ from relay.testbed.random_model import LayerKinds, write_random_checkpoint
 
 
 @functools.cache
-def tiny_checkpoint(context: int = 512, kinds: LayerKinds = "attention") -> Checkpoint:
+def tiny_checkpoint(context: int = 512, kinds: LayerKinds = "attention", layers: int = 4) -> Checkpoint:
     """Small enough for thousands of runs, and sensitive to every slot. It has no drafters."""
     folder = Path(tempfile.mkdtemp(prefix="relay-simulator-"))
     atexit.register(shutil.rmtree, folder, ignore_errors=True)
-    return open_checkpoint(write_random_checkpoint(folder, context=context, kinds=kinds))
+    return open_checkpoint(write_random_checkpoint(folder, context=context, kinds=kinds, layers=layers))
 
 
 @functools.cache
