@@ -12,6 +12,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
 from relay.testbed.simulator import Simulation
 from relay.testbed.simulator.models import tiny_checkpoint
+from relay.testbed.simulator.random_run import RandomRun
 from tests.simulator.stories import assert_exact_and_freed
 
 TOKENS, LAYERS_A_STAGE, LAYER_ROW_S = 3000, 6, 400e-6
@@ -110,3 +111,9 @@ def test_a_prompts_progress_is_reported_and_one_that_is_cancelled_midway_frees_t
     sim.finish()
     assert second.tokens == sim.unsplit(second.job) and wait_s(second) < 1.9 * STAGE_S
     sim.run_until(lambda: not any(worker.used_pages for worker in sim.workers.values()), limit_s=5)
+
+
+@pytest.mark.parametrize("kinds", ["attention", "hybrid"])
+@pytest.mark.parametrize("seed", range(6))
+def test_random_faults_change_no_token_when_many_prompts_are_long(seed, kinds):
+    RandomRun(seed, kinds=kinds, dearer=20).play()

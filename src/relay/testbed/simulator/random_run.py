@@ -52,9 +52,14 @@ class Coverage(NamedTuple):
 
 class RandomRun:
     def __init__(
-        self, seed: int, tell: Callable[[str], object] = lambda _: None, kinds: LayerKinds = "attention"
+        self,
+        seed: int,
+        tell: Callable[[str], object] = lambda _: None,
+        kinds: LayerKinds = "attention",
+        dearer: float = 1,
     ) -> None:
-        self._rng, self._tell = Random(seed), tell
+        """Rows cost `dearer` times what is drawn for them."""
+        self._rng, self._tell, self._dearer = Random(seed), tell, dearer
         self._on_toy = kinds == "attention" and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
         self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(kinds=kinds)
         self._jobs = Jobs(self._rng, self._checkpoint)
@@ -101,7 +106,7 @@ class RandomRun:
             link_mbit_s=rng.choice([4, 1000]),
             jitter_ms=rng.choice([0, 10]),
             layer_step_ms=rng.choice([1, 5]),
-            layer_row_us=rng.choice([20, 400, 1500] if self._is_scarce else [20, 400]),
+            layer_row_us=rng.choice([20, 400, 1500] if self._is_scarce else [20, 400]) * self._dearer,
         )
         speculation = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
         sim = Simulation(
