@@ -80,7 +80,7 @@ def test_a_slower_later_stage_is_not_fed_in_slivers():
     toy, costs = toy_checkpoint(), [Cost(0.005, 0.00001), Cost(0.005, 0.0001)]
     cache = StageCache(LayerRange(toy, range(1), 4096))
     scheduler = Scheduler(cache, costs, 256, None, timeless_constraints(toy), now_s=0)
-    scheduler.admit(0, Submit(0, 0, Job("", (1,) * 3000, 1, Sampling(0)), ()), now_s=0)
+    scheduler.admit(0, Submit(0, 0, Job("", (1,) * 2400, 1, Sampling(0)), ()), now_s=0)
 
     woken_every_millisecond = [scheduler.schedule(now_ms / 1000) for now_ms in range(100)]
 

@@ -80,7 +80,8 @@ class Scheduler:
     ) -> None:
         """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
-        self.budget, self.tally = TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows), Tally()
+        self.budget = TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows, cache.layers.count)
+        self.tally = Tally()
         self.long = LongPrompts(self.budget)
         self.queue = WaitingQueue(row_bytes, self.long)
         self.price = 1.0

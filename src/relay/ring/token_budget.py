@@ -30,7 +30,8 @@ _EVENNESS = 1.4  # A step may carry this many times its even share of the stream
 _EXTRA_DRAFT_SHARE = 0.6
 
 # The size of a long prompt's chunk. See journal/long-prompts.md.
-_MAX_CHUNK_BYTES = 2 * 2**20  # A token may wait for one of these on each link.
+_MAX_CHUNK_BYTES = 2 * 2**20  # A token may wait for one of these on each link...
+_MAX_LAYER_S = 0.1  # ...and for one layer of a chunk at each stage.
 _FETCH_SHARE = 1 / 8  # Fetching a stage's weights costs at least this share of `efficient_rows`.
 
 # When to stop sending.
@@ -57,7 +58,10 @@ _MAX_UNANSWERED = 4096  # Batches whose times of sending are remembered.
 
 
 class TokenBudget:
-    def __init__(self, costs: list[Cost], row_bytes: int, now_s: float, efficient_rows: int = 1) -> None:
+    def __init__(
+        self, costs: list[Cost], row_bytes: int, now_s: float, efficient_rows: int = 1, layers: int = 1
+    ) -> None:
+        self._max_chunk_s = min(layers * _MAX_LAYER_S, _MAX_EFFICIENT_S)
         self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
         self._max_chunk_rows = min(MAX_STEP_ROWS, -(-_MAX_CHUNK_BYTES // row_bytes))
@@ -138,7 +142,8 @@ class TokenBudget:
         fixed_s = max(
             self.step_s, _FETCH_SHARE * self._efficient_rows * self.row_s, _MIN_STEP_S / _STEP_RATIO
         )
-        chunk_s = min(math.sqrt(fixed_s * work_rows * self.row_s / max(self.stages - 1, 1)), _MAX_EFFICIENT_S)
+        best_s = math.sqrt(fixed_s * work_rows * self.row_s / max(self.stages - 1, 1))
+        chunk_s = min(best_s, max(self._max_chunk_s, _MAX_STEP_RATIO * self.step_s))
         return min(max(int(chunk_s / (weight * self.row_s)), _MIN_STEP_ROWS), self._max_chunk_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:
