@@ -1,4 +1,4 @@
-"""Long prompts keep every stage busy, finish in turn, and hold nobody up. Rows are dear, as a real model's."""
+"""Long prompts keep every stage busy, finish in turn, and hold nobody up. Rows here are dear."""
 
 from itertools import pairwise
 from random import Random
