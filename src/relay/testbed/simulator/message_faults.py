@@ -4,8 +4,6 @@ from collections import defaultdict, deque
 from random import Random
 from typing import NamedTuple
 
-from msgspec import msgpack
-
 from relay.control import wire
 from relay.ring.messages import Batch, Verdicts
 
@@ -21,8 +19,6 @@ class Fate(NamedTuple):
 
 
 _UNTOUCHED = Fate(in_turn=True)
-# How their frames go on after the first byte. It saves decoding the others, which are most.
-_RING_TAGS = tuple(msgpack.encode({"type": kind.__name__})[1:] for kind in (Batch, Verdicts))
 
 
 class MessageFaults:
@@ -33,7 +29,7 @@ class MessageFaults:
         self._by_start: dict[tuple[str, int, int, int], bytes] = {}  # Sender, generation, sequence and slot.
 
     def fate(self, sender: str, frame: bytes) -> Fate:
-        if not (self.chance and frame.startswith(_RING_TAGS, 1)):
+        if not (self.chance and wire.kind_of(frame) in (Batch, Verdicts)):
             return _UNTOUCHED
         message = wire.decode(frame)
         assert isinstance(message, Batch | Verdicts)
