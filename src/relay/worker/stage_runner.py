@@ -206,7 +206,7 @@ class StageRunner:
     def advance(self, now_s: float) -> Output:
         """Do the one thing that is next, so that its effects leave before another is begun."""
         if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
-            return Output(self._store_pages(now_s))
+            return Output(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
         if not self._stage or now_s < self._stage_wake_s:
             return Output([])
         self._may_step = True
