@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import httpx
 import psutil
@@ -177,9 +178,12 @@ class TestFaults:
     ) -> None:
         has_three_voters = Targets(breakable, Gateways((breakable.url,))).etcd_is_whole
         breakable.wait_until(has_three_voters)
+        identity = ask_etcd(breakable, "sydney-2-etcd", "kv/put", key="a2V5", value="a2VwdA==")["header"]
         breakable.wipe("sydney-2-etcd")
         breakable.wait_until(lambda: any(breakable.state_dir.glob("sydney-2/etcd/*/member/wal/*.wal")))
         breakable.wait_until(lambda: breakable.is_whole() and has_three_voters())
+        remembered = ask_etcd(breakable, "sydney-2-etcd", "kv/range", key="a2V5", serializable=True)
+        assert remembered["kvs"] and remembered["header"]["member_id"] != identity["member_id"]
 
         # A new life registers, and its ring is mended, only if etcd can still commit without the first.
         breakable.stop("sydney-1-etcd")
@@ -205,6 +209,12 @@ def test_its_nodes_reach_etcd_only_through_the_guard(cluster: LocalCluster) -> N
             http.post(f"{etcd}/v3/kv/range", json=call)
     with pytest.raises(httpx.TransportError):
         httpx.post(f"{etcd}/v3/kv/range", json=call, verify=False, trust_env=False)
+
+
+def ask_etcd(cluster: LocalCluster, member: str, path: str, **body: object) -> Any:
+    (url,) = (node.url for node in cluster.nodes() if node.name == member)
+    tls = cluster.folder(member).registrar.client_context()
+    return httpx.post(f"{url}/v3/{path}", json=body, verify=tls, trust_env=False).raise_for_status().json()
 
 
 def is_whole_but_for(cluster: LocalCluster, name: str) -> bool:

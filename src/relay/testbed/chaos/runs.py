@@ -62,10 +62,8 @@ class Chaos:
     def _play(
         self, options: Options, script: Iterable[Step], after_started: int
     ) -> tuple[Findings, list[Record]]:
-        script = list(script)
-        if any(target.role.startswith("etcd") for step in script for target in step.targets):
-            options = replace(options, gateways=max(options.gateways, 3))  # Each has a member of etcd.
-        with local_cluster(options) as cluster:
+        # So that etcd's commits and elections cross between cities, and it can lose a member.
+        with local_cluster(replace(options, distant_gateways=2)) as cluster:
             gateways = Gateways(tuple(cluster.gateway_urls))
             assigned = _assigned(cluster)
             targets = Targets(cluster, gateways)

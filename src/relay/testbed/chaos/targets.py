@@ -40,7 +40,10 @@ class Targets:
                 entries = (entry for _, reply in self._read_planner() for entry in reply.get("kvs", []))
                 return next(([base64.b64decode(entry["value"]).decode()] for entry in entries), [])
         status = self._gateways.status()
-        nodes = status.nodes if status else []
+        home = next(iter(self._sites.values()))  # Clients use only the gateways there.
+        nodes = (
+            [each for each in status.nodes if each.role != "gateway" or each.site == home] if status else []
+        )
         # Scripts call the stages of the second of two twins standbys, so that they can aim at either.
         seconds = {ring.ring for ring in status.rings if ring.twin == ring.ring - 1} if status else set()
         roles = (

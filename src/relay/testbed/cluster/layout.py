@@ -68,3 +68,5 @@ def roles(options: Options, profile: Profile, stages: int) -> Iterator[Role]:
         workers, gateways = count * copies + options.spares, options.gateways * is_first
         for number in range(1, max(workers, gateways) + 1):
             yield Role(f"{site}-{number}", site, compute if number <= workers else None, number <= gateways)
+        if 0 < sites.index(site) <= options.distant_gateways:
+            yield Role(f"{site}-{workers + 1}", site, None, is_gateway=True)

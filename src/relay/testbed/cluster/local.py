@@ -44,7 +44,9 @@ class LocalCluster(FaultClient):
 
     @property
     def gateway_urls(self) -> list[str]:
-        return [node.url for node in self.nodes() if node.kind == "gateway" and node.url]
+        """Those of the first city, where the clients are."""
+        gateways = [node for node in self.nodes() if node.kind == "gateway"]
+        return [node.url for node in gateways if node.url and node.site == gateways[0].site]
 
     def gateway(self, number: int = 0) -> str:
         return [node.name for node in self.nodes() if node.kind == "gateway"][number]

@@ -34,6 +34,9 @@ class Options(ApiOptions, ClusterOptions):
     state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")] = (
         None
     )
+    distant_gateways: Annotated[
+        int, Option(min=0, help="Later cities with a gateway too, and so with a member of etcd.")
+    ] = 0
     wan: Annotated[
         str | None, Option(help="Run each city in the network namespace WAN-CITY, with no emulated links.")
     ] = None

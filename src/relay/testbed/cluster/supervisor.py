@@ -15,6 +15,7 @@ from concurrent.futures import Future
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import fields, replace
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -111,7 +112,7 @@ class Supervisor:
         folders = {role.name: StateFolder(self._state_dir / role.name) for role in everyone}
         origin = folders[first.name]
         origin.save_roster(Roster(machines={name: _start_afresh(each) for name, each in folders.items()}))
-        api, ports = _part(self.options, ApiOptions), iter(self.api_ports)
+        api, ports = _part(self.options, ApiOptions), chain(self.api_ports, iter(self._ports.reserve, None))
         layout = Layout(stages, self.options.rings, tuple(self._profile.sites[:stages]), next(ports), ())
         share_gb = self.options.kv_disk_gb / sum(
             role.compute is not None for role in everyone
