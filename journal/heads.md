@@ -27,8 +27,10 @@ context for a trip, and then starts again with 256. The first stage's own tap ne
 and the distilled drafter's feedback now goes the same way. Retrieval, which never read its feedback, is no longer sent any.
 
 **A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and the last 512 for a sibling. Reading
-12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. What
-this costs a trained drafter's hit rate is not known, since a planted one needs only two tokens.
+12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. **This costs
+a trained drafter hits, and the planted figures cannot show it,** since a planted one reads only two tokens. SmolLM2 drafting for
+itself after a prompt of 2,000 tokens was right 0.77 to 0.88 of the time in three trials, where with the whole prompt it is always
+right. Reading further back while the ring is idle would mend that, and is not built.
 
 **True states wait for a reject.** Using one as it arrives means running the live tree again, a level at a time. Most trees
 are rejected within their first trip, so that is done only when the tree is shallow, or 32 states are waiting.
@@ -65,7 +67,8 @@ is run only at lower prices, in proportion, and is asked for no states meanwhile
 
 `SpeculationConfig.policy` priced a draft in rows of the *first* stage, so with one layer there it never drafted. It now uses
 the slowest stage's. The planner counts a trained drafter at 1.5 runs for each row. If that is half a stage's work, as a
-sibling's is, and the first city has a machine beyond its last spare, that machine goes in front with one layer. In virtual
+sibling's is, and the first city has a machine beyond its last spare, that machine goes in front with one layer. If a
+stage is then lost with no spare left, the ring is formed afresh without it. In virtual
 time this took an 8B with a 1B from 2.45 to 3.1 times off at 8 streams. It has not been measured on machines.
 
 ## Planting a hit rate

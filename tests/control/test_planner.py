@@ -463,3 +463,20 @@ def test_heavy_drafting_gets_a_machine_of_its_own_unless_that_is_its_citys_last_
 
     assert [len(spec.layers) for spec in stages] == counts
     assert [spec.worker.site for spec in stages][-4:] == list(SITES) and stages[0].worker.site == "syd"
+
+
+@pytest.mark.parametrize("rings", [None, 1])
+@pytest.mark.parametrize("stage", range(5))
+def test_a_ring_does_without_its_drafting_machine_when_no_spare_is_left(stage, rings):
+    footprint = Footprint(layer_bytes=(0,) * 32, first=End(work_in_layers=5))
+    cluster = Cluster(layers=32, footprint=footprint, rings=rings)
+    cluster.join(*FIRST, "syd1", "syd2")
+    cluster.decide()
+    (spare,) = {"syd0", "syd1", "syd2"} - set(cluster.workers())
+    del cluster.members[spare], cluster.members[cluster.workers()[stage]]
+
+    for _ in range(4):
+        cluster.decide(after_s=15)
+
+    (ring,) = (ring for ring, plan in cluster.plans.items() if plan.stages)
+    assert len(cluster.workers(ring)) == 4 and set(cluster.workers(ring)) <= set(cluster.members)

@@ -34,6 +34,9 @@ def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
     waiting = list(beyond_repair)
     while waiting and not decision.is_full:
         ring = waiting.pop(0)
+        if len(_survivors(decision, ring)) >= decision.settings.stages:
+            decision.dissolve(ring)  # It had a machine for drafting, and can be formed afresh without one.
+            continue
         donors: list[int] = []
         workers = decision.unassigned()
         while _mended(decision, decision.plans[ring], workers) is None:
