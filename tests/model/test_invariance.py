@@ -222,10 +222,9 @@ def test_the_small_models_use_every_option_of_config():
     options = {field.name: field.default for field in msgspec.structs.fields(Config) if not field.required}
     used = {name for config in CONFIGS.values() for name in options if getattr(config, name) != options[name]}
 
-    assert options.keys() - used == {
-        "norm_epsilon",
-        "rope",
-    }  # Every model has these two, whatever their values.
+    # Every model has the first two, whatever their values. A head decides no token, and is held to
+    # llama.cpp's.
+    assert options.keys() - used == {"norm_epsilon", "rope", "head"}
 
 
 def test_the_probe_applies_an_option_that_names_only_late_layers():

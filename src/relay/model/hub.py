@@ -23,9 +23,7 @@ def open_from_hub(repository: str, quantization: str | None) -> Checkpoint:
 
 
 def fetch_from_hub(repository: str, quantization: str | None) -> Path:
-    """Likewise, for files that need not be a whole model."""
-    with suppress(CheckpointError):
-        return _fetch(repository, quantization, offline=True)
+    """For a drafter, which need not be a whole model. The Hub is asked first, and then its cache."""
     return _fetch(repository, quantization, offline=False)
 
 
@@ -42,7 +40,7 @@ def _fetch(repository: str, quantization: str | None, *, offline: bool) -> Path:
     if quantization is None:
         if not any(folder.glob("model*.safetensors")):
             raise CheckpointError(
-                f"{repository} has no safetensors; for a GGUF file, say {repository}:Q4_K_M"
+                f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"
             )
         return folder
     files = [file for file in folder.rglob("*.gguf") if _is_in(quantization, file.name)]
