@@ -170,7 +170,7 @@ class FirstStage:
             loads=(self._load_meter.load(self._cache, now_s),),
             pack_by=number_bytes if scheduler.budget.links_are_slowest else None,
             spare=self.spare,
-            fetches=scheduler.take_fetches(),
+            fetches=() if is_long else scheduler.take_fetches(),
             is_long=is_long,
             cleared=serial,
         )

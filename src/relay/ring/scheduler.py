@@ -64,8 +64,8 @@ class StepPlan(NamedTuple):
 
 
 class _Fetching(NamedTuple):
-    serial: int  # Of the batch that tells the other stages.
     promised_slots: int  # What its gateway has been told that the first stage holds.
+    serial: float = math.inf  # Of the batch that told the other stages, once one has.
 
 
 class Scheduler:
@@ -116,7 +116,8 @@ class Scheduler:
 
     def take_fetches(self) -> tuple[Fetch, ...]:
         """For the batch that has just been numbered."""
-        due = (each for each, fetching in self.fetching.items() if fetching.serial == self.budget.serial)
+        due = [each for each, fetching in self.fetching.items() if fetching.serial == math.inf]
+        self.fetching |= {each: self.fetching[each]._replace(serial=self.budget.serial) for each in due}
         return tuple(Fetch(each.number, each.limit_slots, tuple(each.keys())) for each in due)
 
     def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
@@ -147,7 +148,7 @@ class Scheduler:
         sequence.rebuild(held)
         self.tally.prompt_rows += len(sequence.text)
         if sequence.number in self._cache.loading:
-            self.fetching[sequence] = _Fetching(self.budget.serial + 1, held)
+            self.fetching[sequence] = _Fetching(held)
         else:
             self.tally.cached_rows += held
             self.queue.add(sequence, now_s)
@@ -336,7 +337,7 @@ class Scheduler:
                 self._rebuild(sequence, gap.held, now_s)
                 if gap.is_loading:
                     self.queue.discard(sequence)
-                    self.fetching[sequence] = _Fetching(self.budget.serial + 1, 0)
+                    self.fetching[sequence] = _Fetching(0)
         spoiled = self._abort(message.spoiled, "spoiled")
         self.tally.spoiled += len(spoiled)
         return (
@@ -346,7 +347,7 @@ class Scheduler:
     def _resume(self, message: Verdicts, now_s: float) -> list[Reply]:
         """Queue each fetching sequence whose pages no stage is still loading."""
         loading, replies = {number for load in message.loads[1:] for number in load.loading}, []
-        for sequence, (serial, promised_slots) in list(self.fetching.items()):
+        for sequence, (promised_slots, serial) in list(self.fetching.items()):
             state = self._cache.sequences[sequence.number]
             if serial <= message.serial and not (state.loading or sequence.number in loading):
                 del self.fetching[sequence]
