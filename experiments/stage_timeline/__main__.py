@@ -27,7 +27,7 @@ def read_stages(folder: Path) -> list[list[Step]]:
     long = list(dropwhile(lambda step: step["slot"] <= LONG_SLOTS, stages[-1]))
     last = list(takewhile(lambda step: step["rows"] > 1, long))[-1]
     starts = (step for step in stages[0] if step["rows"] == step["slot"] + 1)
-    began_s = max(step["began_s"] for step in starts if step["at_s"] < last["at_s"])
+    began_s = max(step.get("chunk_s", step["began_s"]) for step in starts if step["at_s"] < last["at_s"])
     return [[step for step in steps if began_s <= step["began_s"] < last["at_s"]] for steps in stages]
 
 
@@ -38,7 +38,7 @@ def describe(stages: list[list[Step]]) -> None:
         idle_s, cpu_s = steps[-1]["at_s"] - steps[0]["began_s"] - busy_s, sum(s["cpu_s"] for s in steps)
         print(
             f"  stage {number}: began at {steps[0]['began_s'] - stages[0][0]['began_s']:.1f} s;"
-            f" {len(steps)} steps took {busy_s:.1f} s on {cpu_s / busy_s:.1f} cores; {idle_s:.1f} s between"
+            f" its steps took {busy_s:.1f} s on {cpu_s / busy_s:.1f} cores; {idle_s:.1f} s between"
         )
 
 
@@ -49,7 +49,7 @@ def draw(runs: dict[str, list[list[Step]]], out: Path) -> None:
     for axis, (name, stages) in zip(axes[:, 0], runs.items(), strict=True):
         for number, steps in enumerate(stages):
             spans = [(s["began_s"] - stages[0][0]["began_s"], s["at_s"] - s["began_s"]) for s in steps]
-            axis.broken_barh(spans, (number - 0.4, 0.8), edgecolor="white", linewidth=0.4)
+            axis.broken_barh(spans, (number - 0.4, 0.8), linewidth=0)
         axis.set(title=name, yticks=range(len(stages)), ylabel="stage", ylim=(len(stages) - 0.5, -0.5))
     axes[-1, 0].set_xlabel("seconds")
     figure.tight_layout()

@@ -17,15 +17,27 @@ def install():
     path = Path(os.environ["STAGE_TIMELINE"], f"{socket.gethostname()}-{os.getpid()}.jsonl")
     file, run, deliver, on_step = path.open("a", 1), LayerRange.run, Engine.deliver, TokenBudget.on_step
 
+    run_by_layer = LayerRange.run_by_layer
+
     def log(kind, **fields):
         file.write(json.dumps({"kind": kind, "at_s": time.time(), **fields}) + "\n")
 
-    def logged_run(self, rows, *more):
-        began_s, cpu_s = time.time(), time.process_time()
-        outputs = run(self, rows, *more)
+    def log_run(self, rows, began_s, cpu_s, **more):
         sizes = {"layer": self.layers.start, "rows": len(rows.slots), "slot": int(rows.slots.max())}
-        log("run", began_s=began_s, cpu_s=time.process_time() - cpu_s, **sizes)
+        log("run", began_s=began_s, cpu_s=time.process_time() - cpu_s, **sizes, **more)
+
+    def logged_run(self, rows, *more):
+        began = time.time(), time.process_time()
+        outputs = run(self, rows, *more)
+        log_run(self, rows, *began)
         return outputs
+
+    def logged_layers(self, rows, x):
+        chunk_s, _ = began = time.time(), time.process_time()
+        for done in run_by_layer(self, rows, x):
+            log_run(self, rows, *began, chunk_s=chunk_s)
+            yield done
+            began = time.time(), time.process_time()
 
     def logged_deliver(self, message, source):
         if isinstance(message, Batch) and message.windows:
@@ -38,6 +50,7 @@ def install():
         on_step(self, rows, *more)
 
     LayerRange.run, Engine.deliver, TokenBudget.on_step = logged_run, logged_deliver, logged_step
+    LayerRange.run_by_layer = logged_layers
 
 
 if "worker" in sys.orig_argv:

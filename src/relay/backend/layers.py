@@ -11,7 +11,7 @@ from relay.backend.footprint import efficient_rows, max_sequences, number_bytes,
 from relay.backend.formats import Bytes
 from relay.backend.hybrid_cache import HybridCache
 from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
-from relay.backend.kernels.forward import Step, forward
+from relay.backend.kernels.forward import Step, forward, new_scratch
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
 from relay.backend.memory import keep_scratch_between_steps
@@ -64,7 +64,7 @@ class LayerRange:
         self.page_bytes = self.cache.page_bytes
         self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
-        self._processor = processor
+        self._processor, self._scratch = processor, new_scratch(self.weights, 1, self.width)
         self.rerun_rows = 0  # Those that were run again, for a recurrent state that had been lost.
         keep_scratch_between_steps()
         # The ends of the model need these, and must not wait for the disk in their first step.
@@ -146,12 +146,14 @@ class LayerRange:
             rows, x = self._with_lost(cache, rows, x)
             recurrence, mixer_input = cache.plan(rows), _no_input(x)
             stride = stride if stride == self.count or cache.may_pause(recurrence, rows) else self.count
+        if len(x) > len(self._scratch.normed):
+            self._scratch = new_scratch(self.weights, 1 << (len(x) - 1).bit_length(), self.width)
         projected = np.empty((len(x), self.weights.projected_width), np.float32)
         for start in range(0, self.count, stride):
             if start and isinstance(cache, HybridCache):
                 cache.resume(recurrence, rows)
             step = Step(cache.slots, recurrence, rows, x, projected, mixer_input)
-            forward(self.weights, step, start, start + stride, threads())
+            forward(self.weights, step, self._scratch, start, start + stride, threads())
             if x is not out:
                 out[:] = x[len(x) - len(out) :]
             yield start + stride

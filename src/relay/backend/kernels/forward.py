@@ -72,8 +72,8 @@ class Step(NamedTuple):
     )
 
 
-class _Scratch(NamedTuple):
-    """Shared by layers: the allocator returns large arrays to the system, and each page then faults anew."""
+class Scratch(NamedTuple):
+    """Kept between steps: the allocator returns large arrays to the system, and each page then faults anew."""
 
     normed: Floats
     change: Floats
@@ -100,9 +100,9 @@ def _add(row: int, x: Floats, change: Floats, gains: Floats, epsilon: float, rou
 
 
 @kernel
-def _new_scratch(weights: Weights, count: int, width: int) -> _Scratch:
+def new_scratch(weights: Weights, count: int, width: int) -> Scratch:
     shape, net, matrices = weights.attention.shape, weights.delta_net, weights.matrices[0, FEED_FORWARD:]
-    return _Scratch(
+    return Scratch(
         np.empty((count, width), np.float32),
         np.empty((count, width), np.float32),
         np.empty((count, shape.heads * shape.head_width), np.float32),
@@ -110,6 +110,15 @@ def _new_scratch(weights: Weights, count: int, width: int) -> _Scratch:
         new_mlp_scratch(matrices[MLP:], count),
         new_mlp_scratch(matrices[EXPERTS:], count * weights.feed_forward.experts_used),
     )
+
+
+@kernel
+def _first_rows(scratch: Scratch, count: int, experts_used: int) -> Scratch:
+    normed, change, attended, recurred, plain, routed = scratch
+    uses = count * experts_used
+    plain = MlpScratch(plain.gate_up[:count], plain.gated[:count], plain.out[:count])
+    routed = MlpScratch(routed.gate_up[:uses], routed.gated[:uses], routed.out[:uses])
+    return Scratch(normed[:count], change[:count], attended[:count], recurred[:count], plain, routed)
 
 
 @kernel
@@ -125,7 +134,7 @@ def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threa
 
 
 @kernel
-def _finish_layer(weights: Weights, layer: int, step: Step, scratch: _Scratch, threads: int) -> None:
+def _finish_layer(weights: Weights, layer: int, step: Step, scratch: Scratch, threads: int) -> None:
     cache, recurrence, rows, x, projected, _ = step
     normed, change, attended, recurred, plain, routed = scratch
     count, epsilon, few, matrices = len(x), weights.epsilon, row_threads(x, threads), weights.matrices[layer]
@@ -146,9 +155,8 @@ def _finish_layer(weights: Weights, layer: int, step: Step, scratch: _Scratch, t
 
 
 @kernel
-def _advance(weights: Weights, layers: range, step: Step, threads: int) -> None:
+def _advance(weights: Weights, layers: range, step: Step, scratch: Scratch, threads: int) -> None:
     """For each of `layers`, finish the layer before it, and begin it."""
-    scratch = _new_scratch(weights, len(step.x), step.x.shape[1])
     for layer in layers:
         if layer > 0:
             _finish_layer(weights, layer - 1, step, scratch, threads)
@@ -164,7 +172,7 @@ def _advance_slices(weights: Weights, layer: int, step: Step, slice_rows: int, t
         own = slice(start, start + slice_rows)
         some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
         part = Step(cache, recurrence, some, x[own], projected[own], mixer_input[own])
-        _advance(weights, range(layer, layer + 1), part, 1)
+        _advance(weights, range(layer, layer + 1), part, new_scratch(weights, len(part.x), x.shape[1]), 1)
         start = take_tickets(tickets, slice_rows)
 
 
@@ -187,7 +195,7 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
 
 
 @kernel
-def forward(weights: Weights, step: Step, start: int, stop: int, threads: int) -> None:
+def forward(weights: Weights, step: Step, scratch: Scratch, start: int, stop: int, threads: int) -> None:
     """Take the rows through these layers. After the last, `step.x` has their outputs."""
     if start == 0:
         link_rows(step.cache, step.rows, len(weights.attention.rotary))
@@ -196,4 +204,10 @@ def forward(weights: Weights, step: Step, start: int, stop: int, threads: int) -
         for layer in layers:
             _advance_slices(threads, (weights, layer, step, slice_rows, np.zeros(1, np.int64)))
     else:
-        _advance(weights, layers, step, threads)
+        _advance(
+            weights,
+            layers,
+            step,
+            _first_rows(scratch, len(step.x), weights.feed_forward.experts_used),
+            threads,
+        )

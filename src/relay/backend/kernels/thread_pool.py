@@ -4,7 +4,10 @@ The caller posts a job and starts on it at once. Helpers join if they wake in ti
 only for those that did, so a slow wake-up or a busy machine costs little. Numba's own pool waits for
 every thread at every loop, which took longer than our loops do (journal/exact-arithmetic.md).
 
-Helpers live in compiled code and never take the GIL. Between steps they sleep on a pipe.
+A thread with nothing to do spins briefly and then sleeps. It never yields: on a core that another program
+wants too, that gives away a whole time slice, whereas a sleeper is soon let back (journal/shared-cores.md).
+
+Helpers live in compiled code and never take the GIL.
 """
 
 import os
@@ -25,37 +28,40 @@ from relay.backend.kernels.jit import inline, inner, intrinsic, kernel
 Tickets = NDArray[np.int64]  # One counter, from which threads take the numbers of their tasks.
 
 MAX_THREADS = 64
-LINGER_YIELDS = 200  # A helper stays awake this long after a job, since a step posts several in a row.
 CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many runs of indices.
-JOIN_SPINS = 200_000  # After these, the helper being waited for has probably lost its core.
+SPINS = 200_000  # About 50 microseconds. A step posts several jobs in a row, and most end sooner than that.
 
-# Slots of the board that the threads share. The last two are the first of one for each helper.
+# Slots of the board that the threads share. The last three are the first of one for each thread.
 TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS = range(6)
-ASLEEP, DOORBELL = 8, 8 + MAX_THREADS
+ASLEEP, DOORBELL, HEARD_ON = 8, 8 + MAX_THREADS, 8 + 2 * MAX_THREADS
+CALLER = 0  # Helpers are numbered from one.
 
 _BOARD_SYMBOL = "relay_thread_pool_board"
 _WORD = ir.IntType(64)
 _JOB = ir.FunctionType(ir.IntType(1), [cgutils.voidptr_t])  # Returns whether it succeeded.
 
-_board = np.zeros(DOORBELL + MAX_THREADS, np.int64)
+_board = np.zeros(HEARD_ON + MAX_THREADS, np.int64)
 llvmlite.binding.add_symbol(_BOARD_SYMBOL, _board.ctypes.data)  # Cached code cannot hold an address.
-_RING = np.zeros(1, np.uint8)
+_RING = np.ones(1, np.uint64)
 _helpers: list[threading.Thread] = []
 _threads = 1
 
 _read: Any = types.ExternalFunction("read", types.intp(types.intc, types.voidptr, types.intp))
 _write: Any = types.ExternalFunction("write", types.intp(types.intc, types.voidptr, types.intp))
-_yield: Any = types.ExternalFunction("sched_yield", types.intc())
 
 
 def set_threads(count: int) -> None:
     """Let large steps use up to this many threads. The default is one: the caller's."""
     global _threads
     _threads = max(1, min(count, MAX_THREADS))
-    for helper in range(len(_helpers), _threads - 1):
-        bell, _board[DOORBELL + helper] = os.pipe()
-        _help.compile((types.int64, types.int64))  # type: ignore[attr-defined]
-        _helpers.append(threading.Thread(target=_help, args=(helper, bell), name="kernels", daemon=True))
+    for thread in range(_threads):
+        if not _board[DOORBELL + thread]:
+            # Linux would move a pipe's reader to its writer's core.
+            ends = [os.eventfd(0)] * 2 if hasattr(os, "eventfd") else os.pipe()
+            _board[HEARD_ON + thread], _board[DOORBELL + thread] = ends
+    for helper in range(len(_helpers) + 1, _threads):
+        _help.compile((types.int64,))  # type: ignore[attr-defined]
+        _helpers.append(threading.Thread(target=_help, args=(helper,), name="kernels", daemon=True))
         _helpers[-1].start()
 
 
@@ -195,6 +201,31 @@ def _atomic(operation: str) -> Callable[[int, int], int]:
 _swap, _add = _atomic("xchg"), _atomic("add")
 
 
+@inner
+def _wake(thread: int) -> None:
+    if _get(ASLEEP + thread) and _swap(ASLEEP + thread, 0):
+        _write(_get(DOORBELL + thread), _RING.ctypes, 8)
+
+
+@inner
+def _sleep(thread: int, done: int) -> None:
+    """Until woken, unless what it waits for has happened. Whoever brings that about then calls `_wake`."""
+    _swap(ASLEEP + thread, 1)
+    is_due = _get(INSIDE) == 0 if thread == CALLER else _get(OPEN) not in (0, done)
+    if not is_due or not _swap(ASLEEP + thread, 0):
+        _read(_get(HEARD_ON + thread), _scrap(), 8)
+
+
+@intrinsic
+def _scrap(typing: Any) -> Any:
+    """The address of a word on the stack."""
+
+    def emit(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return builder.bitcast(cgutils.alloca_once(builder, _WORD), cgutils.voidptr_t)
+
+    return types.voidptr(), emit
+
+
 def _lead(threads: int, job: int, arguments: int) -> None:
     if threads <= 1 or _swap(TAKEN, 1):
         assert _run_job(job, arguments), "a kernel ran out of memory"
@@ -202,36 +233,34 @@ def _lead(threads: int, job: int, arguments: int) -> None:
     _swap(FUNCTION, job)
     _swap(ARGUMENTS, arguments)
     _swap(OPEN, _add(POSTED, 1) + 1)
-    for helper in range(threads - 1):
-        if _swap(ASLEEP + helper, 0):
-            _write(_get(DOORBELL + helper), _RING.ctypes, 1)
+    for helper in range(1, threads):
+        _wake(helper)
     succeeded = _run_job(job, arguments)
     _swap(OPEN, 0)
     spins = 0
     while _get(INSIDE):
         spins += 1
-        if spins > JOIN_SPINS:
-            _yield()
+        if spins > SPINS:
+            _sleep(CALLER, 0)
     _swap(TAKEN, 0)
     assert succeeded, "a kernel ran out of memory"
 
 
 @kernel
-def _help(helper: int, bell: int) -> None:
-    heard, done, idle = np.empty(1, np.uint8), 0, LINGER_YIELDS
+def _help(helper: int) -> None:
+    done = spins = 0
     while True:
-        if idle >= LINGER_YIELDS:
-            _swap(ASLEEP + helper, 1)
-            _read(bell, heard.ctypes, 1)
-            idle = 0
         posted = _get(OPEN)
         if posted in (0, done):
-            _yield()
-            idle += 1
+            spins += 1
+            if spins > SPINS:
+                _sleep(helper, done)
+                spins = 0
             continue
         # We step inside and then look again; the caller closes and then looks inside. One sees the other.
         _add(INSIDE, 1)
         if _get(OPEN) == posted:
             _run_job(_get(FUNCTION), _get(ARGUMENTS))
-        _add(INSIDE, -1)
-        done, idle = posted, 0
+        if _add(INSIDE, -1) == 1:
+            _wake(CALLER)
+        done, spins = posted, 0
