@@ -44,6 +44,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   holds, and a miss is handled as a lost message is.
 - [Sharing the KV cache between tenants](preemption.md). The first stage grants pages as sequences grow, and preempts
   the tenant that holds the most.
+- [Long prompts go in turn](long-prompts.md). Their chunks clock themselves, and tokens overtake them between layers.
 - [What we took from published work](published-work.md). Twelve lessons from other systems, and three ideas that we
   left.
 
@@ -97,6 +98,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   rounded to int8, so dot products are exact on every processor.
 - [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
   one stream without changing its bits.
+- [Attention in 16-bit integers](integer-attention.md). Twice as fast and still exact, with scales that rule out overflow.
+- [Idle threads sleep, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps a third of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and

@@ -1,5 +1,7 @@
 # Attention over 32,000 tokens, on all threads, with the same bits
 
+*Its floats have since become [integers](integer-attention.md).*
+
 **The problem.** Our attention kernel divided its work between threads by KV head. One stream of Gemma 3 270M has one KV
 head, and Qwen3 30B-A3B has four, so at long contexts most threads had nothing to do just when there was most to read.
 The usual cure, flash-decoding, cuts the context into as many pieces as there are threads. But then the result's bits
