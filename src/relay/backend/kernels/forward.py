@@ -73,7 +73,7 @@ class Step(NamedTuple):
 
 
 class Scratch(NamedTuple):
-    """Kept between steps: the allocator returns large arrays to the system, and each page then faults anew."""
+    """Kept between steps. The allocator would return it to the system, and each page then faults anew."""
 
     normed: Floats
     change: Floats
