@@ -77,6 +77,7 @@ def main() -> None:
     parser.add_argument("model", type=Path)
     parser.add_argument("llama_server")
     parser.add_argument("--llama", action="append", help="As in --llama='--no-repack --flash-attn off'.")
+    parser.add_argument("--relay", default="", help="As in --relay='--memory-gb 30'.")
     parser.add_argument("--cases", nargs="+", default=CASES)
     parser.add_argument("--cores", nargs="+", type=int, default=sorted(os.sched_getaffinity(0))[-8:])
     parser.add_argument("--repeats", type=int, default=3)
@@ -84,6 +85,11 @@ def main() -> None:
     chosen = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         relay = [*RELAY, "serve", str(chosen.model), "--speculation", "off", "--state-dir", f"{folder}/state"]
+        relay += [
+            "--kv-disk-gb",
+            "0",
+            *shlex.split(chosen.relay),
+        ]  # Or later runs would find the prompts stored.
         llama = [chosen.llama_server, "--model", str(chosen.model), *shlex.split(LLAMA_SETTINGS)]
         commands = {"Relay": relay}
         commands |= {f"llama.cpp {extra}": llama + shlex.split(extra) for extra in chosen.llama or [""]}
