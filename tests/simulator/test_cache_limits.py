@@ -99,7 +99,7 @@ def test_a_rings_cache_grows_again_once_its_small_worker_has_gone():
     sim.crash(large := sim.stage(1))
     sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
     sim.restart(large)
-    sim.run_for(11)  # Until it is no longer distrusted.
+    sim.run_for(1)
 
     sim.crash(sim.stage(1))
 

@@ -62,7 +62,7 @@ def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(stand
     served = [stream for stream in streams if not stream.failures]
     waits_s = sorted(map(wait_s, served))
     assert completed_per_s(sim, began_s + 15, began_s + 30) > 0.85 * capacity
-    assert waits_s[int(0.95 * len(waits_s))] < 1.5 * sim.max_queue_s and longest_gap_s(served) < 1
+    assert waits_s[int(0.99 * len(waits_s))] < 1.5 * sim.max_queue_s and longest_gap_s(served) < 1
     assert all(each.failures == [(each.sent_s, Reason.FULL)] for each in streams if each.failures)
     assert all(each.tokens == sim.unsplit(each.job) for each in served[::10])
     assert (sim.plans, sim.gateways["gateway-0"].placement_counts.recoveries) == (plans, 0)
@@ -95,9 +95,10 @@ def test_a_full_twin_is_given_no_hedges():
     assert not sim.gateways["gateway-0"].placement_counts.hedges
 
 
-def test_streams_lost_at_the_peak_go_before_the_queue():
+@pytest.mark.parametrize(("tenants", "for_s"), [(1, 10), (20, 25)])
+def test_streams_lost_at_the_peak_go_before_the_queue(tenants, for_s):
     sim = cluster()
-    streams = offer(sim, 3 * CAPACITY, 10)
+    streams = offer(sim, 3 * CAPACITY, for_s, tenants)
     sim.run_for(8)
     begun = [stream for stream in streams if stream.tokens]
     sim.crash(sim.stage(2))
@@ -317,3 +318,45 @@ def test_a_mended_ring_is_not_believed_about_the_rows_that_only_its_first_stage_
     alone_s = sim.gateways["gateway-0"].rings[0].sequences * 400 * ROW_S
     sim.crash(sim.stage(2))
     assert_unnoticed(sim, longest_gap_s=0.75 * alone_s)
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_the_largest_tenants_early_requests_wait_little_longer_than_they_were_promised(gateways):
+    sim = cluster(max_queue_s=10, poison=False, gateway_count=gateways)
+    streams = offer(sim, 4 * CAPACITY, 45, tenants=20)
+    sim.finish()
+    waits_s = sorted(wait_s(stream) for stream in streams if stream.tokens)
+    assert waits_s[int(0.99 * len(waits_s))] < 15
+
+
+@pytest.mark.parametrize("max_queue_s", [3, 300])
+def test_a_stream_that_resumes_on_another_gateway_passes_its_tenants_queue(max_queue_s):
+    sim = cluster(gateway_count=2, max_queue_s=max_queue_s, poison=False)
+    streams = [sim.submit_job(job(sim.rng, "t0", max_tokens=80)) for _ in range(8)]
+    sim.run_for(2)
+    offer(sim, 3 * CAPACITY, 20)
+    sim.run_for(10)
+    sim.crash("gateway-1")
+    sim.run_until(lambda: all(stream.ended() for stream in streams))
+    assert any(stream.resumes for stream in streams) and not any(stream.failures for stream in streams)
+    assert longest_gap_s(streams) < 5
+
+
+def test_a_tenant_that_holds_nothing_is_not_refused_for_anothers_blocked_queue():
+    sim = cluster(max_queue_s=10, poison=False, capacity_pages=75_000)
+    for number in range(420):
+        sim.submit_job(job(sim.rng, "hog", 2 if number < 400 else 200, 300), number * 0.025, retries=False)
+    others = [sim.submit_job(job(sim.rng, "other", 8, 2), 15 + 3 * number) for number in range(15)]
+    sim.run_until(lambda: all(stream.tokens for stream in others))
+    assert not any(stream.failures for stream in others)
+
+
+@pytest.mark.parametrize("tenants", [1, 20])
+def test_clients_that_give_up_waiting_for_a_first_token_cost_no_completions(tenants):
+    sim = cluster(poison=False)
+    began_s = sim.clock.now_s
+    for stream in offer(sim, 4 * CAPACITY, 45, tenants):
+        sim.clock.at(stream.sent_s + 12, lambda stream=stream: stream.tokens or stream.cancel())
+    sim.run_for(45)
+    done = sum(len(s.tokens) == OUTPUT_TOKENS and s.arrivals_s[-1] > began_s + 25 for s in sim.streams)
+    assert done / 20 > 0.85 * CAPACITY

@@ -159,7 +159,7 @@ def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
     assert_unnoticed(sim, longest_gap_s=2)
 
 
-@pytest.mark.parametrize(("stage", "is_replaced"), [(1, True), (3, False)])
+@pytest.mark.parametrize(("stage", "is_replaced"), [(0, True), (1, True), (3, False)])
 def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings_in_time(stage, is_replaced):
     sim = Simulation(speculation=SpeculationConfig("off"))
     for first in range(8):

@@ -204,7 +204,7 @@ class Rings:
 
     def release(self, record: Record) -> None:
         self._readers.pop(record, None)
-        self._perform(self._placer.close(record))
+        self._perform(self._placer.cancel(record, self._now_s()))
         if not self._readers:
             self._no_readers.set()
 

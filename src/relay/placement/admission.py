@@ -15,6 +15,7 @@ from relay.placement.timing import HEARTBEAT_S
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
 _GOES_ON = 3
+_LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 _MEMORY_S = 5.0
 _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to move at its rings' full speed.
 
@@ -22,17 +23,19 @@ _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to mo
 class FairQueue:
     def __init__(self) -> None:
         self._tenants: OrderedDict[str, OrderedDict[Record, float]] = OrderedDict()  # With each one's work.
-        self._count, self._work_s = 0, 0.0
+        self._all: dict[Record, None] = {}  # Oldest first.
+        self._work_s = 0.0
+        self.leaving_s = math.inf  # The age at which a client last gave up waiting.
         self.lasted_s = 0.0  # Since it was last empty.
 
     def __len__(self) -> int:
-        return self._count
+        return len(self._all)
 
     def add(self, record: Record, work_s: float, *, is_back: bool = False) -> None:
         """One that `is_back` from a full ring stays ahead of its tenant's others."""
         is_alone = record.job.tenant not in self._tenants
         own = self._tenants.setdefault(record.job.tenant, OrderedDict())
-        own[record], self._count, self._work_s = work_s, self._count + 1, self._work_s + work_s
+        own[record], self._all[record], self._work_s = work_s, None, self._work_s + work_s
         own.move_to_end(record, last=not is_back)
         if is_back and is_alone:
             self._tenants.move_to_end(record.job.tenant, last=False)
@@ -40,16 +43,28 @@ class FairQueue:
     def remove(self, record: Record, *, ends_turn: bool = False) -> None:
         if record not in (own := self._tenants.get(record.job.tenant, OrderedDict())):
             return
-        self._count, self._work_s = self._count - 1, self._work_s - own.pop(record)
+        self._work_s -= own.pop(record)
+        del self._all[record]
         if not own:
             del self._tenants[record.job.tenant]
         elif ends_turn:
             self._tenants.move_to_end(record.job.tenant)
 
-    def head(self, passing_over: Container[str]) -> Record | None:
-        return next(
-            (next(iter(own)) for name, own in self._tenants.items() if name not in passing_over), None
-        )
+    def __contains__(self, tenant: str) -> bool:
+        return tenant in self._tenants
+
+    def head(self, passing_over: Container[str], now_s: float) -> Record | None:
+        """One whose client is about to give up goes last, or a long queue would start nothing else."""
+        first = None
+        for record in (r for name, own in self._tenants.items() if name not in passing_over for r in own):
+            if not _LEAVING[0] * self.leaving_s < now_s - record.arrived_s < _LEAVING[1] * self.leaving_s:
+                return record
+            first = first or record
+        return first
+
+    def arrived_before(self, at_s: float) -> Record | None:
+        oldest = next(iter(self._all), None)
+        return oldest if oldest and oldest.arrived_s < at_s else None
 
     def work_ahead_s(self, tenant: str, sent: Counter[str]) -> float:
         """The work that would go before this tenant's next request. `sent` counts prompts that are on rings.
@@ -59,7 +74,7 @@ class FairQueue:
         """
         turns = len(self._tenants.get(tenant, ())) + sent[tenant] + 1
         tenants = len(self._tenants) + sum(name not in self._tenants for name in sent)
-        mean_s = self._work_s / self._count
+        mean_s = self._work_s / len(self)
         return min(turns * tenants * mean_s, self._work_s + sent.total() * mean_s + _GOES_ON * self.lasted_s)
 
 
@@ -74,9 +89,8 @@ class Admission:
         if queue := self.queues[record.lane]:
             sent = Counter(each.record.job.tenant for ring in rings for each in ring.owed_s[record.lane])
             work_s = queue.work_ahead_s(record.job.tenant, sent) / len(rings)
-        if record.lane == "short":  # Streams take their share of a ring first, and other gateways theirs.
-            work_s *= (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
-        return work_s
+        # Streams take their share of a ring first, and other gateways theirs.
+        return work_s * (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
 
     def on_start(self, record: Record, work_s: float) -> None:
         """`work_s` is spread over all the rings."""
@@ -121,7 +135,8 @@ def unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:
 
 
 def _backlog_s(ring: Ring, lane: Lane, now_s: float) -> float:
-    """The oldest prompt is taken to have been running since it was sent."""
-    owed_s = ring.owed_s[lane]
-    oldest = next(iter(owed_s), None)
-    return sum(owed_s.values()) - min(now_s - oldest.placed_s, owed_s[oldest]) if oldest else 0
+    """The oldest prompt is taken to have been running since it was sent, unless the ring says otherwise."""
+    if not (oldest := next(iter(owed_s := ring.owed_s[lane]), None)):
+        return 0
+    whole_s, reported_s = sum(owed_s.values()), ring.status.waiting_rows * ring.candidate().row_s
+    return max(whole_s - min(now_s - oldest.placed_s, owed_s[oldest]), min(whole_s, reported_s))

@@ -7,6 +7,7 @@ What must always hold: an open record is queued for admission, or is lost, or is
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.record import Placement, Reason, Record
 from relay.placement.remedies import hedges, moves, refuge
-from relay.placement.ring import Ring
+from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
 from relay.placement.states import POLICIES, Purpose, Seen, State
 from relay.placement.timing import Timing
@@ -40,6 +41,7 @@ class Placer:
         self._count = 0
         self._versions: dict[int, int] = {}
         self._crowded: set[str] = set()  # Tenants whose lost streams want the room that a new one would take.
+        self._reserved: set[tuple[Ring, Lane]] = set()  # Windows that lost streams are waiting for.
 
     @property
     def ready(self) -> bool:
@@ -50,25 +52,40 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        record = Record(job, list(committed), now_s)
+        record = Record(job, list(committed), now_s, now_s)
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         if not (rings := [ring for ring in alive if record.length < ring.slots]):
             return record, self._fail_unplaced(record)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
         excess_s = self.admission.wait_s(record, rings, now_s) - self.timing.max_queue_s
-        if has_its_share or excess_s > 0:
+        effects = self._start_queued(now_s) if excess_s > 0 else []
+        if has_its_share or (excess_s > 0 and not committed and not self._would_start(record, rings, now_s)):
             record.retry_s = now_s + max(excess_s, 0)
-            return record, self.fail(record, Reason.FULL)
+            return record, effects + self.fail(record, Reason.FULL)
         if self._isolation.reopen(record):
-            return record, self.fail(record, Reason.HARMFUL)
+            return record, effects + self.fail(record, Reason.HARMFUL)
         self._records.setdefault(job.tenant, {})[record] = None
         self._count += 1
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
-            return record, []
-        self.admission.queues[record.lane].add(record, rings[0].work_s(record.length, record.length))
-        return record, self._start_queued(now_s)
+            return record, effects
+        # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
+        work_s = rings[0].work_s(record.length, record.length)
+        self.admission.queues[record.lane].add(record, work_s, is_back=bool(committed))
+        return record, effects + self._start_queued(now_s)
+
+    def _would_start(self, record: Record, rings: Sequence[Ring], now_s: float) -> bool:
+        """Whether it would pass a queue of others who have had their share. A long one waits on its ring."""
+        is_alone = record.lane == "short" and record.job.tenant not in self.admission.queues["short"]
+        holds_nothing = not any(record.job.tenant in ring.streams for ring in rings)
+        return is_alone and holds_nothing and bool(self._ready_for(record, now_s))
+
+    def cancel(self, record: Record, now_s: float) -> list[Effect]:
+        """Its client has finished with it, or has given up."""
+        if not (record.tokens or record.failure) and now_s - record.arrived_s > self.timing.confirm_s:
+            self.admission.queues[record.lane].leaving_s = now_s - record.arrived_s
+        return self.close(record)
 
     def close(self, record: Record) -> list[Effect]:
         if record not in (own := self._records.get(record.job.tenant, {})):
@@ -236,7 +253,7 @@ class Placer:
 
     def _resume_lost(self, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
-        blocked, self._crowded = set(), set()
+        blocked, self._crowded, self._reserved = set(), set(), set()
         able = [ring for ring in self._rings.values() if ring.takes("recover")]
         for record in list(self.placements.lost):
             assert record.last
@@ -248,28 +265,46 @@ class Placer:
                 effects += self.fail(record, Reason.TOO_LARGE) if self._fits_nowhere(record) else []
             elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
                 blocked.add((record.last, record.lane))
+                own = [ring for ring in rings if ring.number == record.last.number]
+                self._reserved |= {(ring, record.lane) for ring in own or rings}
             elif self._isolation.may_place(record, found[0].state is not State.STARTING, now_s):
                 effects.append(self.placements.place(record, found[0], "recover", found[1], now_s))
         return effects
 
+    def _ready_for(self, record: Record, now_s: float) -> list[Ring]:
+        able = (
+            r for r in self._rings.values() if r.takes("start") and (r, record.lane) not in self._reserved
+        )
+        return _best(ring for ring in able if record.length < ring.slots and can_start(record, ring, now_s))
+
     def _start_queued(self, now_s: float) -> list[Effect]:
+        return [effect for lane in self.admission.queues for effect in self._start_lane(lane, now_s)]
+
+    def _start_lane(self, lane: Lane, now_s: float) -> list[Effect]:
+        """Tenants take turns. But all who hold some of a ring give way to a request that is due."""
         effects: list[Effect] = []
-        able = [ring for ring in self._rings.values() if ring.takes("start")]
-        for lane, queue in self.admission.queues.items():
-            passed = set(self._crowded)
-            while able and (record := queue.head(passed | unread_tenants(lane, able))):
-                if not any(record.length < ring.slots for ring in self._rings.values() if ring.is_open):
-                    effects += self._fail_unplaced(record)
-                    continue
-                ready = _best(r for r in able if record.length < r.slots and can_start(record, r, now_s))
-                if not ready:
-                    if not any(record.job.tenant in ring.streams for ring in able):
-                        break  # Even a tenant that holds nothing must wait.
-                    passed.add(record.job.tenant)
-                    continue
+        queue, rings, passed = self.admission.queues[lane], list(self._rings.values()), set(self._crowded)
+        sent = (each for ring in rings for each in islice(ring.owed_s[lane], lane == "short"))
+        late = {each.record.job.tenant for each in sent if now_s - each.placed_s > self.timing.due_s / 2}
+        while queue:
+            passed |= unread_tenants(lane, rings)
+            due = queue.arrived_before(now_s - self.timing.due_s)
+            due = None if due and due.job.tenant in passed else due
+            if not (record := due or queue.head(passed, now_s)):
+                break
+            tenant = record.job.tenant
+            holds_some = any(tenant in ring.streams for ring in rings)
+            if self._fits_nowhere(record):
+                effects += self.fail(record, Reason.TOO_LARGE)
+            elif (tenant in late or not (late and holds_some) or due) and (ready := self._ready_for(record, now_s)):
                 queue.remove(record, ends_turn=True)
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
                 effects.append(self.placements.place(record, ring, "start", lane, now_s))
+            elif holds_some or any(ring.is_open and record.length >= ring.slots for ring in rings):
+                late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()
+                passed.add(tenant)
+            else:
+                break  # Even a tenant that holds nothing must wait.
         return effects
 
 

@@ -46,6 +46,7 @@ class Placement:
 class Record:
     job: Job
     tokens: list[int]  # Committed.
+    arrived_s: float
     advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)

@@ -16,6 +16,7 @@ TYPICAL_STEP_ROWS = 128
 _SAME_WORK = 0.8  # The share of a stage's rows that a witness must have computed too.
 _REPORTS = 10  # About a second's, on a quick ring.
 _NOISE_S = 0.025
+_SCHEDULING_S = 0.005  # What a first stage's step may take besides its layers.
 
 
 class Stragglers:
@@ -64,8 +65,8 @@ class Stragglers:
 
     def _is_slow(self, stage: int, twin: "Stragglers | None") -> bool:
         usual = twin._slowness(stage) if twin else None
-        if usual is None and stage in (0, len(self._costs) - 1):
-            return False  # These also schedule or sample, so only a twin can say what they should take.
+        if usual is None and stage == len(self._costs) - 1:
+            return False  # It also samples, so only a twin can say what it should take.
         return (self._slowness(stage) or 0) > SLOW_RATIO * max(usual or 0, 1)
 
     def _slowness(self, stage: int) -> float | None:
@@ -81,4 +82,5 @@ class Stragglers:
             for other, (work, cost) in enumerate(zip(done, self._costs, strict=True))
             if other != stage and work.rows >= _SAME_WORK * own.rows > 0 and work.rated_s(cost) > 0
         ]
-        return own.seconds / (max(expected_s) + _NOISE_S) if expected_s else None
+        scheduling_s = own.steps * _SCHEDULING_S if stage == 0 else 0
+        return (own.seconds - scheduling_s) / (max(expected_s) + _NOISE_S) if expected_s else None

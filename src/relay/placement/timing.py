@@ -40,6 +40,11 @@ class Timing:
         return self.suspect_s / 2
 
     @property
+    def due_s(self) -> float:
+        """A request that has been queued this long no longer waits for its tenant's turn."""
+        return 0.7 * self.max_queue_s
+
+    @property
     def twin_grace_s(self) -> float:
         """How long a suspicion must stand where a twin has the streams. The repair precedes giving up."""
         return self.confirm_s - self.retry_s

@@ -104,7 +104,7 @@ class Simulation:
         """Whether every live gateway would admit a request to every ring."""
         live = [g.placer.monitor.rings for g in self.gateways.values() if g.process.alive]
         count = self.rings * (1 + self.standby)
-        return all(len(each) == count and all(ring.is_open for ring in each.values()) for each in live)
+        return all(len(each) == count and all(ring.takes("start") for ring in each.values()) for each in live)
 
     @property
     def statuses(self) -> list[RingStatus]:
