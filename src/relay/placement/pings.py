@@ -8,7 +8,7 @@ from relay.control.plan import Peer
 from relay.placement.timing import Timing
 
 _RECENT_ECHOES = 8
-_FLUKES = 2  # So many of them may have met an outage or a lost packet. A worker that keeps pausing has more.
+_FLUKES = 1  # So many of them may have met an outage or a lost packet. A worker that keeps pausing has more.
 
 
 class Contact:

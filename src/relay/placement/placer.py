@@ -296,7 +296,9 @@ class Placer:
             holds_some = any(tenant in ring.streams for ring in rings)
             if self._fits_nowhere(record):
                 effects += self.fail(record, Reason.TOO_LARGE)
-            elif (tenant in late or not (late and holds_some) or due) and (ready := self._ready_for(record, now_s)):
+            elif (tenant in late or not (late and holds_some) or due) and (
+                ready := self._ready_for(record, now_s)
+            ):
                 queue.remove(record, ends_turn=True)
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
                 effects.append(self.placements.place(record, ring, "start", lane, now_s))

@@ -42,7 +42,7 @@ class Timing:
     @property
     def due_s(self) -> float:
         """A request that has been queued this long no longer waits for its tenant's turn."""
-        return 0.7 * self.max_queue_s
+        return self.max_queue_s / 2
 
     @property
     def twin_grace_s(self) -> float:

@@ -2,8 +2,9 @@
 
 Decode rows (each stream's newest token) go first, then streams that need only a few rows to resume, then
 prompts, as chunked prefill. Tenants take turns, so one tenant's flood of prompts delays another's by a step
-at most. A tenant's prompts go oldest first, but on every other turn a much shorter one may pass. So a short
-request does not wait for a long one to finish, and a long one is never starved.
+or two. Among many tenants, every other turn is that of the one who has waited longest. A tenant's prompts go
+oldest first, but on every other turn a much shorter one may pass. So a short request does not wait for a long
+one to finish, and a long one is never starved.
 """
 
 import math
@@ -53,6 +54,7 @@ class WaitingQueue:
         self._tokens: dict[Sequence, None] = {}
         self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
         self._tenants: dict[str, _Tenant] = {}  # In the order of their turns.
+        self._turns = 0
 
     @property
     def prompts(self) -> int:
@@ -119,7 +121,9 @@ class WaitingQueue:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
                 rows[sequence], room = self._take_chunk(sequence, room, far_share)
         while self._tenants and room >= 1:
-            name = next(iter(self._tenants))
+            self._turns += 1
+            is_oldests = len(self._tenants) > 2 and self._turns % 2
+            name = next(iter(self._prompts)).job.tenant if is_oldests else next(iter(self._tenants))
             self._tenants[name] = tenant = self._tenants.pop(name)
             on_turn(sequence := tenant.next_prompt())
             rows[sequence], room = self._take_chunk(sequence, room, far_share)

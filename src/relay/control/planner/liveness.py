@@ -178,7 +178,11 @@ class Liveness:
         """Whether the accuser is at fault itself: it now also accuses a replacement that is alive."""
         accuser, suspicion = accusation
         suspect = self.member(suspicion.suspect)
-        if suspect is None or suspect.version_seen < suspicion.generation:
+        if (
+            suspect is None
+            or suspect.peer in self.seen.unheard_s
+            or suspect.version_seen < suspicion.generation
+        ):
             return False
         return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._believed_s)
 
