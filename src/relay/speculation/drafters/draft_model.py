@@ -64,8 +64,6 @@ class HintBoost:
 
 
 class TrainedDrafter(Drafter):
-    drafts_ahead = True
-
     def __init__(self, draft: DraftModel, served: Checkpoint, capacity_pages: int) -> None:
         """Raises CheckpointError."""
         self.description, self.draft_share = (
@@ -73,6 +71,9 @@ class TrainedDrafter(Drafter):
             work_in_layers(draft.checkpoint.config, served.config),
         )
         self.taps, self.lead_in_rows = draft.taps, MAX_LEAD_IN_ROWS if draft.taps else 0
+        # Each of a step's first rows reads experts of its own, so drafts would only delay the root that they
+        # go with.
+        self.drafts_ahead = not served.config.experts
         self._network = load_network(draft, served, capacity_pages * PAGE_SLOTS)
         self._paths, self.boost = PathCache(self._network), HintBoost()
 
