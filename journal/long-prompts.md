@@ -14,6 +14,13 @@ The first stage paces itself by an estimate of the slowest stage's cost, and slo
 any time at a stage beyond 21 times a step's *fixed* cost for a queue. A mixture of experts needs steps of 512 rows, which take far
 longer than that. So each step looked like a queue, and the ring ran at half pace for good.
 
+![When each of four stages was computing, before and after](plots/stage-timeline.png)
+
+The first two runs are of a slice of four layers, on one busy machine: 23.3 s became 11.3, of which [integer
+attention](integer-attention.md) saved about three. In the third, the slowest stage waits for under a second. The machines were virtual, and
+the same work took them 27, 23, 29 and 11.5 s, presumably for what else their hosts were doing. So the goal of 20 s now needs faster
+cores or kernels, and no scheduling.
+
 ## The design
 
 **No estimate paces a prompt.** A few more chunks are in flight than there are stages, and each that comes back lets another go. An
@@ -43,7 +50,7 @@ still on its way round the ring follows it as a long prompt, however little it a
 | A second thread for ordinary steps; a callback between layers | Not built. The simulator could run neither. |
 
 **Traps.** A recurrent layer's snapshot can be evicted between two layers of the chunk that is writing it, so the plan is checked
-after each pause. And two more fields changed the first bytes of a batch's frame, by which the simulator chose what to tamper with.
+after each pause. A review found that such models never paused at all, since each chunk replayed the last row of the one before. And two more fields changed the first bytes of a batch's frame, by which the simulator chose what to tamper with.
 It tampered with no batch at all, and only a test that counts fenced windows noticed.
 
 **Left undone.** Nothing overtakes on a link, so chunks are paced there by its measured cost. Short prompts that share a prefix and

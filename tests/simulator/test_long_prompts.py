@@ -53,9 +53,9 @@ def test_a_prompt_takes_little_more_than_one_stages_work(kinds):
     assert wait_s(stream) < 1.3 * STAGE_S
 
 
-@pytest.mark.parametrize("stages", [1, 4])
-def test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them(stages):
-    sim = dear(stages)
+@pytest.mark.parametrize(("stages", "kinds"), [(1, "attention"), (4, "attention"), (4, "hybrid")])
+def test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them(stages, kinds):
+    sim = dear(stages, kinds)
     alone = ask(sim, "chat", text("alone", 8), 20)
     sim.finish()
     agents = [ask(sim, f"agent {number}", text(number)) for number in range(3)]
@@ -64,7 +64,7 @@ def test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them(sta
     assert_exact_and_freed(sim)
     assert all(wait < (turn + 0.8) * STAGE_S for turn, wait in enumerate(sorted(map(wait_s, agents)), 1))
     alone_s, beside_s = (mean(b - a for a, b in pairwise(chat.arrivals_s)) for chat in (alone, beside))
-    assert beside_s < alone_s + stages * 1.0 / LAYERS_A_STAGE  # A layer of a chunk, which takes a second.
+    assert beside_s < alone_s + stages * 0.1  # The most that a layer of a chunk takes.
 
 
 def test_a_flood_of_prompts_delays_another_tenant_by_one_and_a_next_turn_by_none():
@@ -114,6 +114,24 @@ def test_a_prompts_progress_is_reported_and_one_that_is_cancelled_midway_frees_t
 
 
 @pytest.mark.parametrize("kinds", ["attention", "hybrid"])
+@pytest.mark.parametrize(("dearer", "layers"), [(20, 4), (7, 12)])
 @pytest.mark.parametrize("seed", range(6))
-def test_random_faults_change_no_token_when_many_prompts_are_long(seed, kinds):
-    RandomRun(seed, kinds=kinds, dearer=20).play()
+def test_random_faults_change_no_token_when_many_prompts_are_long(seed, kinds, dearer, layers):
+    RandomRun(seed, kinds=kinds, dearer=dearer, layers=layers).play()
+
+
+def test_a_nan_between_a_chunks_layers_changes_no_token():
+    sim = dear()
+    worker = sim.workers[sim.stage(1)]
+    run_by_layer, left = worker.runner.loaded.layers.run_by_layer, iter(range(2))
+
+    def faulty(rows, x):
+        for done in run_by_layer(rows, x):
+            x[0, 0] = x[0, 0] if next(left, None) is None else float("nan")
+            yield done
+
+    worker.runner.loaded.layers.run_by_layer = faulty
+    ask(sim, "agent", text("a", 600))
+
+    assert_exact_and_freed(sim)
+    assert worker.runner.nan_guard.glitches == 1

@@ -193,7 +193,8 @@ class StageCache:
         if fit is Fit.ROLLBACK:
             self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
         state.append(window)
-        self.layers.settle(state.handle, window.root)
+        # A chunk is settled whole. Otherwise the next would replay its last row, and so could not pause.
+        self.layers.settle(state.handle, max(window.root, min(stop, window.committed_slots - 1)))
         return state
 
     def _admit_first(self, window: Window, gaps: list[Gap]) -> SequenceState | None:

@@ -57,11 +57,12 @@ class RandomRun:
         tell: Callable[[str], object] = lambda _: None,
         kinds: LayerKinds = "attention",
         dearer: float = 1,
+        layers: int = 4,
     ) -> None:
         """Rows cost `dearer` times what is drawn for them."""
         self._rng, self._tell, self._dearer = Random(seed), tell, dearer
         self._on_toy = kinds == "attention" and seed % TOY_EVERY_SEEDS == TOY_EVERY_SEEDS - 1
-        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(kinds=kinds)
+        self._checkpoint = toy_checkpoint() if self._on_toy else tiny_checkpoint(kinds=kinds, layers=layers)
         self._jobs = Jobs(self._rng, self._checkpoint)
         self._answers = Answers(
             self._rng, self._checkpoint.config.vocabulary, self._rng.choice([0.3, 0.6, 0.85])
