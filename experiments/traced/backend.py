@@ -12,7 +12,7 @@ class Played:
     count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
     taps = ()
     efficient_rows, max_sequences = 1, 4096
-    capacity_pages, used_pages = 10**6, 0
+    capacity_pages, used_pages, page_bytes = 10**6, 0, 2**14
 
     def __init__(self, traces: list[Trace]) -> None:
         self._traces = {trace.request.seed: trace for trace in traces}
