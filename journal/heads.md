@@ -54,6 +54,9 @@ On machines whose steps take 22 ms it is worth more. Tokens a second, with the p
 | **up to four, while the passes cost under 0.7 of a step** | 12.7, 15.6, 14.4 | 8.1 |
 | that, at about half the price for a draft row | | 8.7 |
 
+For a mixture of experts it loses, since each of a step's first rows reads experts of its own, and so holds up the root. At a raised
+price, one stream of the 35B made 8.1 to 8.6 tokens a second with it and 11.9 to 12.2 without. So only dense models draft ahead.
+
 A step that carries a prompt never drafts ahead. We left the price alone, on one run's evidence.
 
 ## A poor head
@@ -61,7 +64,8 @@ A step that carries a prompt never drafts ahead. We left the price alone, on one
 A drafter's stated chances were corrected within each request. They are now also corrected across the ring, by depth, since a
 head grows worse with each level. The runners-up have their own counts: they used to get whatever the first choice was found
 not to deserve, so a head that was always wrong made its second choice look good. And a drafter whose hit rate is under 0.25
-is run only at lower prices, in proportion, and is asked for no states meanwhile.
+never drafts ahead, is run only at far lower prices, and is asked for no states meanwhile. Our first rule let it draft ahead, and
+lowered the price only in proportion. A head that was always wrong then gave 0.91, 0.94 and 1.00 of off at 1, 8 and 32 streams.
 
 ## The split
 

@@ -24,8 +24,9 @@ _NOTE_PRICE = 0.9
 # that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
-# A drafter that is right less often than this is run only at lower prices, in proportion. Its record fades,
-# and is then made up of a few imagined hits. So one that has been rested is tried again, a few rows a second.
+# A drafter that is right less often than this never holds up a step, and is run only at far lower prices. Its
+# record fades, and is then made up of a few imagined hits. So one that has been rested is tried again, a few
+# rows a second.
 _GOOD_HIT_RATE, _IMAGINED_HITS, _RECORD_SPAN_S = 0.25, 1.0, 20.0
 _AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
@@ -81,7 +82,8 @@ class DraftBudget:
             now_s=float(conditions.now_s),
             rules=RULES,
         )
-        query_price = _QUERY_PRICE * min(self._hit_rate(forest, terms.now_s) / _GOOD_HIT_RATE, 1)
+        skill = min(self._hit_rate(forest, terms.now_s) / _GOOD_HIT_RATE, 1)
+        query_price = _QUERY_PRICE * skill**2
         # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
         # look at the price that the slowest one would pay.
         price = forest.least_price(terms) if terms.price >= query_price else terms.price
@@ -89,7 +91,7 @@ class DraftBudget:
         terms = terms._replace(has_drafter=may_query and self._surplus > 0)
         if price < 1 and terms.room > 0:
             terms = terms._replace(room=forest.grow_best_first(terms))
-            if may_query and conditions.draft_ahead:
+            if may_query and skill == 1 and conditions.draft_ahead:
                 self._grow_deeper(forest, terms, conditions)
         return DraftPlan(
             forest.drafts(),
