@@ -50,8 +50,19 @@ and `--max-queue-s 10`:
 
 The second would refuse much of a burst of 1,000 requests, so it is capped: tenants are expected to go on sending for three
 times as long as the queue has lasted. Both are multiplied by how slowly the queue has really moved, which covers the
-streams' share of the ring and other gateways'. **It still misses as overload begins.** The largest tenant's early requests are
-accepted before the others have shown up, and then get only their share. With two gateways, that p99 was 24 s.
+streams' share of the ring and other gateways'.
+
+That was not enough as overload begins. The largest tenant's early requests are accepted before the others have shown up,
+and then get one turn in twenty: a review measured a p99 of 39 s, and 81 s with two gateways. Our test had asserted the p95.
+So a request that has waited half the bound is *due*, and tenants that hold some of the ring give way to it. With two gateways
+that left 25 s, spent on the ring, whose own turns are as strict. There the longest-waiting prompt now has every other turn.
+Both cases are under 15 s.
+
+The same review found four more faults, each of which now has a test. Newcomers under their share kept the window from lost
+streams for 39 s. A stream that resumed from a dead gateway joined the back of the queue. A tenant that could start at once
+was refused for another's blocked queue. And a long queue starts just the requests whose clients are about to give up, so
+those of about the age at which one last left now go last. **Answers far longer than the queue has seen** still make accepted
+requests wait past the bound (100 s, for 10), and so does a long prompt beside a flood of short ones.
 
 No prompt counts for more than an eighth of the default bound. That is deliberately untrue: eight agents with 100,000 tokens
 each would rather wait than be refused.
@@ -72,8 +83,8 @@ each twin as soon as it was mended.
 A stage now reports its steps, rows and seconds. It is slow if it takes three times what the slowest *witness* would have
 for the same steps and rows, and a witness must have computed those rows too. Our first version compared busy time alone, and
 missed a stage ten times too slow: the first stage ran four times as many steps as the others, and so hid it. Late pings do not
-count on a full ring. The first and last stages do work of their own, so only a twin can witness for them, and without one
-a slow processor there goes unnoticed. The check for a slow path between two workers had no test, and is gone.
+count on a full ring. The first stage is allowed 5 ms a step for scheduling. Only a twin can witness for the last, which
+samples, so without one a slow processor there goes unnoticed. The check for a slow path between two workers had no test, and is gone.
 
 A stage that sends but hears nothing stops answering pings while its heartbeats go on. Gateways report that, and its own
 accusations are ignored. It is replaced within 0.25 s of when a dead one would be, where it took 11 s.
@@ -90,12 +101,12 @@ noting.
 
 | | before | now |
 |---|---|---|
-| Lines that judge rings and place streams, with the router and isolation | 1,408 | 1,480, of which admission is new |
+| Lines that judge rings and place streams, with the router and isolation | 1,408 | 1,549, of which admission is new |
 | Predicates of a ring's health | 10 | 6 states |
 | Definitions of overdue at a gateway | 5 | 1 timeout |
 | Behaviours that switch on by the cluster's size | 4 | none; two became budgets, of datagram links and of sends |
 
-**It is not smaller.** What was rewritten shrank, and the queue and its estimate took that back. `Timing` has 13 fields, three of them options. With the heartbeat they replace the named times of the gateway, and those of
+**It is not smaller.** Admission, which did not exist, takes more lines than the rewrite saved. `Timing` has 13 fields, three of them options. With the heartbeat they replace the named times of the gateway, and those of
 the planner's liveness, repair and handover. Links, the watchdog, the mirror, forming a ring and the token budget keep their
 own. Seven detectors remain: a neighbour's heartbeats, a lease, a gateway's pings, a ring's answers, stragglers, a stream's
 deadline and a worker's watchdog. The planner's excuse for an outage, and isolation, weigh what those find.

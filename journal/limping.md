@@ -1,5 +1,7 @@
 # Limping: move the streams first, and let that be the test
 
+*Later changes: this code has been [redesigned](busy-ring.md).*
+
 **The problem.** A stage *limps* if it is alive but far too slow: it keeps pausing, its packets are late, or its
 processor is throttled. It sends its heartbeats, so no failure detector sees it, and its streams run at a tenth of their
 speed. Our first detector saw it, but it also evicted healthy stages in five different ways. Each was mended with an

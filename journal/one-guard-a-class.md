@@ -61,6 +61,14 @@ again with it. Three guesses were wrong, and the simulator or a second reading s
 In the simulator a harmful request killed at most five workers, or eight with a twin ring, before it is ended. A request
 that makes good progress between the failures that it causes, as through a leak, is not found.
 
+## A request is admitted by what it holds
+
+The simulator gave every machine a terabyte, so no seed could reach a smaller spare. It now draws each machine's memory.
+The gateway cuts `max_tokens` to the ring for each placement, and no longer once for the request. A stream that fills its
+ring goes on in a larger one, or else ends with `length`. A repair prefers a spare that keeps the cache's size, and an idle
+ring grows back. The suspicion about records was right: ten rings' shares came to more than a gateway has. Now no tenant
+may hold more than are still free.
+
 ## Nothing is left out of a prompt in silence
 
 We reworded a conversation only if its template raised an error, but many templates just leave things out.

@@ -1,5 +1,7 @@
 # Lost streams wait at the gateway
 
+*Later changes: this code has been [redesigned](busy-ring.md).*
+
 **The problem.** A stream whose ring is lost must be prefilled again somewhere. Gateways used to submit each one at
 once, to the ring with the shortest queue. That is right for one ring or two. With many it fails twice. After a lost
 city the rings come back one by one, so the first three are given all the streams. After a lost stage, every other ring
