@@ -59,8 +59,13 @@ class Placer:
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
         excess_s = self.admission.wait_s(record, rings, now_s) - self.timing.max_queue_s
-        effects = self._start_queued(now_s) if excess_s > 0 else []
-        if has_its_share or (excess_s > 0 and not committed and not self._would_start(record, rings, now_s)):
+        # A pass through a long queue is dear, so only a request that might be first has one before the tick.
+        queue = self.admission.queues[record.lane]
+        is_light = job.tenant not in queue and not any(job.tenant in ring.streams for ring in rings)
+        may_pass = not queue or is_light
+        effects = self._start_queued(now_s) if excess_s > 0 and is_light else []
+        would_start = is_light and record.lane == "short" and self._ready_for(record, now_s)
+        if has_its_share or (excess_s > 0 and not committed and not would_start):
             record.retry_s = now_s + max(excess_s, 0)
             return record, effects + self.fail(record, Reason.FULL)
         if self._isolation.reopen(record):
@@ -71,15 +76,8 @@ class Placer:
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
         # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
-        work_s = rings[0].work_s(record.length, record.length)
-        self.admission.queues[record.lane].add(record, work_s, is_back=bool(committed))
-        return record, effects + self._start_queued(now_s)
-
-    def _would_start(self, record: Record, rings: Sequence[Ring], now_s: float) -> bool:
-        """Whether it would pass a queue of others who have had their share. A long one waits on its ring."""
-        is_alone = record.lane == "short" and record.job.tenant not in self.admission.queues["short"]
-        holds_nothing = not any(record.job.tenant in ring.streams for ring in rings)
-        return is_alone and holds_nothing and bool(self._ready_for(record, now_s))
+        queue.add(record, rings[0].work_s(record.length, record.length), is_back=bool(committed))
+        return record, effects + (self._start_queued(now_s) if may_pass else [])
 
     def cancel(self, record: Record, now_s: float) -> list[Effect]:
         """Its client has finished with it, or has given up."""
