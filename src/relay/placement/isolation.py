@@ -23,7 +23,7 @@ GROUPS = 8  # Suspects who met a failure together are split into this many group
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
-MAX_CLOSED_CASES = 4096
+MAX_CLOSED_CASES, BARRED_S = 4096, 20.0
 
 
 @dataclass(slots=True)
@@ -38,7 +38,7 @@ class _Case:
     suspects: int  # Itself included.
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
-    is_guilty: bool = False
+    barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
 
 
 class Isolation:
@@ -94,9 +94,11 @@ class Isolation:
             if suspects == 1 and failures >= SUSPECT_AFTER:
                 before, self._accused[ring] = self._cases[record], record
                 case.is_accused = True
-                case.is_guilty = before.is_accused and exposure_s <= SOON * before.exposure_s
+                was_away = before.is_accused and before.back_s is not None
+                if was_away and exposure_s <= SOON * before.exposure_s:
+                    case.barred_until_s = now_s + BARRED_S
             self._cases[record] = case
-        return [record for record in present if self._cases[record].is_guilty]
+        return [record for record in present if self._cases[record].barred_until_s]
 
     def on_close(self, record: Record) -> None:
         if self._failures(record):
@@ -106,15 +108,16 @@ class Isolation:
         self._cases.pop(record, None)
         self._unproven.discard(record)
 
-    def reopen(self, record: Record) -> bool:
-        """Take up the case that the same job left, if any. Returns whether it was found guilty."""
+    def reopen(self, record: Record, now_s: float) -> bool:
+        """Take up the case that the same job left, if any. Returns whether it is barred."""
         if not (self._closed and (case := self._closed.get(digest := _digest(record)))):
             return False
-        if not case.is_guilty:
-            self._cases[record] = self._closed.pop(digest)
-        if case.is_accused and not case.is_guilty:
+        if now_s < case.barred_until_s:
+            return True
+        self._cases[record] = self._closed.pop(digest)
+        if case.is_accused:
             self._accused[case.ring] = record
-        return case.is_guilty
+        return False
 
     def _accused_on(self, ring: int) -> Record | None:
         record = self._accused.get(ring)

@@ -68,7 +68,7 @@ class Placer:
         if has_its_share or (excess_s > 0 and not committed and not would_start):
             record.retry_s = now_s + max(excess_s, 0)
             return record, effects + self.fail(record, Reason.FULL)
-        if self._isolation.reopen(record):
+        if self._isolation.reopen(record, now_s):
             return record, effects + self.fail(record, Reason.HARMFUL)
         self._records.setdefault(job.tenant, {})[record] = None
         self._count += 1
@@ -148,7 +148,7 @@ class Placer:
         left = [record for at_s, record in ring.left if at_s > ring.answered_s - ring.timeout_s]
         ring.left.clear()
         for record in left:
-            self._isolation.reopen(record)
+            self._isolation.reopen(record, now_s)
         pair = ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
         guilty = self._isolation.on_failure(pair, ring.plan.generation, present + left, now_s)
         for record in left:
