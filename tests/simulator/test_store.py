@@ -1,5 +1,6 @@
 """Stored pages spare a restart or a replacement its work, and no state of a disk can change a token."""
 
+from functools import partial
 from random import Random
 
 import pytest
@@ -67,6 +68,27 @@ def test_a_restarted_cluster_finds_its_pages(kinds):
     next_turn(sim)
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
     assert not any(status.tally.rebuilds for status in sim.statuses)
+
+
+@pytest.mark.parametrize(
+    "back_s",  # Of each stage's machine, and then of the third one's spare.
+    [(0, 30, None, 33, 0), (0, 30, 0, 33, 0), (0, 33, 0, 30, 0), (9, 6, 3, 0, 0)],
+)
+def test_machines_that_come_back_one_by_one_get_their_own_layers(back_s):
+    sim = cluster()
+    sim.start_worker("perth-9", "perth")
+    sim.submit(PROMPT, 5)
+    sim.finish()
+    sim.run_for(10)
+    names, generation = [*map(sim.stage, range(4)), "perth-9"], sim.plans[0].generation
+    for name, after_s in zip(["gateway-0", *names], (0, *back_s), strict=True):
+        sim.crash(name)
+        if after_s is not None:
+            sim.clock.after(after_s, partial(sim.restart, name))
+
+    sim.run_until(lambda: sim.plans[0].generation > generation and sim.gateways["gateway-0"].placer.ready)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
 @pytest.mark.parametrize("kinds", KINDS)

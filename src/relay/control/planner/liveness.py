@@ -103,6 +103,11 @@ class Liveness:
         restarted = peer.name in self._view.members and not self.member(peer)
         return restarted or self._absent.seconds.get(peer, 0) >= self._timing.lease_s or peer in self._blamed
 
+    def may_be_gone(self, peer: Peer) -> bool:
+        """Whether it is unheard, unless its lease has lasted for long enough to show that it lives."""
+        unheard_s = self.seen.unheard_s.get(peer)
+        return unheard_s is not None and (unheard_s < self._timing.distrust_s or not self.member(peer))
+
     def is_draining(self, peer: Peer) -> bool:
         member = self.member(peer)
         return member is not None and member.draining

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from relay.control.plan import Member, Plan, StageSpec
 from relay.control.planner.decision import Decision
+from relay.control.planner.forming import AWAIT_SITES_S
 from relay.control.planner.sizing import affordable_pages, can_hold, spec_for
 
 
@@ -18,6 +19,7 @@ def repair(decision: Decision, ring: int) -> None:
     if (
         not is_broken(decision, ring)
         or (plan := _mended(decision, decision.plans[ring], decision.unassigned())) is None
+        or _is_restarting(decision, decision.plans[ring], plan)
     ):
         return
     decision.put(plan)
@@ -57,15 +59,32 @@ def _survivors(decision: Decision, ring: int) -> list[Member]:
 
 
 def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan | None:
-    left = list(workers)
-    for stage, spec in enumerate(plan.stages):
-        if decision.liveness.is_lost(spec.worker):
-            worker = replacement(decision, plan, spec, left)
-            if worker is None:
-                return None
-            left.remove(worker)
-            plan = with_worker(decision, plan, stage, worker)
+    """A stage is not given away while the ring would stay broken anyway, since its own machine may return."""
+    liveness, left = decision.liveness, list(workers)
+    lost = [stage for stage, spec in enumerate(plan.stages) if liveness.is_lost(spec.worker)]
+    down = {*lost, *(at for at, spec in enumerate(plan.stages) if liveness.may_be_gone(spec.worker))}
+    if len(down) > len(left):
+        return None
+    # Those whose own machines or cities are back choose first, or another stage might take them.
+    names, sites, specs = {each.peer.name for each in left}, {each.peer.site for each in left}, plan.stages
+    for stage in sorted(
+        lost, key=lambda at: (specs[at].home not in sites, specs[at].worker.name not in names)
+    ):
+        if (worker := replacement(decision, plan, specs[stage], left)) is None:
+            return None
+        left.remove(worker)
+        plan = with_worker(decision, plan, stage, worker)
     return plan
+
+
+def _is_restarting(decision: Decision, plan: Plan, mended: Plan) -> bool:
+    """Whether its machines are coming back one by one, and a late one's stage would go to a stranger."""
+    names = {spec.worker.name for spec in plan.stages}
+    back = (member.peer for member in decision.unassigned() if member.peer.name in names)
+    return any(decision.liveness.present_for_s(peer) < AWAIT_SITES_S for peer in back) and any(
+        new.worker.name not in (old.worker.name, old.spare and old.spare.name)
+        for old, new in zip(plan.stages, mended.stages, strict=True)
+    )
 
 
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
@@ -73,11 +92,13 @@ def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequen
     settings = decision.settings
     needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool, bool]:
+    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool, bool, bool]:
         lacking = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
         doubt = decision.liveness.doubt(worker.peer)
-        return doubt, lacking, distance_ms, worker.peer != spec.spare, worker.first_layer != spec.first_layer
+        is_its_spare, is_its_machine = worker.peer == spec.spare, worker.peer.name == spec.worker.name
+        has_layers = worker.first_layer == spec.first_layer
+        return doubt, lacking, distance_ms, not is_its_spare, not is_its_machine, not has_layers
 
     able = (worker for worker in workers if can_hold(worker, spec.layers, decision.settings))
     hopeful = (worker for worker in able if not decision.liveness.is_hopeless(worker.peer))
