@@ -18,7 +18,16 @@ One hash of the key and its scope (the fingerprint, the backend's source, the la
 file's name and its AES-GCM key. That one check covers a torn write, a flipped bit, a renamed file, another model and
 another tenant. It also means that a stolen disk tells nothing to someone who cannot guess the text.
 
-DISK
+| ms a page, on four virtual machines | write, 24 KB | read | write, 450 KB | read |
+|---|---|---|---|---|
+| **A file each, read by eight threads** | 0.08 to 0.10 | 0.23 to 0.64 | 0.22 to 0.62 | 0.56 to 1.42 |
+| by one thread | | 0.15 to 0.25 | | 0.80 to 1.31 |
+| A row in SQLite, with a SHA-256 | 0.21 to 0.43 | 0.05 to 0.07 | 2.5 to 4.1 | 0.86 to 1.73 |
+
+That is `python -m experiments.page_store disk FOLDER`, with reads from a cold disk. SQLite reads small pages faster, but
+those are the ones not worth keeping. It also must sync, or one power cut could spoil every page. We guessed that eight
+threads would read several times faster than one. On these disks they gain a quarter at best, and lose on small pages.
+They stay so that no read waits behind a write.
 
 ## How the first stage knows what the others can load
 
@@ -50,7 +59,7 @@ and bounds, where dropping them needs neither.
 |---|---|---|---|---|---|
 | The toy, at its modelled cost | 0.64 ms | 24 KB | from 1,250 tokens | no | in idle time |
 | SmolLM2, on 8 cores | 1 ms | 110 KB | from 800 tokens | no | in idle time |
-| The 30B | 30 to 65 ms | 450 KB | yes | yes | always |
+| The 30B | 30 to 65 ms | 470 KB | yes | yes | always |
 
 The plan was one rule for all three. It would have stopped the toy's twins from copying, and their failover within a
 second rests on that. So a twin also gets cheap pages, but only out of capacity that nothing else wants.
@@ -70,6 +79,17 @@ under 50 ms would be written and never read.
   reach (`Layers.reachable`), and a load that meets a bad file plans again.
 - **A burst of 4 MiB a step** suited the toy's 15 ms. A 30B's step can take a second and make 7 MB, so the allowance now
   follows the step's length.
+
+## The restart that found nothing
+
+The first restart on real machines took 39.6 s for a turn that takes 5.5 s warm. The files were all there, but two machines
+had each other's layers. Melbourne and Brisbane had come back half a minute after the rest. By then the planner had given
+Brisbane's stage to a machine in Perth, though the ring was broken anyway, and so Brisbane got the only stage left. The
+simulator had restarted every worker at the same instant, and missed it.
+
+Now a stage is not given away unless that makes the ring whole. Stages whose own cities and machines are back choose
+first. And while a ring's machines are returning, a late one has 10 s before a stranger takes its stage
+(`control/planner/repair.py`).
 
 ## What is left
 
