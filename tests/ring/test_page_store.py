@@ -10,7 +10,8 @@ import pytest
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
 from relay.store.copies import KeyChain, Pages
-from relay.store.files import Address, FileIndex, Read, Update
+from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update
+from relay.store.loads import PATIENCE_S, Loading, Loads
 from relay.store.outlets import LINK, PARCEL_BYTES
 from relay.store.page_store import PageStore
 from relay.testbed.simulator.models import toy_checkpoint
@@ -65,6 +66,36 @@ def test_a_stage_takes_no_page_from_its_spare():
     store, layers = stage(DEAR_ROW_S, is_twin=False, pages=0)
     store.receive(Pages(SPAN.start, SPAN.stop, (b"0",), bytes(layers.page_bytes), (KeyChain((b"0",), True),)))
     assert layers.refresh([b"0"]) == [b"0"]
+
+
+def loads_behind_a_long_one() -> tuple[Loads, Loading, list[str]]:
+    """Its reads fill the disk's queue, and none has ended."""
+    layers = LayerRange(toy_checkpoint(), range(8), PAGES * PAGE_SLOTS)
+    stored, ended = Stored(FileIndex(2**40), b""), []
+    stored.files.on_answer(Listed([(name, 1, 0) for name in stored.names([*KEYS, b"a", b"b"])], 0), 0)
+    loads = Loads(layers, stored)
+    loads.row_s = DEAR_ROW_S
+    long = loads.begin(KEYS, 0, lambda: ended.append("long"))
+    assert sum(len(read.addresses) for read in loads.outgoing(0)) < PAGES
+    return loads, long, ended
+
+
+def test_a_short_load_waits_for_a_long_one_no_longer_than_computing_it_would_take():
+    loads, _, ended = loads_behind_a_long_one()
+    loads.begin([b"a", b"b"], 0, lambda: ended.append("short"))
+    loads.outgoing(0)
+    assert loads.wake_s == 2 * PAGE_SLOTS * DEAR_ROW_S
+    loads.outgoing(loads.wake_s)
+    assert ended == ["short"]
+
+
+def test_a_load_ends_though_a_hung_disk_is_still_busy_with_one_that_was_cancelled():
+    loads, long, ended = loads_behind_a_long_one()
+    loads.cancel(long)
+    loads.begin(KEYS, 0, lambda: ended.append("next"))
+    assert loads.wake_s < 0 and not loads.outgoing(1) and loads.wake_s == 1 + PATIENCE_S
+    loads.outgoing(loads.wake_s)
+    assert ended == ["next"] and not loads.begin(KEYS, 0, list)
 
 
 ADDRESS, PAGE = Address.of(b"scope", b"key"), b"a tenant's page" * 100

@@ -1,6 +1,7 @@
 """Stored pages spare a restart or a replacement its work, and no state of a disk can change a token."""
 
 from functools import partial
+from itertools import pairwise
 from random import Random
 
 import pytest
@@ -119,6 +120,23 @@ def test_a_lost_stage_is_not_computed_again(spares, kinds, stage):
     assert_exact_and_freed(sim)
     assert all(not each.failures and each.arrivals_s[-1] > lost_s for each in streams)
     assert max(rows_computed(sim)) < len(PROMPT)  # Of three prompts, and with what they still had to write.
+
+
+@pytest.mark.parametrize("ring", [0, 1])
+def test_twins_that_began_as_stage_and_spare_copy_both_ways(ring):
+    sim = cluster(standby=True)
+    sim.run_for(15)
+    streams = [sim.submit((first, *PROMPT), 100) for first in range(4)]
+    sim.run_until(lambda: all(len(stream.tokens) > 20 for stream in streams))
+    assert sim.gateways["gateway-0"].placer.monitor.rings[ring].placements
+    lost_s = sim.clock.now_s
+
+    sim.crash(sim.stage(2, ring))
+
+    sim.finish()
+    assert all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
+    gaps_s = [b - a for stream in streams for a, b in pairwise(stream.arrivals_s) if b > lost_s]
+    assert max(gaps_s) < COLD_S
 
 
 def test_a_replacement_with_no_pages_costs_only_its_own_work():

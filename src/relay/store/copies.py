@@ -8,9 +8,9 @@ eviction are all mended in one way, and nothing is sent that the partner has.
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import takewhile
-from typing import Protocol
+from typing import Annotated, Protocol
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from relay.backend.interface import Layers
 from relay.fields import Count
@@ -21,11 +21,13 @@ FIRST_ROUND_S = 0.2  # A new partner lacks everything, and is no use until it ha
 HELD_BATCHES = 6  # A stage that dies may have passed on a few batches whose pages it had yet to send.
 MAX_CHAINS_A_MESSAGE = 64
 
+Keys = tuple[Annotated[bytes, Meta(max_length=64)], ...]
+
 
 class KeyChain(Struct, frozen=True, array_like=True):
     """The keys of one stream's committed pages, in order."""
 
-    keys: tuple[bytes, ...]
+    keys: Keys
     may_ask: bool  # The partner may ask for the pages that it lacks.
 
 
@@ -34,10 +36,10 @@ class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
 
     first_layer: Count
     stop_layer: Count
-    keys: tuple[bytes, ...] = ()  # Of committed pages...
+    keys: Keys = ()  # Of committed pages...
     contents: bytes = b""  # ...which these are.
     in_use: tuple[KeyChain, ...] = ()  # Pages that the partner should not evict.
-    wanted: tuple[bytes, ...] = ()  # Pages that the sender lacks.
+    wanted: Keys = ()  # Pages that the sender lacks.
 
 
 class Text(Protocol):

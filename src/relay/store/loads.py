@@ -1,7 +1,8 @@
-"""Reads pages back from the disk for the sequences that need them, one sequence after another.
+"""Reads pages back from the disk for the sequences that need them, the nearest to its end first.
 
 Loading goes on only while it keeps ahead of computing the same pages. Each page that arrives earns the time
-that it has saved, and when that runs out every sequence makes do with what it has.
+that it has saved, and when that runs out every sequence makes do with what it has. Nor does one wait for
+longer than it would take to compute, with those that go before it.
 """
 
 import math
@@ -24,6 +25,7 @@ class Loading:
     slots: int = 0  # How many it expects to hold in the end.
     unread: deque[bytes] = field(default_factory=deque)
     reads: int = 0  # Under way.
+    give_up_s: float = math.inf  # Until it is first looked at.
     has_missed: bool = False
     pins: dict[bytes, int] = field(default_factory=dict)  # Or its later pages might evict its earlier ones.
 
@@ -32,7 +34,7 @@ class Loads:
     def __init__(self, layers: Layers, stored: Stored) -> None:
         self.row_s = 0.0
         self._layers, self._stored = layers, stored
-        self._loading: dict[Loading, None] = {}  # In the order of their turns.
+        self._loading: dict[Loading, None] = {}
         self._reads: dict[Read, tuple[Loading, list[bytes]]] = {}
         self._deadline_s = math.inf
         self._is_too_slow = False  # It was given up on, and has yet to finish the reads that it had then.
@@ -40,7 +42,8 @@ class Loads:
 
     @property
     def wake_s(self) -> float:
-        return -math.inf if self._next_to_read() else self._deadline_s
+        ends_s = [loading.give_up_s for loading in self._loading]
+        return -math.inf if math.inf in ends_s or self._next_to_read() else min([self._deadline_s, *ends_s])
 
     def begin(self, keys: Sequence[bytes], held_slots: int, on_end: Callable[[], None]) -> Loading | None:
         """None if the disk has too little to add to the slots that are in memory."""
@@ -75,17 +78,22 @@ class Loads:
     def _next_to_read(self) -> Loading | None:
         if len(self._reads) * self._pages_a_read * self._layers.page_bytes >= MAX_READING_BYTES:
             return None
-        return next((loading for loading in self._loading if loading.unread), None)
+        return min(
+            (each for each in self._loading if each.unread), key=lambda each: len(each.unread), default=None
+        )
 
     def outgoing(self, now_s: float) -> list[Read]:
-        if now_s >= self._deadline_s:
+        if is_behind := now_s >= self._deadline_s:
             self._is_too_slow = bool(self._reads)
-            for each in list(self._loading):
+        for each in list(self._loading):
+            if is_behind or now_s >= each.give_up_s:
                 self._end(each)
+            elif each.give_up_s == math.inf:
+                slots = sum(other.slots for other in self._loading if other.slots <= each.slots)
+                each.give_up_s = now_s + slots * self.row_s
+                self._deadline_s = min(self._deadline_s, now_s + PATIENCE_S)
         reads = []
         while loading := self._next_to_read():
-            if self._deadline_s == math.inf:
-                self._deadline_s = now_s + min(loading.slots * self.row_s, PATIENCE_S)
             keys = [loading.unread.popleft() for _ in range(min(self._pages_a_read, len(loading.unread)))]
             loading.pins |= self._layers.pin(keys)  # A sequence that began alike may have loaded them since.
             if keys := [key for key in keys if key not in loading.pins]:

@@ -34,8 +34,9 @@ class Folder:
     def list(self) -> Iterator[tuple[str, int, float]]:
         with suppress(OSError), os.scandir(self._path) as entries:
             for entry in entries:
-                if NAME.fullmatch(entry.name) and entry.is_file(follow_symlinks=False):
-                    yield entry.name, entry.stat().st_size, time.time() - entry.stat().st_mtime
+                with suppress(OSError):  # It has just been deleted.
+                    if NAME.fullmatch(entry.name) and entry.is_file(follow_symlinks=False):
+                        yield entry.name, entry.stat().st_size, time.time() - entry.stat().st_mtime
 
     def room_bytes(self) -> int:
         total, _, free = shutil.disk_usage(self._path if self._path.exists() else self._path.parent)

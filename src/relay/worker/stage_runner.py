@@ -97,7 +97,7 @@ class StageRunner:
         if not self._stage or not before or before.plan.generation != assignment.plan.generation:
             self._leave()
             self._start_stage(assignment, now_s)
-        elif before.spec.partner == assignment.spec.partner:
+        elif (before.spec.twin, before.spec.spare) == (assignment.spec.twin, assignment.spec.spare):
             return
         assert self._cache and self.store
         self.store.serve(assignment.spec.cost.row_s)
