@@ -99,6 +99,11 @@ before it is rested: 0.88 of off over 48 tokens, 0.95 over 120 and 0.98 over 300
 with a drafter whose noting costs a quarter of its stage, where the toy's costs 4%, two more cases gave 0.94. Nothing prices
 noting.
 
+On `thin`, on and off send the same rows at the same rate, and the first token's p99 is the largest tenant's wait for its
+turns. With admission, on a quiet machine, it was 9.6, 10.2, 10.3, 9.7 and 10.9 s against off's 12.1, 11.4, 9.8, 13.8 and 10.7.
+With arrivals spread over 30 s it was 2.2, 2.8, 2.9, 2.4 and 2.1 against 2.7, 2.5, 2.3, 2.2 and 2.5: one pair was 1.26 times,
+for a bound of 1.25. Those runs stopped at the last first token, and checked no output.
+
 ## What is left
 
 | | before | now |

@@ -57,9 +57,9 @@ def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ri
     if holders := [ring for ring in rings if record.has_pages_on(ring)]:
         return (holders[0], "short") if holders[0].can_owe_more("short") else None
     # A twin that is behind in its copying still has most of them, and says so as it admits each stream.
-    if twin := next((ring for ring in rings if home and ring.number == home.plan.twin), None):
-        if twin.can_owe_more(record.lane):
-            return twin, record.lane
+    twin = next((ring for ring in rings if home and ring.number == home.plan.twin), None)
+    if twin and twin.can_owe_more(record.lane):
+        return twin, record.lane
     if home and home in rings and home.can_owe_more(record.lane):
         return home, record.lane
     # While its own ring is being mended, others help only with what they can spare.
