@@ -55,7 +55,8 @@ On machines whose steps take 22 ms it is worth more. Tokens a second, with the p
 | that, at about half the price for a draft row | | 8.7 |
 
 For a mixture of experts it loses, since each of a step's first rows reads experts of its own, and so holds up the root. At a raised
-price, one stream of the 35B made 8.1 to 8.6 tokens a second with it and 11.9 to 12.2 without. So only dense models draft ahead.
+price, one stream of the 35B made 8.1 to 8.6 tokens a second with it and 11.9 to 12.2 without. So only dense models draft ahead. At the usual price that took it from 9.4, 7.3 and 8.0 to 13.8, 13.6 and 12.8,
+though other changes came between those runs.
 
 A step that carries a prompt never drafts ahead. We left the price alone, on one run's evidence.
 
@@ -74,6 +75,17 @@ the slowest stage's. The planner counts a trained drafter at 1.5 runs for each r
 sibling's is, and the first city has a machine beyond its last spare, that machine goes in front with one layer. If a
 stage is then lost with no spare left, the ring is formed afresh without it. In virtual
 time this took an 8B with a 1B from 2.45 to 3.1 times off at 8 streams. It has not been measured on machines.
+
+## Small trained models, against `0eb620f`
+
+**They came out slower, by 2 to 12%, and we do not know why.** SmolLM2 ran on four machines of 8 cores, once for each cell, the two
+versions in turn. Their attention rounds differently, so their texts differ, and much else changed between them. The drafter was
+distilled for four minutes. Figures are the median stream's tokens a second, now and then.
+
+| | 8 questions | code, 8 streams | code, 300 streams |
+|---|---|---|---|
+| retrieval | 6.96, 7.10 | 11.2, 11.7 | 5.81, 6.03 |
+| distilled | 9.58, 10.6 | 13.9, 14.3 | 5.30, 6.04 |
 
 ## Planting a hit rate
 
