@@ -75,7 +75,9 @@ with another ring's lost streams may be owed that share of one timeout. We began
 streams then paused for 0.41 s where their bound is 0.35. Even one lost stream cost them 0.355 s, because a first stage holds
 back its running streams for any that has stalled. So such help is now marked as able to wait. In virtual time a killed,
 paused or hung stage of a twin leaves a longest gap of 0.65 to 0.74 s, as before. **Killing every worker in turn left one of
-3.7 s** there, for a bound of 1.0 (real processes gave 1.35 before). It is not yet explained.
+3.7 s** there, for a bound of 1.0 (real processes gave 1.35 before). We suspect that the twin was behind in its
+copying, so that lost streams waited for the repair. They now go to the twin regardless, but the drill has not confirmed it.
+A stage paused for 75 ms in every 100 was not noticed in virtual time, where pings fall into step with it: 5.6 tokens a second.
 
 A stream is hedged at most once in eight tokens. Otherwise a request that kills stages was hedged back and forth, and broke
 each twin as soon as it was mended.
