@@ -72,8 +72,8 @@ def test_a_restarted_cluster_finds_its_pages(kinds):
 
 
 @pytest.mark.parametrize(
-    "back_s",  # Of each stage's machine, and then of the third one's spare.
-    [(0, 30, None, 33, 0), (0, 30, 0, 33, 0), (0, 33, 0, 30, 0), (9, 6, 3, 0, 0)],
+    "back_s",  # Of each stage's machine, and then of the third one's spare, which the gateway follows.
+    [(0, 30, None, 33, 0), (0, 30, 0, 33, 0), (0, 33, 0, 30, 0), (9, 6, 3, 0, 0), (8, 12, 8, 14, 8)],
 )
 def test_machines_that_come_back_one_by_one_get_their_own_layers(back_s):
     sim = cluster()
@@ -82,7 +82,7 @@ def test_machines_that_come_back_one_by_one_get_their_own_layers(back_s):
     sim.finish()
     sim.run_for(10)
     names, generation = [*map(sim.stage, range(4)), "perth-9"], sim.plans[0].generation
-    for name, after_s in zip(["gateway-0", *names], (0, *back_s), strict=True):
+    for name, after_s in zip(["gateway-0", *names], (back_s[-1] and back_s[-1] + 1, *back_s), strict=True):
         sim.crash(name)
         if after_s is not None:
             sim.clock.after(after_s, partial(sim.restart, name))

@@ -16,11 +16,13 @@ def is_broken(decision: Decision, ring: int) -> bool:
 
 def repair(decision: Decision, ring: int) -> None:
     """Make the ring whole if that can be done. If not, leave it as it is: a paused stage may come back."""
-    if (
-        not is_broken(decision, ring)
-        or (plan := _mended(decision, decision.plans[ring], decision.unassigned())) is None
-        or _is_restarting(decision, decision.plans[ring], plan)
-    ):
+    old = decision.plans[ring]
+    if not is_broken(decision, ring) or (plan := _mended(decision, old, decision.unassigned())) is None:
+        return
+    if _is_restarting(decision, old):  # Then a late machine's stage waits for it, since it has the pages.
+        pairs = zip(old.stages, plan.stages, strict=True)
+        if all(new.worker.name in (was.worker.name, was.spare and was.spare.name) for was, new in pairs):
+            decision.put(plan)
         return
     decision.put(plan)
     for stage, spec in enumerate(plan.stages):
@@ -77,14 +79,11 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
     return plan
 
 
-def _is_restarting(decision: Decision, plan: Plan, mended: Plan) -> bool:
-    """Whether its machines are coming back one by one, and a late one's stage would go to a stranger."""
+def _is_restarting(decision: Decision, plan: Plan) -> bool:
+    """Whether one of its own machines has only just come back, so that others may be about to."""
     names = {spec.worker.name for spec in plan.stages}
     back = (member.peer for member in decision.unassigned() if member.peer.name in names)
-    return any(decision.liveness.present_for_s(peer) < AWAIT_SITES_S for peer in back) and any(
-        new.worker.name not in (old.worker.name, old.spare and old.spare.name)
-        for old, new in zip(plan.stages, mended.stages, strict=True)
-    )
+    return any(decision.liveness.present_for_s(peer) < AWAIT_SITES_S for peer in back)
 
 
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
