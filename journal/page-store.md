@@ -2,7 +2,8 @@
 
 **The choice.** Behind each stage's prefix cache there is one store (`store/`). It writes committed pages to the stage's
 disk, a file for each, and sends them to the twin or spare that would take over. A stream whose pages are on disk waits
-outside the queue while every stage loads its own at once. RESULT
+outside the queue while every stage loads its own at once. Eight agents on a 30B now stall for 4.2 s when a stage
+loses power, and 21 s when its worker restarts, where both took 300 ([the figures](../docs/failover.md#stored-pages)).
 
 **The problem.** On a 30B's shape, eight agents with 12,000 tokens each stalled for 300 s when one worker restarted,
 because its stage computed 96,000 rows again. A restarted cluster forgot every conversation. Twins already copied
@@ -91,8 +92,16 @@ Now a stage is not given away unless that makes the ring whole. Stages whose own
 first. And while a ring's machines are returning, a late one has 10 s before a stranger takes its stage
 (`control/planner/repair.py`).
 
+The next restart took 10.7 s, and showed a second way to the same fault. A repair also hands on the stages of machines
+that have no lease, and so gave Melbourne's to the spare. The ring happened to go home before the turn came. That is
+mended too, but shown only in the simulator.
+
 ## What is left
 
+- Twice, a first stage fell silent for about a second as it started, and was replaced. We have not found why.
+- A text whose sequence never ended, because its worker died, is still deleted head first.
+- A disk that is steadily too slow costs each stored text up to 2 s. It is tried again as soon as it has caught up.
+- Eight agents' pages took 15 s to load, about 190 MB a second, though the disk reads them at 330 or more.
 - A spare covers one stage, and only in its own site. Pages are never fetched from a peer on demand.
 - Every recurrent snapshot is written, though a next turn needs only the last few. They are the first to be deleted.
 - The disk is shared by recency, so one tenant can push out another's pages.
