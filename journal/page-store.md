@@ -98,7 +98,8 @@ mended too, but shown only in the simulator.
 
 ## What is left
 
-- Twice, a first stage fell silent for about a second as it started, and was replaced. We have not found why.
+- Twice, a sound first stage was replaced as its ring started. Once it fell silent for a second, about when its layers had
+  loaded. Once it reported a neighbour that had just returned, and seems to have been taken for deaf.
 - A text whose sequence never ended, because its worker died, is still deleted head first.
 - A disk that is steadily too slow costs each stored text up to 2 s. It is tried again as soon as it has caught up.
 - Eight agents' pages took 15 s to load, about 190 MB a second, though the disk reads them at 330 or more.
