@@ -97,7 +97,7 @@ accusations are ignored. It is replaced within 0.25 s of when a dead one would b
 
 `tests/simulator/test_never_slower.py` compares speculation with off, on cheap and dear rows, with 8 streams and 150. It
 found two misses at hops of 1 ms with 8 streams. A drafter that claims a half and is never right costs 70 wrong drafts
-before it is rested: 0.88 of off over 48 tokens, 0.95 over 120 and 0.98 over 300. That case is marked as a known failure. And
+before it is rested: 0.88 of off over 48 tokens, 0.95 over 120 and 0.98 over 300. Resting such a drafter sooner has since brought the shortest to the floor. And
 with a drafter whose noting costs a quarter of its stage, where the toy's costs 4%, two more cases gave 0.94. Nothing prices
 noting.
 

@@ -42,10 +42,7 @@ def speeds(
 @pytest.mark.parametrize("hit_rate", [0, 0.5])
 @pytest.mark.parametrize("streams", [8, 150])
 @pytest.mark.parametrize(("hop_ms", "row_us"), [(1, 40), (40, 40), (1, 1500), (40, 1500)])
-def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate, request):
-    if (hop_ms, row_us, streams, hit_rate) == (1, 1500, 8, 0):
-        reason = "0.88: it takes 70 wrong drafts to learn that the drafter lies, and this run is 2 s long"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate):
     on, off = (speeds(mode, hop_ms, row_us, streams, hit_rate) for mode in ("adaptive", "off"))
     assert on[0] >= 0.95 * off[0] and on[1] >= 0.95 * off[1]
 

@@ -13,11 +13,11 @@ import struct
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
 
 from relay.errors import UserError
-from relay.processes import cleaned_up_by, temporary_folder
+from relay.processes import Ports, cleaned_up_by, temporary_folder
 from relay.testbed.cluster.layout import Places
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
@@ -64,9 +64,12 @@ def packet_cluster(options: Options) -> Iterator[tuple[LocalCluster, Wan]]:
     """`local_cluster` on real packets. Meanwhile this thread is in the first city, where the gateways are."""
     profile = load_profile(options.profile)
     with (
+        closing(Ports()) as ports,
+        # Reserved out here, since it names the cluster's sockets on disk, which all namespaces share.
+        nullcontext(options.port or ports.reserve()) as port,
         running_wan(profile) as wan,
         wan.entered(profile.sites[0]),
-        local_cluster(replace(options, wan=wan.places.wan)) as cluster,
+        local_cluster(replace(options, port=port, wan=wan.places.wan)) as cluster,
     ):
         yield cluster, wan
 
