@@ -15,9 +15,9 @@ from relay.speculation.config import SpeculationConfig
 from relay.speculation.prompt_lookup.history import History
 from relay.speculation.tree.grammar_guide import GrammarGuide
 from relay.testbed.profile import load_profile
-from relay.testbed.simulator import Simulation
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.synthetic import find_workload
+from tools.simulator import Simulation
 
 
 def leave_out(parts: list[str]) -> None:

@@ -10,8 +10,8 @@ from itertools import pairwise
 from relay.control.plan import View
 from relay.control.planner import Planner, Settings
 from relay.placement.monitor import Observation
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.invariants import FINGERPRINT
+from tools.simulator import Simulation
+from tools.simulator.invariants import FINGERPRINT
 
 RINGS, GATEWAYS, SPAN_S = 33, 4, 10
 

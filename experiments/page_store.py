@@ -21,8 +21,8 @@ from relay.ring.scheduler import Scheduler
 from relay.speculation.config import SpeculationConfig
 from relay.store.files import Address, Read, Update
 from relay.testbed.profile import Profile
-from relay.testbed.simulator import Simulation
 from relay.worker.page_files import THREADS, Folder, answer
+from tools.simulator import Simulation
 
 PAGE_BYTES = {"toy": 24 * 2**10, "SmolLM2": 110 * 2**10, "30B": 450 * 2**10}
 TOTAL_BYTES = 256 * 2**20

@@ -3,7 +3,7 @@
 **The problem.** [The simulator](seeded-simulator.md) runs the protocol, but not the real sockets, threads, TLS and etcd
 around it. And a benchmark that does not check its outputs can report the speed of a broken system.
 
-**The choice.** `relay bench` and `relay chaos` drive real processes over HTTP, and judge them only by what a client can
+**The choice.** `relay bench` and `python -m tools chaos` drive real processes over HTTP, and judge them only by what a client can
 see. Both keep the same record of every request, and apply the same checks to it. Their client and checks were written
 from the promises and the API, and share no code with Relay's own client.
 
@@ -69,11 +69,11 @@ s after `/health` is 200, and a `text/plain` request must be refused only if it 
 
 ## An hour of random faults
 
-Once rings had twins, `relay chaos` lacked the faults that twins were built for. It now also hangs a stage's computing
+Once rings had twins, `python -m tools chaos` lacked the faults that twins were built for. It now also hangs a stage's computing
 thread, makes a stage limp in three ways, and stops or cuts off a whole city's workers. We ran it for an hour, at the
 parent of commit 6e305ee:
 
-    relay chaos --minutes 60 --seed 1 --streams 30 --threads 1 --standby --profile lossy
+    python -m tools chaos --minutes 60 --seed 1 --streams 30 --threads 1 --standby --profile lossy
 
 Through 225 faults of 13 kinds, 5,249 requests got 2,548,235 tokens, and no promise was broken. This was 30 streams and
 not 300, on a machine busy with other work, so it says nothing of how long a fault stalls a stream.

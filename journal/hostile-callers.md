@@ -11,7 +11,7 @@ for one caller to hurt the rest. A gateway is one Python process, and every stre
    share.
 3. **All work that stays on the loop is linear in its input,** and is cut into turns of a millisecond.
 
-`relay attack` checks the result by timing a *bystander*: an honest tenant beside the attacker. Under each of 22
+`python -m tools attack` checks the result by timing a *bystander*: an honest tenant beside the attacker. Under each of 22
 attacks, it never waited more than 0.64 s between tokens.
 
 ## How these got past two audits
@@ -70,7 +70,7 @@ freed, reply and all. With the cycles broken, full collections can be rare.
 
 ## Results
 
-`relay attack --seconds 10 --parallel 2`, on four cities, at `76b8b3c`: one run, on 32 cores at a load of about 10,
+`python -m tools attack --seconds 10 --parallel 2`, on four cities, at `76b8b3c`: one run, on 32 cores at a load of about 10,
 nearly all its own.
 
 ![The bystander's speed and waits, and the gateway's memory, under each attack](plots/attacks.png)

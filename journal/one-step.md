@@ -20,7 +20,7 @@ at 2.79 times speculation off before and after, at 3.3 rows a token.
   `--speculation fixed:N` is another way to grow the same tree, and speculation off is the same scheduler with no trees.
 - **The drafter runs after the batch has left.** Before, the batch waited for it. Under a modelled cost, the drafter's
   real work is done during the layers' modelled time, and its own modelled time is charged afterwards.
-- **A stage reports only how many rows it ran.** `testbed/modelled_cost.py` alone turns those into time.
+- **A stage reports only how many rows it ran.** `worker/modelled_cost.py` alone turns those into time.
 - **Rows are no longer taken back** from a batch when the drafter doubts them. That needed batches that could shrink. It
   acted only on 32 Mbit/s links (`thin`), where removing it took the median from 10.2 tokens a second to 10.1.
 

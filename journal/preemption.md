@@ -26,6 +26,6 @@ for this: to them a preempted sequence simply ends, and its successor is a new o
 
 ## Under attack
 
-On the toy, on a busy machine, `relay attack fresh-prompts cache-hog many-streams --seconds 10` has one tenant try three
+On the toy, on a busy machine, `python -m tools attack fresh-prompts cache-hog many-streams --seconds 10` has one tenant try three
 ways to take the whole cache. Under each, all 20 of another tenant's streams were exact and none was refused. They
 waited at most 0.67 s between tokens, and 0.77 s for the first.

@@ -4,7 +4,7 @@
 rollback during a failover. A real cluster meets few of them in an hour, and cannot repeat one.
 
 **The choice.** Deterministic simulation, as in FoundationDB and TigerBeetle. Relay's protocol is written as state
-machines that do no I/O and take the time as an argument. `relay simulate` runs those production state machines, with
+machines that do no I/O and take the time as an argument. `python -m tools simulate` runs those production state machines, with
 real model layers, on a fake clock, network and etcd. One seed fixes the cluster, its requests and its faults, and takes
 about two seconds of one core. It found three bugs, one of which gave a wrong token. Real sockets and threads are beyond
 its reach, so [we also test from outside](checking-from-outside.md).
@@ -36,6 +36,6 @@ exists for, so we made the faults more deliberate:
 | New requests took a full ring's free room ahead of a stream that was recovering, until that stream timed out. | 1 of some 5,000 |
 | After a pause, a ring of one stage divided its queue by a trip time of a microsecond, and held rows back for 20 hours. | 1 of some 4,000 |
 
-All three lay far beyond the 200 seeds of the test suite. So run `relay simulate --seeds 0:10000` after changing the
+All three lay far beyond the 200 seeds of the test suite. So run `python -m tools simulate --seeds 0:10000` after changing the
 protocol or the scheduler. What a seed does changes with the code, which is why each bug has left a named test, and not
 a seed.

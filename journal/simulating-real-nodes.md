@@ -51,7 +51,7 @@ The copy of the computing loop had also drifted. It read its inbox in the middle
 ## Why a seed is not cheaper
 
 To show that a change leaves seeds alone, each run keeps a checksum of every frame read, every change in etcd and every
-token streamed, with their times. `relay simulate --seeds 0:200 --digests` prints them.
+token streamed, with their times. `python -m tools simulate --seeds 0:200 --digests` prints them.
 
 We expected a hot spot, in the model's arithmetic or in the reference decoder, that could be memoised. There is none.
 These are shares of the time of 30 seeds, from a sampling profiler:

@@ -44,7 +44,7 @@ neighbours. `make lint` now forbids an import cycle within any package, and foun
 
 ## How we knew that nothing changed
 
-`relay simulate --seeds 0:40 --digests` prints a checksum of each seed's whole history: every frame, every change in
+`python -m tools simulate --seeds 0:40 --digests` prints a checksum of each seed's whole history: every frame, every change in
 etcd and every token, with its time. It is the same before and after each commit that changed more than comments, help
 texts and a few private names. The first two commits were checked on 20 seeds by a script that hashed every frame and
 its time of arrival.
@@ -54,7 +54,7 @@ changes a history. That commit was compared with the two renamed fields pinned t
 raised the protocol's version. One rename did escape: the simulator does not cover joining, and renaming one of the
 registrar's routes left an older joiner waiting for ever, as an audit found.
 
-`steady` in virtual time (`relay simulate --workload`) gave identical counts across the two commits that touched the
+`steady` in virtual time (`python -m tools simulate --workload`) gave identical counts across the two commits that touched the
 scheduler most. Across the first, for example, both sides sent 481,417 drafts and accepted 120,924.
 
 ## What a newcomer found

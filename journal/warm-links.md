@@ -65,7 +65,7 @@ changed between the columns. Links to spares do nothing for a ring with standbys
 and chance. And we did not keep etcd's logs of the 8.85 s, so cannot say why it took so long.
 
 Through the emulator, at loads of 16 to 28 and without the links to spares, losing a stage with the planner
-(`relay chaos --drill planner:1`) went from 2.74 s to 1.83, and with etcd's leader (`etcd-leader:2`) from 2.35 to 1.74.
+(`python -m tools chaos --drill planner:1`) went from 2.74 s to 1.83, and with etcd's leader (`etcd-leader:2`) from 2.35 to 1.74.
 With standbys, the longest waits in those drills were 2.12 and 2.19 s.
 
 ## What was left

@@ -18,8 +18,8 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import DEFAULT_PROFILE, load_profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
 
 ROW_US, STEP_MS = 100, 3
 CAPACITY = 25  # Completions a second, of one ring at that cost.

@@ -44,9 +44,9 @@ def save():
 
 def install():
     from relay.ring import first_stage, later_stages, model_runner, scheduler, stage_cache
-    from relay.testbed.modelled_cost import ModelledCost
     from relay.transport.udp import UdpSocket
     from relay.worker import dispatcher, engine, stage_runner
+    from relay.worker.modelled_cost import ModelledCost
 
     for stage in (first_stage.FirstStage, later_stages.MiddleStage, later_stages.LastStage):
         trace(stage, "step", "step", lambda arguments, step: step and arguments[1])

@@ -13,12 +13,12 @@ from relay.backend.interface import Sampling
 from relay.control.plan import Peer, Plan, StageSpec
 from relay.ring.interface import Announce, Forward, Reply
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
-from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import Profile
-from relay.testbed.simulator.models import timeless_constraints, toy_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import Loaded
+from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
+from tools.simulator.models import timeless_constraints, toy_checkpoint
 
 FEEDBACK_BYTES, WINDOW_BYTES = 128, 40
 PACKED_SHARE = 0.84  # As measured on the toy's rows.

@@ -24,7 +24,6 @@ from experiments.twins.outcome import Arrivals, Played, report
 from experiments.twins.real import RealRig
 from experiments.twins.rival import Duplicating
 from experiments.twins.virtual import VirtualRig, toy_cluster
-from relay.testbed.chaos.findings import examine
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.profile import DEFAULT_PROFILE
@@ -36,6 +35,7 @@ from relay.testbed.traffic.record import write_records
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
 from relay.testbed.wan.network import packet_cluster
+from tools.chaos.findings import examine
 
 DRILLS = all_drills()
 RAMP_S = 26.0

@@ -15,7 +15,6 @@ from pathlib import Path
 from statistics import median
 
 from experiments.twins.outcome import Arrivals, gaps, speeds
-from relay.testbed.chaos.findings import examine
 from relay.testbed.cluster import probes
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
@@ -23,6 +22,7 @@ from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.promises import Judge
 from relay.testbed.traffic.record import write_records
 from relay.testbed.traffic.synthetic import find_workload
+from tools.chaos.findings import examine
 
 POLL_S = 0.5
 SPEED_OVER_S = 5

@@ -3,9 +3,9 @@
 import time
 
 from experiments.twins.drills import wait_until
-from relay.testbed.chaos.hang import hang, release
 from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.wan.network import Wan
+from tools.chaos.hang import hang, release
 
 
 class RealRig:

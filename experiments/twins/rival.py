@@ -11,9 +11,9 @@ from functools import partial
 
 from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch, Verdicts
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.nodes import Worker
 from relay.worker.assignment import Assignment, Shard
+from tools.simulator import Simulation
+from tools.simulator.nodes import Worker
 
 
 class Duplicating(Simulation):

@@ -9,11 +9,11 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import DEFAULT_PROFILE, load_profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.testbed.traffic.oracle import Oracle
 from relay.testbed.traffic.workload import Request
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import toy_checkpoint
 
 POLL_S = 0.05
 

@@ -8,6 +8,7 @@ import typer
 
 from relay.cli import app
 from relay.placement.states import POLICIES, TRANSITIONS, Seen
+from tools.__main__ import app as tools
 
 ROOT = Path(__file__).parents[2]
 # The journal is left out: it tells of the code as it was.
@@ -41,9 +42,10 @@ def missing_sections(text: str, page: Path) -> list[str]:
 
 
 def unknown_options(text: str) -> list[str]:
-    commands = typer.main.get_command(app).commands
-    unknown = []
-    for name, arguments in re.findall(r"\brelay ([a-z]+)\b([^`#\n]*)", text.replace("\\\n", " ")):
+    programs, unknown = {"relay": app, "-m tools": tools}, []
+    uses = re.findall(r"(\brelay|-m tools) ([a-z]+)\b([^`#\n]*)", text.replace("\\\n", " "))
+    for program, name, arguments in uses:
+        commands = typer.main.get_command(programs[program]).commands
         if name not in commands:
             unknown.append(name)
             continue

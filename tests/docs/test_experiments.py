@@ -18,7 +18,7 @@ def test_the_readme_lists_every_experiment_and_no_other():
 def test_all_that_an_experiment_imports_from_relay_exists():
     for path in sources():
         for node in ast.walk(ast.parse(path.read_text())):
-            if isinstance(node, ast.ImportFrom) and node.module.startswith("relay"):
+            if isinstance(node, ast.ImportFrom) and node.module.startswith(("relay", "tools")):
                 for alias in node.names:
                     pkgutil.resolve_name(f"{node.module}.{alias.name}")  # It raises if there is none.
 

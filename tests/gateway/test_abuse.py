@@ -1,4 +1,4 @@
-"""What one caller can cost a gateway is bounded. `relay attack` times these cases beside another tenant."""
+"""What one caller can cost a gateway is bounded. `tools/attacks` times these cases beside another tenant."""
 
 import asyncio
 import json
@@ -18,8 +18,8 @@ from relay.gateway.api.preprocessor import ALL_BODIES_BYTES
 from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES, SendBuffer
 from relay.gateway.connections import MAX_HEAD_S
 from relay.gateway.errors import ApiError
-from relay.testbed.attacks.catalogue import MIB, head, post
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
+from tools.attacks.catalogue import MIB, head, post
 
 
 @pytest.fixture

@@ -17,8 +17,8 @@ from relay.gateway.server import open_listener
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.machines import Machines
 from relay.testbed.cluster.options import Options
-from relay.testbed.simulator.models import toy_checkpoint
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
+from tools.simulator.models import toy_checkpoint
 
 pytestmark = pytest.mark.xdist_group("gateway-limits")
 

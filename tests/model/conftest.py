@@ -7,7 +7,7 @@ import pytest
 from relay.backend.layers import set_threads
 from relay.backend.probe import warm
 from relay.model.checkpoint import Checkpoint, open_checkpoint
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 
 @pytest.fixture(scope="session")

@@ -28,11 +28,11 @@ from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path, read_drafter
-from relay.testbed.random_model import write_random_checkpoint
 from relay.worker.loading import time_one_layer
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
 from tests.speculation.test_drafter import random_drafter
+from tools.random_model import write_random_checkpoint
 
 TEXT = "def f(x):\n\n    return x*1234567 + 'café'  # It's ☃\r\n"
 PRECISIONS = (torch.float32, torch.float16, torch.bfloat16)

@@ -12,8 +12,8 @@ from relay.backend.footprint import layer_bytes, slot_bytes
 from relay.backend.layers import LayerRange
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import open_checkpoint
-from relay.testbed.random_model import write_random_checkpoint
 from tests.model.steps import alone, feed, same_bits
+from tools.random_model import write_random_checkpoint
 
 WIDTH = 1024  # Its matrices are large enough to be kept, and its tensors' digests too.
 MATRICES = 7

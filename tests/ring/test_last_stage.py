@@ -9,7 +9,7 @@ from relay.ring.later_stages import LastStage
 from relay.ring.messages import Batch, Cost
 from relay.ring.stage_cache import StageCache
 from relay.speculation.windows import SequenceHeader, Window
-from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
+from tools.simulator.models import timeless_constraints, tiny_checkpoint
 
 PROMPT = (5, 6, 7)
 

@@ -12,9 +12,9 @@ from relay.backend.interface import Sampling
 from relay.control import wire
 from relay.ring.interface import Effect, GatewayId
 from relay.ring.messages import Job, ProtocolError
-from relay.testbed.chaos.forged_messages import Forger
-from relay.testbed.simulator import Simulation
 from relay.worker.stage_runner import StageRunner
+from tools.chaos.forged_messages import Forger
+from tools.simulator import Simulation
 
 LIE_SHARE = 0.1
 

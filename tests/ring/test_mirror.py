@@ -7,11 +7,11 @@ from relay.control.plan import Peer, Plan, StageSpec
 from relay.ring.messages import Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
 from relay.store.copies import ROUND_S, Pages
-from relay.testbed.modelled_cost import ModelledCost
-from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.loading import load
+from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
+from tools.simulator.models import timeless_constraints, tiny_checkpoint
 
 COST = Cost(0.02, 0)
 PROMPT_PAGES = 5

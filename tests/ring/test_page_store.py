@@ -14,8 +14,8 @@ from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update
 from relay.store.loads import PATIENCE_S, Loading, Loads
 from relay.store.outlets import LINK, PARCEL_BYTES
 from relay.store.page_store import PageStore
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.page_files import Folder, answer
+from tools.simulator.models import toy_checkpoint
 
 PAGES, SPAN = 3000, range(2, 4)
 KEYS = [b"%d" % number for number in range(PAGES)]

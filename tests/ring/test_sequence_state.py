@@ -8,7 +8,7 @@ from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Gap, LiveSequences
 from relay.ring.stage_cache import StageCache, StepRows
 from relay.speculation.windows import SequenceHeader, Window
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 OPENING = SequenceHeader(limit_slots=64, sampling=Sampling(seed=1), prompt_length=4, text=())
 PROMPT = Window(7, epoch=1, start=0, tokens=(1, 2, 3, 4), committed_slots=4, rollback=(), header=OPENING)

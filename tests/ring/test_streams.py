@@ -7,7 +7,7 @@ import pytest
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 COOL = Sampling(seed=3, temperature=0)
 

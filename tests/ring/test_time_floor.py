@@ -11,12 +11,12 @@ from relay.control.plan import Peer, Plan, StageSpec
 from relay.ring.interface import Forward
 from relay.ring.messages import Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.modelled_cost import ModelledCost
-from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint
 from relay.worker.assignment import Assignment
 from relay.worker.delay_line import DelayLine
 from relay.worker.loading import load
+from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
+from tools.simulator.models import timeless_constraints, tiny_checkpoint
 
 LAYER = Cost(0.0025, 0.0002)
 

@@ -6,7 +6,7 @@ from relay.ring.messages import Cost, Job, Load, Submit
 from relay.ring.scheduler import Scheduler
 from relay.ring.stage_cache import StageCache
 from relay.ring.token_budget import TokenBudget
-from relay.testbed.simulator.models import timeless_constraints, toy_checkpoint
+from tools.simulator.models import timeless_constraints, toy_checkpoint
 
 COST = Cost(0.005, 0.001)
 

@@ -4,9 +4,9 @@ from numba.core.dispatcher import Dispatcher
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.warm import warm
+from tools.simulator import Simulation
+from tools.simulator.models import toy_checkpoint
 
 
 def test_no_step_waits_for_a_kernel_to_be_compiled():

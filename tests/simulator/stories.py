@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 
 def assert_exact_and_freed(sim: Simulation) -> None:

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.placement.placer import MAX_RECORDS
 from relay.ring.messages import Job
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.models import tiny_checkpoint
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
 
 PROMPT = range(1, 50)
 LARGE, SMALL = 600, 520  # Pages.

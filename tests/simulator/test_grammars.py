@@ -15,9 +15,9 @@ from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import toy_checkpoint, unsplit
 from relay.testbed.traffic.schemas import draw_schema
+from tools.simulator import Simulation
+from tools.simulator.models import toy_checkpoint, unsplit
 
 TOY = toy_checkpoint()
 TOKENIZER = TOY.tokenizer()

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.simulation import RESTART_S
 from relay.worker.loading import Loaded
 from tests.simulator.stories import assert_exact_and_freed
+from tools.simulator import Simulation
+from tools.simulator.simulation import RESTART_S
 
 FATAL_SEED, FATAL_POSITION = 666, 12
 

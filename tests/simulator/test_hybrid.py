@@ -5,11 +5,11 @@ from random import Random
 import pytest
 
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import tiny_checkpoint
-from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
-from relay.testbed.simulator.seeds import try_seed
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
+from tools.simulator import Simulation
+from tools.simulator.models import tiny_checkpoint
+from tools.simulator.oracle_drafter import Answers, OracleDrafter
+from tools.simulator.seeds import try_seed
 
 SEEDS, SEEDS_A_TEST = 40, 10
 PROMPT = [token % 61 for token in range(200)]

@@ -1,6 +1,6 @@
 """What a spare claims of itself costs no stage its place."""
 
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 
 def test_a_spare_that_lies_about_its_site_evicts_no_stage():

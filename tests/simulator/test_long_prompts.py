@@ -10,10 +10,10 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import tiny_checkpoint
-from relay.testbed.simulator.random_run import RandomRun
 from tests.simulator.stories import assert_exact_and_freed
+from tools.simulator import Simulation
+from tools.simulator.models import tiny_checkpoint
+from tools.simulator.random_run import RandomRun
 
 TOKENS, LAYERS_A_STAGE, LAYER_ROW_S = 3000, 6, 400e-6
 STAGE_S = TOKENS * LAYERS_A_STAGE * LAYER_ROW_S  # One stage's work on one prompt.

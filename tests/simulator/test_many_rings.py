@@ -8,7 +8,7 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 
 def test_the_first_rings_back_after_a_lost_city_are_not_given_every_stream():

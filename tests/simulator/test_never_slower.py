@@ -9,8 +9,8 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
+from tools.simulator import Simulation
+from tools.simulator.oracle_drafter import Answers, OracleDrafter
 
 
 class Drafter(OracleDrafter):

@@ -15,10 +15,10 @@ from relay.ring.messages import Job, Submit
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.models import tiny_checkpoint
 from tests.simulator.stories import assert_unnoticed
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
 
 PROMPT_TOKENS, OUTPUT_TOKENS, ROW_S = 40, 16, 0.002
 CAPACITY = 1 / ((PROMPT_TOKENS + OUTPUT_TOKENS) * ROW_S)  # Completions a second, if steps cost nothing.

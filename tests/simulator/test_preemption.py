@@ -8,7 +8,7 @@ from relay.backend.grammar import regex_grammar
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 
 def job(tenant: str, seed: int, prompt_tokens: int, max_tokens: int, **settings) -> Job:

@@ -24,9 +24,9 @@ from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.grammars import after_reasoning, forced_calls, optional_calls
 from relay.gateway.api.tools.syntax import CallFormat
 from relay.ring.messages import Job
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.testbed.traffic.schemas import draw_schema
+from tools.simulator import Simulation
+from tools.simulator.models import toy_checkpoint
 
 TOY = toy_checkpoint()
 TOKENIZER = TOY.tokenizer()

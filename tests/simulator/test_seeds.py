@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 import relay
-from relay.testbed.simulator.random_run import FIRST_SCARCE_SEED
-from relay.testbed.simulator.seeds import try_seed
 from relay.worker.warm import warm
+from tools.simulator.random_run import FIRST_SCARCE_SEED
+from tools.simulator.seeds import try_seed
 
 SEEDS, SEEDS_A_TEST = 200, 10
 
@@ -39,7 +39,7 @@ PLANTED_BUGS = {
 }
 
 FIRST_FAILURE = f"""
-from relay.testbed.simulator.seeds import try_seed
+from tools.simulator.seeds import try_seed
 print(next((found for found in map(try_seed, range({SEEDS})) if isinstance(found, str)), "all clean"))
 """
 
@@ -65,7 +65,7 @@ def test_nor_do_they_on_uneven_machines_under_a_flood(first):
 def test_a_seed_replays_the_same_in_any_process():
     source = Path(relay.__file__).parents[1]
     first, second = (
-        python("-m", "relay", "simulate", "--seed", "2", source=source, hash_seed=n) for n in (1, 2)
+        python("-m", "tools", "simulate", "--seed", "2", source=source, hash_seed=n) for n in (1, 2)
     )
     assert first == second
 
@@ -81,4 +81,4 @@ def test_a_planted_bug_is_caught(bug, tmp_path):
     report = python("-c", FIRST_FAILURE, source=tmp_path)
 
     print(report)
-    assert "replay: relay simulate --seed" in report
+    assert "replay: python -m tools simulate --seed" in report

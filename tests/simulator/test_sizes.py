@@ -5,8 +5,8 @@ from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
-from relay.testbed.random_model import write_random_checkpoint
-from relay.testbed.simulator import Simulation
+from tools.random_model import write_random_checkpoint
+from tools.simulator import Simulation
 
 # Rows cost so little that only their bytes limit a step.
 CHEAP_ROWS = Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=20, layer_row_us=1)

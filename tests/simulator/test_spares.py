@@ -1,8 +1,8 @@
 """A large model takes many seconds to load, so a failover must not wait for that."""
 
-from relay.testbed.simulator import Simulation
 from relay.worker.assignment import Shard
 from relay.worker.stage_runner import StageRunner
+from tools.simulator import Simulation
 
 
 def runners(sim: Simulation) -> dict[str, StageRunner]:

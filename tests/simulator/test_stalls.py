@@ -7,10 +7,10 @@ from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job, Verdicts
 from relay.testbed.profile import Profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.faults import HANG_S
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import Loaded
+from tools.simulator import Simulation
+from tools.simulator.faults import HANG_S
+from tools.simulator.models import toy_checkpoint
 
 PROMPT = range(1, 50)
 

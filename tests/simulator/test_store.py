@@ -12,10 +12,10 @@ from relay.speculation.config import SpeculationConfig
 from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.testbed.profile import Profile
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.models import tiny_checkpoint
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
 
 ROW_S = 0.02
 PROMPT = tuple(Random(0).choices(range(1, 60), k=400))

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from relay.placement.record import Reason
 from relay.ring.messages import ProtocolError
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.models import toy_checkpoint
-from relay.testbed.simulator.network import End
 from relay.worker.dispatcher import MAX_UNSENT_PAGE_BYTES
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import toy_checkpoint
+from tools.simulator.network import End
 
 PROMPT = range(1, 50)
 

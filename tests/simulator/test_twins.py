@@ -10,8 +10,8 @@ from relay.placement.placer import Placer
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import CITIES, DEFAULT_PROFILE, load_profile
-from relay.testbed.simulator import Simulation
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed, isolate, pause
+from tools.simulator import Simulation
 
 TRIP_S = 0.2
 

@@ -13,10 +13,10 @@ from relay.placement.record import Reason
 from relay.ring.messages import Batch, Job, Submit, Tally
 from relay.ring.sequence import Sequence
 from relay.store.copies import Pages
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.faults import plant_nans
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import Loaded
+from tools.simulator import Simulation
+from tools.simulator.faults import plant_nans
+from tools.simulator.models import toy_checkpoint
 
 JOB = Job("alice", tuple(range(1, 50)), 40, Sampling(seed=1))
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from safetensors.numpy import load_file, save_file
 
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 CONVERTED = Path(__file__).parent / "converted"  # See `experiments.head_oracle`.
 WIDTH, VOCABULARY, LISTED, LAYERS = 32, 64, 40, 6

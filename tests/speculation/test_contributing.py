@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from relay.speculation.interface import Candidates, Drafter
-from relay.testbed.simulator import Simulation
+from tools.simulator import Simulation
 
 
 def test_the_example_drafter_runs_in_the_simulator_and_changes_no_token():

@@ -22,7 +22,7 @@ from relay.speculation.drafters.distilled.training.agreement import (
 from relay.speculation.drafters.distilled.training.corpus import REQUEST, Prompts, read_corpus
 from relay.speculation.drafters.distilled.training.muon import Muon
 from relay.speculation.drafters.distilled.training.recipe import choose_shape
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 

@@ -18,7 +18,7 @@ from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
 from relay.speculation.drafters.distilled.training.samples import ROWS, States
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 pytestmark = pytest.mark.xdist_group("distill")
 WAIT_S = 600

@@ -19,10 +19,10 @@ from relay.speculation.drafters.draft_model import HintBoost, TrainedDrafter
 from relay.speculation.drafters.path_cache import CATCH_UP_ROWS, LEAD_IN_ROWS, PathCache
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Hints, Path
-from relay.testbed.random_model import write_random_checkpoint
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
 from relay.worker.loading import load
+from tools.random_model import write_random_checkpoint
+from tools.simulator import Simulation
+from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 
 SIBLING = TOY / "sibling"
 PROMPT = "def read_settings(path):\n    with open(path) as file:\n"

@@ -33,7 +33,7 @@ from relay.speculation.drafters.distilled.training.network import Network, log_o
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
-from relay.testbed.random_model import write_random_checkpoint
+from tools.random_model import write_random_checkpoint
 
 TOY = open_checkpoint()
 PROMPTS = [

@@ -22,10 +22,10 @@ from relay.speculation import interface
 from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
 from relay.terminal import open_terminal
-from relay.testbed.random_model import write_random_checkpoint
-from relay.testbed.simulator import Simulation
 from relay.worker.loading import load
 from tests.speculation.heads import CONVERTED, KINDS, write_pair
+from tools.random_model import write_random_checkpoint
+from tools.simulator import Simulation
 
 NONE = np.zeros(1, np.int32)
 GREEDY = Sampling(seed=0, temperature=0)

@@ -11,9 +11,9 @@ from relay.backend.layers import LayerRange
 from relay.ring.messages import Job
 from relay.speculation.drafters.retrieval import WINDOW, RetrievalDrafter
 from relay.speculation.interface import Candidates, Hints
-from relay.testbed.simulator import Simulation
-from relay.testbed.simulator.models import toy_checkpoint
 from relay.worker.loading import Loaded, load
+from tools.simulator import Simulation
+from tools.simulator.models import toy_checkpoint
 
 STATES = np.random.default_rng(0).standard_normal((2 * WINDOW, toy_checkpoint().config.width), np.float32)
 

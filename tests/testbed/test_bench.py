@@ -1,4 +1,4 @@
-"""`relay bench` and `relay chaos --check`, as a user runs them."""
+"""`relay bench` and `python -m tools chaos --check`, as a user runs them."""
 
 import json
 import re
@@ -13,6 +13,7 @@ from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import resized
+from tools.__main__ import app as tools
 
 SMALL = ["--workload=storm", "--streams=3", "--concurrency=2", "--max-tokens=40"]
 
@@ -27,9 +28,9 @@ def test_a_run_is_measured_and_its_record_can_be_judged_alone(cluster: LocalClus
     assert list(tmp_path.glob("*.png"))
 
     (record,) = tmp_path.glob("*.jsonl")
-    assert CliRunner().invoke(app, ["chaos", f"--check={record}"]).exit_code == 0
+    assert CliRunner().invoke(tools, ["chaos", f"--check={record}"]).exit_code == 0
     record.write_text(record.read_text().replace('"end":"complete"', '"end":"truncated"', 1))
-    judged = CliRunner().invoke(app, ["chaos", f"--check={record}"])
+    judged = CliRunner().invoke(tools, ["chaos", f"--check={record}"])
     assert (judged.exit_code, "silent_end" in judged.stdout) == (1, True)
 
 

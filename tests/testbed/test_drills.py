@@ -4,12 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from relay.testbed.chaos.drills import find_drill
-from relay.testbed.chaos.runs import Chaos
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.load import Load
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import Request
+from tools.chaos.drills import find_drill
+from tools.chaos.runs import Chaos
 
 STAGES = 2
 # Hot enough that drafts are mostly wrong, so a stream lasts many trips however quick the machine.

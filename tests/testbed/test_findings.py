@@ -5,13 +5,13 @@ from pathlib import Path
 import pytest
 
 from relay.gateway.monitoring.status import Node, Ring, Status
-from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
-from relay.testbed.chaos.injector import Fault
-from relay.testbed.chaos.script import Action, random_script
-from relay.testbed.chaos.stalls import TWIN_GAP_S, Stall, misses, stall_after
 from relay.testbed.traffic.promises import Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
+from tools.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
+from tools.chaos.injector import Fault
+from tools.chaos.script import Action, random_script
+from tools.chaos.stalls import TWIN_GAP_S, Stall, misses, stall_after
 
 REQUEST = Request("w-0-code", 0, "t", "prompt", 2, 1.0, 1.0, 7)
 

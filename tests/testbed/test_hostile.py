@@ -20,11 +20,8 @@ from relay.options import flags
 from relay.processes import RELAY
 from relay.ring.messages import Admission, Batch, Cancel, Commits, RingStatus, Submit, Verdicts
 from relay.store.copies import Pages
-from relay.testbed.chaos.findings import tracebacks
-from relay.testbed.chaos.forged_messages import Forger
 from relay.testbed.cluster.local import WAIT_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
-from relay.testbed.random_model import write_random_checkpoint
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request
@@ -32,6 +29,9 @@ from relay.transport.certificates import NODE_LIFE, Authority
 from relay.transport.connection import Connection, listen
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
+from tools.chaos.findings import tracebacks
+from tools.chaos.forged_messages import Forger
+from tools.random_model import write_random_checkpoint
 
 SEED = 0
 BURSTS = 40

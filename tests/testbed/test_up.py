@@ -19,12 +19,12 @@ from relay.backend.reference import decode, whole_model
 from relay.client import Client
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import LOOPBACK, RELAY, Ports, wait_until
-from relay.testbed.chaos.targets import Targets
 from relay.testbed.cluster import demo, probes
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
 from relay.testbed.traffic.gateways import Gateways
+from tools.chaos.targets import Targets
 
 WAIT_S = 120
 PROMPT = [5, 6, 7, 5, 6, 7]

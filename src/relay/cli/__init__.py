@@ -6,16 +6,13 @@ from typing import Annotated
 
 import typer
 
-from relay.cli.attack import attack
 from relay.cli.bench import bench
-from relay.cli.chaos import chaos
 from relay.cli.distill import distill
 from relay.cli.fault import fault
 from relay.cli.gateway import gateway
 from relay.cli.join import join, remove, token
 from relay.cli.reference import reference
 from relay.cli.serve import serve
-from relay.cli.simulate import simulate
 from relay.cli.status import status
 from relay.cli.talk import chat, complete
 from relay.cli.up import up
@@ -50,18 +47,15 @@ app.command()(complete)
 app.command()(chat)
 app.command()(reference)
 app.command()(distill)
-app.command()(simulate)
 app.command()(bench)
-app.command()(chaos)
-app.command()(attack)
 app.add_typer(fault, name="fault")
 
 
-def main() -> None:
+def main(commands: typer.Typer = app, name: str = "relay") -> None:
     from relay.model.errors import CheckpointError
     from relay.transport.tls import CredentialsError
 
     try:
-        app(prog_name="relay")
+        commands(prog_name=name)
     except (UserError, CheckpointError, CredentialsError) as error:
         sys.exit(f"relay: {error}")

@@ -1,4 +1,4 @@
-"""The options that `relay bench` and `relay chaos` have in common."""
+"""The options that `relay bench` and `python -m tools chaos` have in common."""
 
 from pathlib import Path
 from typing import Annotated

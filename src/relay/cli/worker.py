@@ -33,8 +33,8 @@ def worker(
     from relay.backend.cores import cores
     from relay.control.host import RealHost
     from relay.ring.messages import Cost
-    from relay.testbed.modelled_cost import ModelledCost
     from relay.transport.tls import Credentials
+    from relay.worker.modelled_cost import ModelledCost
     from relay.worker.process import WorkerSettings, serve
 
     logs.configure(name)

@@ -38,7 +38,7 @@ class LeastTimes(NamedTuple):
 
 
 class TimeFloor(Protocol):
-    """Makes steps last longer than their arithmetic does: see `relay.testbed.modelled_cost`."""
+    """Makes steps last longer than their arithmetic does: see `relay.worker.modelled_cost`."""
 
     @property
     def layer(self) -> Cost:

@@ -89,7 +89,9 @@ def read_records(path: Path) -> list[Record]:
     try:
         return msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
     except msgspec.DecodeError as error:
-        raise UserError(f"{path} is not a record from relay bench or relay chaos: {error}") from None
+        raise UserError(
+            f"{path} is not a record from relay bench or python -m tools chaos: {error}"
+        ) from None
 
 
 def write_records(path: Path, records: Iterable[Record]) -> None:

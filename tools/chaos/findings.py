@@ -8,11 +8,11 @@ from msgspec import Struct, field
 
 from relay.gateway.monitoring.status import Status
 from relay.testbed.bench.figures import Figures, figures
-from relay.testbed.chaos.injector import Fault
-from relay.testbed.chaos.stalls import ECHO_S, Miss, Stall
 from relay.testbed.traffic.promises import Breach, Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
+from tools.chaos.injector import Fault
+from tools.chaos.stalls import ECHO_S, Miss, Stall
 
 MAX_BREACHES_SHOWN = 20
 

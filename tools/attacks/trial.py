@@ -17,8 +17,6 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from relay.gateway.keys import own_headers
-from relay.testbed.attacks.attacker import carry_out
-from relay.testbed.attacks.catalogue import ATTACKS, KEY, OPERATORS_KEY
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -26,6 +24,8 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.record import Record
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
+from tools.attacks.attacker import carry_out
+from tools.attacks.catalogue import ATTACKS, KEY, OPERATORS_KEY
 
 VICTIM_KEY = "key-of-the-victim"
 VICTIM_PERIOD_S = 0.5

@@ -11,7 +11,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.ring.messages import Job
-from relay.testbed.random_model import LayerKinds, write_random_checkpoint
+from tools.random_model import LayerKinds, write_random_checkpoint
 
 
 @functools.cache

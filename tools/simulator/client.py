@@ -7,8 +7,8 @@ from contextlib import closing
 from relay.gateway.interface import StreamError
 from relay.placement.record import Reason
 from relay.ring.messages import Job
-from relay.testbed.simulator.nodes import Gateway
-from relay.testbed.simulator.virtual_time import Clock, raise_failure
+from tools.simulator.nodes import Gateway
+from tools.simulator.virtual_time import Clock, raise_failure
 
 RETRY_S = 0.5
 READ_WAIT_S = 10.0

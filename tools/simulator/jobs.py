@@ -8,7 +8,7 @@ from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import Checkpoint
 from relay.ring.messages import Job
-from relay.testbed.simulator.models import unsplit
+from tools.simulator.models import unsplit
 
 MAX_PREFIX_TOKENS, MAX_OWN_TOKENS, MAX_OUTPUT_TOKENS = 120, 40, 100
 TENANTS = ("one", "another")

@@ -4,7 +4,7 @@ A run is a function of its seed. Only what stands in for the event loop, sockets
 etcd's server is the simulator's own.
 """
 
-from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.virtual_time import SimulationError
+from tools.simulator.simulation import Simulation
+from tools.simulator.virtual_time import SimulationError
 
 __all__ = ["Simulation", "SimulationError"]

@@ -1,4 +1,4 @@
-"""`relay chaos`: faults under load, and the check of what clients got against each promise."""
+"""`python -m tools chaos`: faults under load, and the check of what clients got against each promise."""
 
 import time
 from pathlib import Path
@@ -47,10 +47,6 @@ def chaos(
     """Break a fresh cluster under load; with --url, only load one. Exits 1 on a breach, 3 if only late."""
     from dataclasses import replace
 
-    from relay.testbed.chaos.drills import find_drill
-    from relay.testbed.chaos.findings import examine
-    from relay.testbed.chaos.runs import Chaos
-    from relay.testbed.chaos.script import random_script
     from relay.testbed.profile import load_profile
     from relay.testbed.traffic.gateways import Gateways, base_url
     from relay.testbed.traffic.load import Load
@@ -58,6 +54,10 @@ def chaos(
     from relay.testbed.traffic.promises import Judge
     from relay.testbed.traffic.record import read_records
     from relay.testbed.traffic.synthetic import find_workload
+    from tools.chaos.drills import find_drill
+    from tools.chaos.findings import examine
+    from tools.chaos.runs import Chaos
+    from tools.chaos.script import random_script
 
     if sum(map(bool, (drill, url, check))) > 1:
         raise UserError("give only one of --drill, --url and --check")

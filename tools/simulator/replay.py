@@ -11,10 +11,10 @@ from relay.model.checkpoint import open_checkpoint
 from relay.ring.messages import Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import Profile
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.simulation import Simulation
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
+from tools.simulator.client import Stream
+from tools.simulator.simulation import Simulation
 
 CAPACITY_PAGES = 75_000
 MAX_REPLAY_S = 3600.0

@@ -7,10 +7,10 @@ from random import Random
 
 from relay.backend.interface import Floats, Layers, Rows
 from relay.testbed.emulator.network import Impairment
-from relay.testbed.simulator.etcd import ETCD
-from relay.testbed.simulator.network import Direction
-from relay.testbed.simulator.simulation import Simulation
-from relay.testbed.simulator.virtual_time import Action
+from tools.simulator.etcd import ETCD
+from tools.simulator.network import Direction
+from tools.simulator.simulation import Simulation
+from tools.simulator.virtual_time import Action
 
 # From a blip that must replace nothing, to an absence that outlasts a lease.
 MIN_S, MAX_S = 0.05, 12.0

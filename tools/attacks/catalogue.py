@@ -8,7 +8,7 @@ from typing import Any
 from tokenizers import Tokenizer
 
 from relay.model.checkpoint import open_checkpoint
-from relay.testbed.attacks.attacker import Attack
+from tools.attacks.attacker import Attack
 
 KEY, OPERATORS_KEY = "key-of-the-attacker", "key-of-an-operator"
 MIB = 2**20

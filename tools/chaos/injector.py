@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.testbed.chaos.hang import hang, release
-from relay.testbed.chaos.script import Action, Step, Target
-from relay.testbed.chaos.targets import Targets
 from relay.testbed.cluster.local import LocalCluster
+from tools.chaos.hang import hang, release
+from tools.chaos.script import Action, Step, Target
+from tools.chaos.targets import Targets
 
 LETHAL: tuple[Action, ...] = ("kill", "stop", "drain", "hang")  # A hung worker may end itself.
 ON_DISKS: tuple[Action, ...] = ("empty_disk", "old_disk")

@@ -10,9 +10,9 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from relay.processes import NODE_ENVIRONMENT
-from relay.testbed.random_model import LayerKinds
-from relay.testbed.simulator.random_run import Coverage, RandomRun
 from relay.worker.warm import warm
+from tools.random_model import LayerKinds
+from tools.simulator.random_run import Coverage, RandomRun
 
 
 class Clean(NamedTuple):
@@ -29,7 +29,7 @@ def try_seed(seed: int, kinds: LayerKinds = "attention") -> Clean | str:
         return Clean(run.play(), run.sim.clock.digest)
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
-        replay = f"relay simulate --seed {seed}" + f" --layers {kinds}" * (kinds != "attention")
+        replay = f"python -m tools simulate --seed {seed}" + f" --layers {kinds}" * (kinds != "attention")
         return f"{type(error).__name__} in {where}: {error}\n  replay: {replay}"
     finally:
         gc.enable()

@@ -1,4 +1,4 @@
-"""`relay simulate`: a whole cluster in virtual time, under random faults or under a workload."""
+"""`python -m tools simulate`: a whole cluster in virtual time, under random faults or under a workload."""
 
 import re
 from pathlib import Path
@@ -10,7 +10,7 @@ from relay import options
 from relay.errors import UserError
 
 if TYPE_CHECKING:
-    from relay.testbed.random_model import LayerKinds
+    from tools.random_model import LayerKinds
 
 
 def simulate(
@@ -37,7 +37,7 @@ def simulate(
     if workload:
         _replay_workload(workload, streams, profile, speculation)
     elif seed is not None:
-        from relay.testbed.simulator.random_run import RandomRun
+        from tools.simulator.random_run import RandomRun
 
         run = RandomRun(seed, tell=typer.echo, kinds=layers)
         typer.echo(f"{run.play()}, digest {run.sim.clock.digest:08x}")
@@ -53,7 +53,7 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool, kinds: "Layer
     from rich.console import Console
     from rich.progress import track
 
-    from relay.testbed.simulator.seeds import try_seeds
+    from tools.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
     outcomes = track(try_seeds(seeds, processes, kinds), "seeds", len(seeds), console=Console(stderr=True))
@@ -74,8 +74,8 @@ def _replay_workload(workload: Path, streams: int | None, profile: str, speculat
     from relay.speculation.config import SpeculationConfig
     from relay.testbed.bench.figures import figures
     from relay.testbed.profile import load_profile
-    from relay.testbed.simulator.replay import replay
     from relay.testbed.traffic.workload import read_workload, resized
+    from tools.simulator.replay import replay
 
     try:
         mode, requests = SpeculationConfig.parse(speculation), read_workload(workload)

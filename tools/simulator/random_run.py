@@ -15,15 +15,15 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
-from relay.testbed.random_model import LayerKinds
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.faults import EXTRA_FAULTS, FAULTS, heal, spoil_disk
-from relay.testbed.simulator.jobs import Jobs
-from relay.testbed.simulator.models import tiny_checkpoint, toy_checkpoint
-from relay.testbed.simulator.oracle_drafter import Answers, OracleDrafter
-from relay.testbed.simulator.simulation import LEAST_PAGES, Simulation
-from relay.testbed.simulator.virtual_time import SimulationError
 from relay.worker.loading import Loaded
+from tools.random_model import LayerKinds
+from tools.simulator.client import Stream
+from tools.simulator.faults import EXTRA_FAULTS, FAULTS, heal, spoil_disk
+from tools.simulator.jobs import Jobs
+from tools.simulator.models import tiny_checkpoint, toy_checkpoint
+from tools.simulator.oracle_drafter import Answers, OracleDrafter
+from tools.simulator.simulation import LEAST_PAGES, Simulation
+from tools.simulator.virtual_time import SimulationError
 
 TOY_EVERY_SEEDS = 10  # The toy is slower, but brings real drafters, whose memory shares the cache.
 # From this seed on, half the runs are short of compute: machines differ in memory and speed, rows may

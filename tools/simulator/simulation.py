@@ -27,19 +27,19 @@ from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.distilled.file import read_drafter
-from relay.testbed.modelled_cost import ModelledCost
 from relay.testbed.profile import DEFAULT_PROFILE, Profile, load_profile
-from relay.testbed.simulator.client import Stream
-from relay.testbed.simulator.disk import UNSYNCED_S, VirtualDisk
-from relay.testbed.simulator.etcd import Etcd
-from relay.testbed.simulator.invariants import FINGERPRINT
-from relay.testbed.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
-from relay.testbed.simulator.network import Direction, Network
-from relay.testbed.simulator.nodes import Gateway, Worker
-from relay.testbed.simulator.virtual_time import Clock, SimulationError, raise_failure
 from relay.worker.loading import Loaded, load
+from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
+from tools.simulator.client import Stream
+from tools.simulator.disk import UNSYNCED_S, VirtualDisk
+from tools.simulator.etcd import Etcd
+from tools.simulator.invariants import FINGERPRINT
+from tools.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
+from tools.simulator.network import Direction, Network
+from tools.simulator.nodes import Gateway, Worker
+from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
 PATIENCE_S = 600.0

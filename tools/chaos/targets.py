@@ -8,9 +8,9 @@ from typing import Any
 import httpx
 
 from relay.control.keys import PLANNER
-from relay.testbed.chaos.script import Target
 from relay.testbed.cluster.local import LocalCluster
 from relay.testbed.traffic.gateways import ANSWER_S, Gateways
+from tools.chaos.script import Target
 
 
 class Targets:

@@ -9,12 +9,6 @@ from pathlib import Path
 
 import msgspec
 
-from relay.testbed.chaos.drills import Drill
-from relay.testbed.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
-from relay.testbed.chaos.injector import Injector
-from relay.testbed.chaos.script import Step
-from relay.testbed.chaos.stalls import misses, stall_after
-from relay.testbed.chaos.targets import Targets
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -22,6 +16,12 @@ from relay.testbed.traffic.load import Load, Traffic, start_traffic
 from relay.testbed.traffic.oracle import Oracle
 from relay.testbed.traffic.promises import Breach, Judge, Promise
 from relay.testbed.traffic.record import Record, write_records
+from tools.chaos.drills import Drill
+from tools.chaos.findings import Findings, examine, held_pages, judge_under, tracebacks
+from tools.chaos.injector import Injector
+from tools.chaos.script import Step
+from tools.chaos.stalls import misses, stall_after
+from tools.chaos.targets import Targets
 
 POLL_S = 0.05
 MAX_HEALING_S = 60.0

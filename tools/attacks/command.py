@@ -1,4 +1,4 @@
-"""`relay attack`: what one tenant's worst requests do to another's streams."""
+"""`python -m tools attack`: what one tenant's worst requests do to another's streams."""
 
 from typing import Annotated
 
@@ -24,9 +24,9 @@ def attack(
     from concurrent.futures import ProcessPoolExecutor
     from functools import partial
 
-    from relay.testbed.attacks.catalogue import ATTACKS
-    from relay.testbed.attacks.trial import run_trial, victim_requests
     from relay.testbed.traffic.oracle import prepared_oracle
+    from tools.attacks.catalogue import ATTACKS
+    from tools.attacks.trial import run_trial, victim_requests
 
     if unknown := set(names or ()) - ATTACKS.keys():
         raise UserError(f"there is no attack named {unknown.pop()}; choose from {', '.join(ATTACKS)}")

@@ -16,15 +16,15 @@ from relay.placement.placements import Effect
 from relay.placement.placer import Placer
 from relay.placement.timing import Timing
 from relay.ring.messages import RingStatus
-from relay.testbed.simulator.disk import VirtualDisk
-from relay.testbed.simulator.engine import VirtualEngine
-from relay.testbed.simulator.etcd import ETCD, Endpoint, Etcd
-from relay.testbed.simulator.network import Listener, VirtualDialer
-from relay.testbed.simulator.virtual_time import Process, raise_failure
 from relay.transport.connection import Callbacks, OnChange, OnFrame, Redialer
 from relay.transport.tls import Holder
 from relay.worker import process as real
 from relay.worker.stage_runner import StageRunner
+from tools.simulator.disk import VirtualDisk
+from tools.simulator.engine import VirtualEngine
+from tools.simulator.etcd import ETCD, Endpoint, Etcd
+from tools.simulator.network import Listener, VirtualDialer
+from tools.simulator.virtual_time import Process, raise_failure
 
 
 class VirtualHost:

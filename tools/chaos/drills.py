@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 from relay.errors import UserError
 from relay.options import ServingOptions
-from relay.testbed.chaos.script import BLIP_S, Action, Step, Target
-from relay.testbed.chaos.stalls import TWIN_GAP_S
 from relay.testbed.traffic.record import End
+from tools.chaos.script import BLIP_S, Action, Step, Target
+from tools.chaos.stalls import TWIN_GAP_S
 
 FAULT_S = 10.0
 SECOND_FAULT_AFTER_S = 3.0  # The replacement is in its stage by then, and still reading prompts.

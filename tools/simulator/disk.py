@@ -7,8 +7,8 @@ from random import Random
 from typing import cast
 
 from relay.store.files import DiskAnswer, DiskRequest
-from relay.testbed.simulator.virtual_time import Clock, Process
 from relay.worker.page_files import Folder, answer
+from tools.simulator.virtual_time import Clock, Process
 
 UNSYNCED_S = 5.0  # A power cut may tear any file that is younger.
 

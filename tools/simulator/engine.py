@@ -9,11 +9,11 @@ from typing import Any, cast
 
 from relay.ring.interface import Effect, GatewayId
 from relay.ring.messages import ProtocolError
-from relay.testbed.simulator.invariants import WindowOrder
-from relay.testbed.simulator.virtual_time import Action, Process
 from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import Task
+from tools.simulator.invariants import WindowOrder
+from tools.simulator.virtual_time import Action, Process
 
 
 class _Inbox:

@@ -17,9 +17,9 @@ from relay.control.etcd.bodies import Json, Reply
 from relay.control.etcd.endpoint import CALL_TIMEOUT_S
 from relay.control.membership import LEASE_S
 from relay.control.plan import Peer, Plan, View
-from relay.testbed.simulator.invariants import check_plans
-from relay.testbed.simulator.network import Network
-from relay.testbed.simulator.virtual_time import Action, Process
+from tools.simulator.invariants import check_plans
+from tools.simulator.network import Network
+from tools.simulator.virtual_time import Action, Process
 
 ETCD = "etcd"
 EXPIRY_CHECK_S = 0.5

@@ -14,12 +14,12 @@ from typing import NamedTuple, cast
 
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from relay.testbed.simulator.message_faults import MessageFaults
-from relay.testbed.simulator.virtual_time import Clock, Process, raise_failure
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import check_size
 from relay.transport.tls import Holder
+from tools.simulator.message_faults import MessageFaults
+from tools.simulator.virtual_time import Clock, Process, raise_failure
 
 LOCAL_DELAY_S = 0.0001
 HANDSHAKE_DELAYS = 4  # A round trip for TCP, and one for TLS.

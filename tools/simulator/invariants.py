@@ -6,7 +6,7 @@ The protocol mends most mistakes by itself, so one that would rarely show in the
 from relay.control.plan import View
 from relay.ring.interface import Effect, Forward
 from relay.ring.messages import Batch
-from relay.testbed.simulator.virtual_time import SimulationError
+from tools.simulator.virtual_time import SimulationError
 
 FINGERPRINT = "weights=simulated"
 

@@ -1,1 +1,0 @@
-"""`relay chaos`: faults under load, judged only by what clients and the status route can see."""

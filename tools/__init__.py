@@ -1,0 +1,6 @@
+"""What tries to break Relay. It is not in the wheel: run `python -m tools` from the repository's root.
+
+simulator/   `simulate`: the same nodes in one thread and in virtual time, from a seed
+chaos/       `chaos`: faults under load, on real processes
+attacks/     `attack`: a hostile tenant
+"""
