@@ -14,3 +14,4 @@ Chance = Annotated[float, Meta(ge=0, le=1)]
 Name = Annotated[str, Meta(max_length=300)]  # Of a node or a site; or an address.
 Text = Annotated[str, Meta(max_length=1000)]
 Tokens = tuple[Count, ...]
+PageKeys = tuple[Annotated[bytes, Meta(max_length=32)], ...]  # A stage lengthens some, and passes them on.

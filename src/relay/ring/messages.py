@@ -12,7 +12,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from relay.backend.interface import Logprobs, Sampling
-from relay.fields import Chance, Count, Id, Seconds, Tokens
+from relay.fields import Chance, Count, Id, PageKeys, Seconds, Tokens
 from relay.speculation.windows import Verdict, Verified, Window
 
 
@@ -34,7 +34,7 @@ class Fetch(Struct, frozen=True, array_like=True):
 
     sequence: Id
     limit_slots: Count
-    keys: tuple[bytes, ...]
+    keys: PageKeys
 
 
 class LiveSequences(Struct, frozen=True, array_like=True):

@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from relay.backend.interface import Logprobs, Sampling
-from relay.fields import Count, Id, Tokens
+from relay.fields import Count, Id, PageKeys, Tokens
 
 ParentOffset = Annotated[int, Meta(ge=1, lt=2**31)]
 MAX_LEAD_IN_ROWS = 256  # The most rows of earlier steps whose taps one step may ask for.
@@ -48,7 +48,7 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
     rollback: tuple[Count, ...] | None = None
     header: SequenceHeader | None = None
     keys_from: Count = 0
-    keys: tuple[bytes, ...] = ()  # Prefix-cache hashes of committed pages, from page `keys_from` on.
+    keys: PageKeys = ()  # Prefix-cache hashes of committed pages, from page `keys_from` on.
     # The drafter wants the taps of the accepted rows from this slot on: see `relay.ring.feedback`.
     tapped_from: Count | None = None
     root: Count = 0  # The slot of the newest committed token that has been sent. Later rows descend from it.
