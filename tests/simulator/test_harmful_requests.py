@@ -97,6 +97,17 @@ def test_a_harmful_request_that_is_cancelled_and_sent_again_is_found_and_then_re
     assert len(dead) <= 5 and harmful.failures == [(harmful.sent_s, Reason.HARMFUL)]
 
 
+def test_a_harmful_request_that_is_sent_for_ever_kills_ever_more_rarely():
+    sim, dead = fragile_cluster()
+    while sim.clock.now_s < 300:
+        harmful = sim.submit_job(Job("mallory", (1, 2, 3), 50, Sampling(FATAL_SEED)))
+        sim.run_until(lambda harmful=harmful: harmful.failures, limit_s=120)
+        harmful.cancel()
+        sim.run_for(5)
+
+    assert len(dead) <= 10
+
+
 def test_harmful_requests_cannot_shield_each_other():
     sim, _ = fragile_cluster()
     other = sim.submit((1, 2, 3), max_tokens=150)

@@ -14,18 +14,24 @@ from tools.simulator.oracle_drafter import Answers, OracleDrafter
 
 
 class Drafter(OracleDrafter):
-    note_share = 0.04  # As the toy's does, of its stage. At a quarter this fails: see journal/busy-ring.md.
+    note_share = 0.04  # As the toy's does, of its stage.
 
 
 def speeds(
-    mode: str, hop_ms: float, row_us: float, streams: int, hit_rate: float, tokens: int = 48
+    mode: str,
+    hop_ms: float,
+    row_us: float,
+    streams: int,
+    hit_rate: float,
+    tokens: int = 48,
+    drafter: type = Drafter,
 ) -> tuple[float, float]:
     """The median stream's tokens a second, and the whole ring's. The drafter always claims a half."""
     rng, answers = Random(0), Answers(Random(0), 64, hit_rate, claim=0.5)
     sim = Simulation(
         profile=Profile(hops_ms=(hop_ms,) * 4, layer_step_ms=3, layer_row_us=row_us),
         speculation=SpeculationConfig.parse(mode),
-        after_loading=lambda layers, each: each._replace(drafter=None if layers.start else Drafter(answers)),
+        after_loading=lambda layers, each: each._replace(drafter=None if layers.start else drafter(answers)),
         poison=False,
     )
     for number in range(streams):
@@ -39,11 +45,18 @@ def speeds(
     return own, streams * tokens / (sim.clock.now_s - began_s)
 
 
+@pytest.mark.parametrize(
+    "drafter", [Drafter, OracleDrafter]
+)  # The second's noting takes a quarter of its stage.
 @pytest.mark.parametrize("hit_rate", [0, 0.5])
 @pytest.mark.parametrize("streams", [8, 150])
 @pytest.mark.parametrize(("hop_ms", "row_us"), [(1, 40), (40, 40), (1, 1500), (40, 1500)])
-def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate):
-    on, off = (speeds(mode, hop_ms, row_us, streams, hit_rate) for mode in ("adaptive", "off"))
+def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate, drafter, request):
+    if (hop_ms, row_us, streams, hit_rate, drafter) == (1, 1500, 8, 0.5, OracleDrafter):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="0.89 in total: nothing prices noting"))
+    on, off = (
+        speeds(mode, hop_ms, row_us, streams, hit_rate, drafter=drafter) for mode in ("adaptive", "off")
+    )
     assert on[0] >= 0.95 * off[0] and on[1] >= 0.95 * off[1]
 
 

@@ -199,11 +199,12 @@ def test_a_ring_at_the_toys_cost_runs_a_thousand_streams_at_once():
     assert not any(stream.failures for stream in streams)
 
 
-def test_a_newcomer_preempts_nobody_where_no_tenant_has_much_of_the_cache():
+@pytest.mark.parametrize(("old", "tokens", "after_s"), [(24, 30, 10), (16, 90, 12)])
+def test_a_newcomer_preempts_nobody_where_no_tenant_has_much_of_the_cache(old, tokens, after_s):
     sim = cluster(capacity_pages=400)
-    for number in range(16):
-        sim.submit_job(job(sim.rng, f"old-{number}", 300, 90))
-    sim.run_for(12)
+    for number in range(old):
+        sim.submit_job(job(sim.rng, f"old-{number}", 300, tokens))
+    sim.run_for(after_s)
     for number in range(10):
         sim.submit_job(job(sim.rng, f"new-{number}", 8, 8))
     assert_unnoticed(sim, longest_gap_s=1)

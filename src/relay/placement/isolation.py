@@ -23,7 +23,8 @@ GROUPS = 8  # Suspects who met a failure together are split into this many group
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
-MAX_CLOSED_CASES, BARRED_S = 4096, 20.0
+MAX_CLOSED_CASES = 4096
+BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 
 
 @dataclass(slots=True)
@@ -36,6 +37,7 @@ class _Case:
     tokens: int
     exposure_s: float  # How long it had been there without a token.
     suspects: int  # Itself included.
+    next_bar_s: float
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
@@ -90,13 +92,14 @@ class Isolation:
         for record in present:
             since_s = max([record.advanced_s, *(placement.placed_s for placement in record.placements)])
             failures, exposure_s = self._failures(record), max(now_s - since_s, MIN_EXPOSURE_S)
-            case = _Case(failures + 1, ring, generation, len(record.tokens), exposure_s, suspects)
+            bar_s = self._cases[record].next_bar_s if failures else BARRED_S
+            case = _Case(failures + 1, ring, generation, len(record.tokens), exposure_s, suspects, bar_s)
             if suspects == 1 and failures >= SUSPECT_AFTER:
                 before, self._accused[ring] = self._cases[record], record
                 case.is_accused = True
                 was_away = before.is_accused and before.back_s is not None
                 if was_away and exposure_s <= SOON * before.exposure_s:
-                    case.barred_until_s = now_s + BARRED_S
+                    case.barred_until_s, case.next_bar_s = now_s + bar_s, BARRED_GROWTH * bar_s
             self._cases[record] = case
         return [record for record in present if self._cases[record].barred_until_s]
 
