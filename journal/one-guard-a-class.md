@@ -146,3 +146,10 @@ catches the opposite case, a computing thread that hangs while the loop goes on,
 | End TLS in the agent, for connections that come in | etcd's old TLS client would still dial other cities. |
 | A loopback port for each peer | Every member must know a peer by the same URL, and ports differ between machines. |
 | **etcd dials through the agent, as an HTTPS proxy** | Chosen. Go never proxies loopback, so peers have made-up addresses in IPv6's discard prefix, and tests on one host take the same path. |
+
+## What the guards cost, and what they held
+
+With all of them, and the new admission, `steady` gave 15.04, 15.05 and 15.11 tokens a second (`9a03b0b`), alternately with 15.06,
+15.17 and 15.03 before (`0eb620f`), on 32 quiet cores. At `841742e`, on machines of 8 cores, the other tenant was exact beside all 22
+attacks of `python -m tools attack`. Its worst gap was 0.93 s, but for `whole-logprobs`, which gave **2.36 s**. Eight more runs of
+that one gave 0.45 to 0.66 s, and we did not find the cause.
