@@ -152,4 +152,4 @@ catches the opposite case, a computing thread that hangs while the loop goes on,
 With all of them, and the new admission, `steady` gave 15.04, 15.05 and 15.11 tokens a second (`9a03b0b`), alternately with 15.06,
 15.17 and 15.03 before (`0eb620f`), on 32 quiet cores. At `841742e`, on machines of 8 cores, the other tenant was exact beside all 22
 attacks of `python -m tools attack`. Its worst gap was 0.93 s, but for `whole-logprobs`, which gave **2.36 s**. Eight more runs of
-that one gave 0.45 to 0.66 s, and we did not find the cause.
+that one gave 0.45 to 0.69 s, and we did not find the cause.
