@@ -140,10 +140,16 @@ class Supervisor:
                 f"the kernels do not compile: {last_line(self._log('kernels'))} (see {self.logs})"
             )
         terminal.wait("Starting the workers and the gateway")
-        for service in self.services.values():
-            service.resume()
+        # Distant gateways start last, so that the planner is elected among those that clients use.
+        everyone, home = self.services.values(), self._profile.sites[0]
+        distant = [each for each in everyone if each.node.kind == "gateway" and each.node.site != home]
+        for service in everyone:
+            if service not in distant:
+                service.resume()
         if not wait_until(partial(self._is_healthy, terminal), START_TIMEOUT_S):
             raise UserError(f"no ring formed in {START_TIMEOUT_S:g} s; see {self.logs}")
+        for service in distant:
+            service.resume()
         terminal.wait(None)
 
     def watch(self, terminal: Terminal) -> None:
