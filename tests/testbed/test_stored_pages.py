@@ -23,7 +23,7 @@ def complete(url: str) -> tuple[list[int], int]:
     return reply["choices"][0]["token_ids"], reply["usage"]["prompt_tokens_details"]["cached_tokens"]
 
 
-def test_a_cluster_started_again_on_its_folder_finds_its_pages_unless_they_are_torn(tmp_path):
+def test_a_restart_on_the_same_folder_finds_its_pages_unless_they_are_torn(tmp_path):
     expected = decode(whole_model(open_checkpoint()), PROMPT, Sampling(seed=1), 8)
     (profile := tmp_path / "dear.toml").write_text("hops_ms = [1, 1, 1, 1]\nlayer_row_us = 500\n")
     options = Options(profile=str(profile), stages=2, spares=0, state_dir=tmp_path / "state")
