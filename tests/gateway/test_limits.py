@@ -78,6 +78,17 @@ def test_a_stream_that_loses_its_only_ring_ends_with_its_prefix_and_can_be_resum
     assert broken.text + resumed.text == TOKENIZER.decode(reference(100, **HALF_CHARACTERS))
 
 
+def test_a_long_reply_that_is_not_streamed_is_kept_alive_by_blank_lines():
+    options = Options(profile="lan,layer_row_us=0,layer_step_ms=40", stages=1, spares=0, stall_s=1)
+    with local_cluster(options) as slow, connect(slow.url) as http:
+        short, long = (
+            http.post("/v1/completions", json=request(max_tokens=n, speculation="off")) for n in (1, 24)
+        )
+
+    assert short.content.startswith(b"{") and long.content.startswith(b"\n")
+    assert long.json()["choices"][0]["token_ids"] == reference(24)
+
+
 def test_listening_beyond_loopback_needs_keys_or_a_flag():
     with pytest.raises(UserError, match="--api-keys FILE, or --allow-unauthenticated"):
         open_listener("0.0.0.0", 0, beyond_loopback=False)

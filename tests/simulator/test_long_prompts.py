@@ -99,6 +99,15 @@ def test_requests_that_share_a_prefix_compute_it_once_whenever_they_come(after_s
     assert max(computed_rows(sim)) < TOKENS + 600 and sim.statuses[-1].tally.rebuilds == 0
 
 
+def test_short_prompts_that_come_together_compute_their_prefix_once():
+    sim, shared = Simulation(speculation=SpeculationConfig("off")), text("shared", 32)
+    for number in range(4):
+        ask(sim, "team", shared + text(number, 2), max_tokens=1)
+
+    assert_exact_and_freed(sim)
+    assert computed_rows(sim) == [32 + 4 * 2] * 4 and sim.statuses[-1].tally.rebuilds == 0
+
+
 def test_a_prompts_progress_is_reported_and_one_that_is_cancelled_midway_frees_the_ring():
     sim = dear()
     first, second = ask(sim, "a", text("a")), ask(sim, "b", text("b"), after_s=0.1)

@@ -37,11 +37,11 @@ def after_a_turn(kinds: str = "attention", **settings) -> Simulation:
     return sim
 
 
-def restart(sim: Simulation, *names: str) -> None:
+def restart(sim: Simulation, *names: str, power_loss: bool = False) -> None:
     """By default, every worker."""
     generation = sim.plans[0].generation
     for name in names or list(sim.workers):
-        sim.crash(name)
+        sim.crash(name, power_loss=power_loss)
         sim.restart(name)
     sim.run_until(lambda: 0 in sim.plans and sim.plans[0].generation > generation and sim.is_whole)
     sim.run_for(10)
@@ -69,6 +69,27 @@ def test_a_restarted_cluster_finds_its_pages(kinds):
     next_turn(sim)
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
     assert not any(status.tally.rebuilds for status in sim.statuses)
+
+
+@pytest.mark.parametrize("kinds", KINDS)
+def test_pages_outlast_a_power_cut_of_every_machine(kinds):
+    sim = after_a_turn(kinds)
+    restart(sim, power_loss=True)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
+@pytest.mark.parametrize("kinds", KINDS)
+@pytest.mark.parametrize("stage", [0, 2])
+def test_a_spare_that_came_after_a_turn_has_its_pages_for_the_next(stage, kinds):
+    sim = after_a_turn(kinds)
+    sim.start_worker("late-9", sim.plans[0].stages[stage].worker.site)
+    sim.run_for(15)
+    sim.crash(sim.stage(stage), power_loss=True)
+    sim.run_until(lambda: sim.stage(stage) == "late-9" and sim.is_whole)
+    sim.run_for(5)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
 @pytest.mark.parametrize(
@@ -197,6 +218,26 @@ def test_a_hung_disk_is_given_up_on_once(stage):
     again = sim.submit((9, *PROMPT), 5)
     assert_exact_and_freed(sim)
     assert wait_s(again) < cold_s + PATIENCE_S / 4
+
+
+@pytest.mark.parametrize("stage", [0, 2])
+def test_a_steadily_slow_disk_is_waited_for_once_and_is_used_again_when_it_recovers(stage):
+    sim, prompts = cluster(), [(first, *PROMPT[:200]) for first in range(4)]
+
+    def first_token_s(prompt: tuple[int, ...]) -> float:
+        stream = sim.submit(prompt, 2)
+        assert_exact_and_freed(sim)
+        sim.run_for(10)
+        return wait_s(stream)
+
+    cold_s = min(map(first_token_s, prompts))
+    restart(sim)
+    disk = sim.disks[sim.stage(stage)]
+    quick_s, disk.request_s = disk.request_s, 3
+    assert first_token_s(prompts[0]) < cold_s + PATIENCE_S + sim.statuses[-1].trip_s  # The keys go round.
+    assert max(map(first_token_s, prompts[1:3])) < cold_s
+    disk.request_s = quick_s
+    assert first_token_s(prompts[3]) < cold_s / 4
 
 
 @pytest.mark.parametrize("bound", ["limit", "disk"])

@@ -1,7 +1,7 @@
 """A machine's `kv-cache` folder, in memory and in virtual time. It outlasts the machine's workers."""
 
 import errno
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from random import Random
 from typing import cast
@@ -10,7 +10,7 @@ from relay.store.files import DiskAnswer, DiskRequest
 from relay.worker.page_files import Folder, answer
 from tools.simulator.virtual_time import Clock, Process
 
-UNSYNCED_S = 5.0  # A power cut may tear any file that is younger.
+TORN_S = 5.0  # A power cut may tear any file that is younger, as if its sync had still been under way.
 
 
 class VirtualDisk:
@@ -20,6 +20,7 @@ class VirtualDisk:
         self.files: dict[str, tuple[bytes, float]] = {}  # With when each was written or touched.
         self.request_s, self.capacity_bytes = 0.002, 2**40
         self._clock, self.reads = clock, 0
+        self._unsynced: set[str] = set()
 
     def start(
         self, process: Process, on_answer: Callable[[DiskAnswer], None]
@@ -32,6 +33,10 @@ class VirtualDisk:
 
         ask(None)
         return ask
+
+    def lose_power(self, rng: Random) -> None:
+        self.damage(rng, 0.3, TORN_S)
+        self.files |= {name: (b"", at_s) for name, (_, at_s) in self.files.items() if name in self._unsynced}
 
     def damage(self, rng: Random, share: float, younger_than_s: float) -> None:
         """Cut files short, zero their ends, flip a bit, or give them another file's contents."""
@@ -55,6 +60,10 @@ class VirtualDisk:
         if len(contents) > self.room_bytes():
             raise OSError(errno.ENOSPC, "the disk is full")
         self.files[name] = contents, self._clock.now_s
+        self._unsynced.add(name)
+
+    def sync(self, names: Sequence[str]) -> None:
+        self._unsynced.difference_update(names)
 
     def touch(self, name: str) -> None:
         if name not in self.files:

@@ -33,7 +33,7 @@ from relay.worker.modelled_cost import ModelledCost
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import UnfitError
 from tools.simulator.client import Stream
-from tools.simulator.disk import UNSYNCED_S, VirtualDisk
+from tools.simulator.disk import VirtualDisk
 from tools.simulator.etcd import Etcd
 from tools.simulator.invariants import FINGERPRINT
 from tools.simulator.models import timeless_constraints, tiny_checkpoint, unsplit
@@ -162,7 +162,7 @@ class Simulation:
             end.abandon() if power_loss else end.close()
         process.die()
         if power_loss:
-            self.disks[name].damage(Random(self.seed), 0.3, UNSYNCED_S)
+            self.disks[name].lose_power(Random(self.seed))
 
     def restart(self, name: str) -> None:
         """Start a dead node again, with nothing but its stored pages."""

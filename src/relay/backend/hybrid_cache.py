@@ -26,7 +26,6 @@ from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kv_cache import IDLE_SHARE, PagedCache
 from relay.backend.memory import reserve
 from relay.backend.recurrent_plan import COPY, INPUT, TARGET, Recurrence, RowTree
-from relay.model.config import Config
 
 # A next turn most often needs the last turn's newest snapshot, so that outlives the others this many times.
 NEWEST_REPRIEVES = 4
@@ -42,18 +41,11 @@ class _Sequence:
 
 
 class HybridCache(PagedCache):
-    def __init__(
-        self,
-        config: Config,
-        layers: range,
-        for_drafter: bool,
-        capacity_slots: int,
-        poison: bool,
-        outputs: int = 1,
-    ) -> None:
-        super().__init__(config, layers, for_drafter, capacity_slots, poison, outputs)
-        sizes = state_sizes(config)
-        recurrent, capacity = sum(map(config.is_recurrent, layers)), state_capacity(config, capacity_slots)
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        config, sizes = self.config, state_sizes(self.config)
+        recurrent = sum(map(config.is_recurrent, self.layers))
+        capacity = state_capacity(config, self.capacity_slots)
         self._interval, self._kept = snapshot_slots(config) // PAGE_SLOTS, kept_snapshots(config)  # In pages.
         self._states = reserve((capacity, recurrent, *sizes.state_shape), np.float32)
         self._log = reserve((capacity * sizes.entries, recurrent, sizes.entry_floats), np.float32)
@@ -185,7 +177,7 @@ class HybridCache(PagedCache):
 
     def _release(self, *states: int | None) -> None:
         freed = self.states.release([each for each in states if each is not None and each != self._empty])
-        if self._poison:
+        if self.poison:
             self._states[freed] = np.nan
 
     def _by_sequence(self, rows: Rows) -> dict[int, dict[int, int]]:

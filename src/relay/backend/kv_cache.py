@@ -38,23 +38,19 @@ class _Sequence:
     limit_slots: int
 
 
+@dataclass(eq=False)
 class PagedCache:
+    config: Config
+    layers: range
+    for_drafter: bool
+    capacity_slots: int
+    poison: bool  # For tests: fill with NaN what must not be read.
+    outputs: int  # How many layers' outputs a slot keeps.
     attachments: Attachments | None = None  # Of the caches that extend this one.
 
-    def __init__(
-        self,
-        config: Config,
-        layers: range,
-        for_drafter: bool,
-        capacity_slots: int,
-        poison: bool,
-        outputs: int = 1,
-    ) -> None:
-        """A slot keeps `outputs` layers' outputs.
-
-        `poison`, for tests, fills with NaN what must not be read.
-        """
-        pages = capacity_slots // PAGE_SLOTS
+    def __post_init__(self) -> None:
+        config, layers, for_drafter = self.config, self.layers, self.for_drafter
+        pages = self.capacity_slots // PAGE_SLOTS
         affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
         heads = page_heads(
@@ -63,7 +59,7 @@ class PagedCache:
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
         self.slots = Slots(
             kv=reserve((pages, heads, 2, PAGE_SLOTS * head_bytes(config)), np.uint8),
-            outputs=reserve((pages, PAGE_SLOTS, outputs * row_bytes(config)), np.uint8),
+            outputs=reserve((pages, PAGE_SLOTS, self.outputs * row_bytes(config)), np.uint8),
             number_bytes=number_bytes(config),
             drafter_keys=reserve((pages, key_words, PAGE_SLOTS), np.float32),
             drafter_values=reserve((pages, PAGE_SLOTS, value_words), np.float32),
@@ -75,7 +71,6 @@ class PagedCache:
         )
         self.page_bytes = sum(part.shape[1] for part in self._contents)
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
-        self._poison, self._outputs = poison, outputs
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
         self._held_slots: Ints = np.zeros(1, np.int32)  # By sequence, so that a step is checked at once.
@@ -112,7 +107,7 @@ class PagedCache:
         freed = self.pool.release(self._open.pop(sequence).pages)
         self._closed.append(sequence)
         self._held_slots[sequence] = 0
-        if self._poison:
+        if self.poison:
             self._poison_pages(freed)
 
     def settle(self, sequence: int, slot: int) -> None:
@@ -133,10 +128,7 @@ class PagedCache:
 
     def kept_outputs(self, sequences: Ints, slots: Ints, place: int) -> Floats:
         """Place zero is the last layer's."""
-        size_bytes, pages = (
-            self.slots.outputs.shape[2] // self._outputs,
-            self.slots.tables[sequences, slots // PAGE_SLOTS],
-        )
+        size_bytes, pages = row_bytes(self.config), self.slots.tables[sequences, slots // PAGE_SLOTS]
         outputs = self.slots.outputs[pages, slots % PAGE_SLOTS, place * size_bytes : (place + 1) * size_bytes]
         return wire_rows.decode(outputs, self.slots.number_bytes)
 
@@ -144,7 +136,7 @@ class PagedCache:
         if len(moved):
             assert len(moved) <= length <= moved[-1] + 1 <= self._held_slots[sequence], (length, moved)
             compact(self.slots, sequence, length - len(moved), np.array(moved, np.int32))
-        if self._poison:
+        if self.poison:
             self._poison_from(sequence, length)
 
     def seal(self, sequence: int, first_page: int, keys: Sequence[bytes]) -> list[bytes]:
@@ -187,22 +179,19 @@ class PagedCache:
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:
         if len(contents) != len(keys) * self.page_bytes:
             raise ValueError(f"{len(contents)} bytes are not {len(keys)} pages of {self.page_bytes}")
-        parts, records = self._contents, np.frombuffer(contents, np.uint8).reshape(-1, self.page_bytes)
-        edges = np.cumsum([part.shape[1] for part in parts[:-1]])
-        held, places, indices = [], [], []
-        for index, key in enumerate(keys):
-            if self.attachments and self.attachments.import_piece(key, records[index]):
+        parts, held = self._contents, []
+        records = np.frombuffer(contents, np.uint8).reshape(-1, self.page_bytes)
+        for key, record in zip(keys, records, strict=True):
+            if self.attachments and self.attachments.import_piece(key, record):
                 continue
             if cached := self.pool.hold_prefix([key]):
                 held += cached
             elif self.pool.used < self.pool.capacity:
                 self.pool.name(page := self._take_page(), key)
                 held.append(page)
-                places.append(page)
-                indices.append(index)
-        for part, pieces in zip(parts, np.split(records[indices], edges, axis=1), strict=True):
-            part[places] = pieces
-        self.slots.lags[places] = 0
+                self.slots.lags[page], start = 0, 0
+                for part in parts:
+                    part[page] = record[start : (start := start + part.shape[1])]
         self.pool.release(held)
 
     def _extend(self, sequence: int, slot: int) -> None:
@@ -215,7 +204,7 @@ class PagedCache:
     def _add_page(self, sequence: int, index: int) -> None:
         self.slots.tables[sequence, index] = page = self._take_page()
         self._open[sequence].pages.append(page)
-        if self._poison:
+        if self.poison:
             self._poison_pages(page)
 
     def _take_page(self) -> int:

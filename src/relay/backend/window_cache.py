@@ -16,7 +16,6 @@ from relay.backend.footprint import REWRITTEN_SLOTS, page_heads
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.kv_cache import POISON, PagedCache, poison_heads
 from relay.backend.memory import reserve
-from relay.model.config import Config
 
 
 @dataclass(slots=True)
@@ -30,23 +29,13 @@ class _Sequence:
 class WindowCache(PagedCache):
     attachments: Attachments
 
-    def __init__(
-        self,
-        config: Config,
-        layers: range,
-        for_drafter: bool,
-        capacity_slots: int,
-        poison: bool,
-        outputs: int = 1,
-    ) -> None:
-        super().__init__(config, layers, for_drafter, capacity_slots, poison, outputs)
-        assert config.window
-        self._span = -(
-            -(config.window.positions - 1) // PAGE_SLOTS
-        )  # The pages that a row sees before its own.
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        assert self.config.window
+        self._span = -(-(self.config.window.positions - 1) // PAGE_SLOTS)  # Pages seen before a row's own.
         self._kept = self._span + REWRITTEN_SLOTS // PAGE_SLOTS + 1
         # Sequences that share a page may not share its window page. Spare room takes no memory.
-        heads = page_heads(config, sum(map(config.is_windowed, layers)))
+        heads = page_heads(self.config, sum(map(self.config.is_windowed, self.layers)))
         kv = reserve((2 * self.pool.capacity + 1, heads, *self.slots.kv.shape[2:]), np.uint8)
         self.slots = self.slots._replace(window_kv=kv)
         self.attachments = Attachments(kv, self.pool.soft_limit + 1, self.page_bytes)
@@ -98,7 +87,7 @@ class WindowCache(PagedCache):
         super()._add_page(sequence, index)
         page = self._sequences[sequence].held[index] = self.attachments.take()
         self.slots.window_tables[sequence, index] = page
-        if self._poison:
+        if self.poison:
             self.slots.window_kv[page] = POISON
 
     def _last_hit(self, keys: Sequence[bytes], is_attached: Callable[[bytes], bool]) -> int:
@@ -110,7 +99,7 @@ class WindowCache(PagedCache):
 
     def _release(self, pages: list[int]) -> None:
         freed = self.attachments.release(pages)
-        if self._poison:
+        if self.poison:
             self.slots.window_kv[freed] = POISON
 
     def _poison_from(self, sequence: int, slot: int) -> None:

@@ -61,6 +61,8 @@ class Stream(Protocol):
 
 
 class Cluster(Protocol):
+    stall_s: float  # A stream that no ring serves for this long ends with an error.
+
     async def start(self, job: Job, committed: Sequence[int]) -> Stream:
         """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
 

@@ -111,6 +111,7 @@ class Rings:
         emulated: str | None = None,
     ) -> None:
         self._host, self._placer, self._clock = host, placer, AwakeClock()
+        self.stall_s = placer.timing.stall_s
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)

@@ -75,7 +75,7 @@ class Placements:
             self.disagreements += 1  # The client already has different tokens, so this placement is useless.
             return self.withdraw(placement)
         is_level = commit.offset + len(commit.tokens) >= len(record.tokens)
-        record.cached_tokens = max(record.cached_tokens, commit.cached_tokens)
+        record.cached_tokens = record.cached_tokens if record.tokens else commit.cached_tokens
         record.extend(commit, now_s)
         if not placement.has_answered:
             placement.has_answered, record.last = True, ring

@@ -197,9 +197,6 @@ class Placer:
                 self.admission.on_start(record, ring.work_s(record.length, record.length) / open_rings)
             self.placements.admit(placement, answer.cached_tokens)
             return [Wake(record), *(self._start_queued(now_s) if placement.lane == "long" else ())]
-        if answer.outcome == "missed":
-            record.cached_tokens = min(record.cached_tokens, answer.cached_tokens)
-            return []
         effects = self.placements.withdraw(placement)
         if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
             record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s

@@ -9,7 +9,7 @@ already queued, and have become useless, are never run.
 from collections import deque
 from dataclasses import dataclass, field
 
-from relay.backend.interface import Floats, Layers
+from relay.backend.interface import PAGE_SLOTS, Floats, Layers
 from relay.ring.checks import check_batch
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Batch, Gap, ProtocolError, Verdicts
@@ -108,8 +108,13 @@ class BatchQueue:
         waiting = {window.sequence for _, window, _ in merged.admitted}
         # Penalties read the tokens so far, so committed rows must not overtake a sample that is still due.
         sampled = {w.sequence for _, w, _ in merged.admitted if w.start + len(w.tokens) >= w.committed_slots}
+        # A new sequence finds the pages that it shares with these only once they have been run.
+        due = {
+            key for state, _, _ in merged.admitted for key in state.keys[state.sealed_slots // PAGE_SLOTS :]
+        }
         return not any(
             (w.rollback is not None and w.sequence in waiting)
             or (w.start < w.committed_slots and w.sequence in sampled)
+            or (w.header and not due.isdisjoint(w.keys[: w.start // PAGE_SLOTS]))
             for w in batch.windows
         )

@@ -79,7 +79,7 @@ class LongPrompts:
         if not (
             (sequence.unsent > PAGE_SLOTS and work * self._budget.row_s > LONG_S)
             or any(chunk.sequence is sequence for chunk in self._chunks)
-            or (sequence.is_new and any(_share(sequence, *pair) for pair in self._read_so_far()))
+            or (sequence.is_new and any(share_a_page(sequence, *pair) for pair in self._read_so_far()))
         ):
             return False
         own = 1 + sum(each.job.tenant == sequence.job.tenant for each in self._prompts)
@@ -93,7 +93,7 @@ class LongPrompts:
     def discard(self, sequence: Sequence) -> None:
         self._prompts.pop(sequence, None)
 
-    def take(self, on_turn: Callable[[Sequence], None], now_s: float) -> tuple[Sequence, int] | None:
+    def take(self, on_turn: Callable[[Sequence], object], now_s: float) -> tuple[Sequence, int] | None:
         """The next chunk's sequence and rows, if one may go. The last must have left, or been given up."""
         budget = self._budget
         if self._chunks and self._chunks[-1].serial == math.inf:
@@ -104,7 +104,7 @@ class LongPrompts:
             return None
         # One that shares what another is in the midst of has that one go on, and will find it in the cache.
         begun = (each for each in waiting if waiting[0].is_new and not each.is_new)
-        sequence = next((each for each in begun if _share(waiting[0], each, each.slots)), waiting[0])
+        sequence = next((each for each in begun if share_a_page(waiting[0], each, each.slots)), waiting[0])
         on_turn(sequence)
         weight = budget.weight(sequence.slots)
         rows = budget.chunk_rows(sum(prompt.work for prompt in self._prompts.values()), weight)
@@ -112,9 +112,7 @@ class LongPrompts:
         rows = math.ceil(sequence.unsent / math.ceil(sequence.unsent / rows))  # So that the last is no runt.
         self._clock += rows / len({each.job.tenant for each in waiting})
         self._chunks.append(_Chunk(sequence, sequence.slots + rows))
-        self.ready_s = (
-            now_s + rows * budget.link_row_s
-        )  # Nothing overtakes on a link, so none may queue there.
+        self.ready_s = now_s + rows * budget.link_row_s  # Nothing overtakes on a link, so none may queue.
         return sequence, rows
 
     def on_send(self, serial: int) -> None:
@@ -130,7 +128,7 @@ class LongPrompts:
                     del self._prompts[sequence]
 
 
-def _share(one: Sequence, other: Sequence, slot: int) -> bool:
+def share_a_page(one: Sequence, other: Sequence, slot: int) -> bool:
     """Whether they have the same tenant, and the same text to the end of this slot's page."""
     page = slice(slot // PAGE_SLOTS, slot // PAGE_SLOTS + 1)
     return one.keys()[page] == other.keys()[page] != []

@@ -174,12 +174,12 @@ class Admission(Struct, frozen=True, tag=True):
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
     empty ring could not hold the request, and `invalid` that it fails `checks`. Two outcomes may follow
     `admitted`, and end the sequence: `spoiled` (it met a NaN or an infinity) and `too_costly` (its grammar
-    passed a limit). So may `missed`: fewer of its stored pages could be read than `cached_tokens` had said.
+    passed a limit).
     """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly", "missed"]
-    cached_tokens: Count = 0  # How many of its tokens the first stage found in the prefix cache.
+    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
+    cached_tokens: Count = 0  # How many of its tokens the first stage expects to find cached.
 
 
 class TraceEvent(Struct, frozen=True):
@@ -201,7 +201,7 @@ class Commit(Struct, frozen=True, array_like=True, gc=False):
     logprobs: tuple[Logprobs, ...] = ()
     trace: tuple[TraceEvent, ...] = ()
     prompt_logprobs: tuple[Logprobs, ...] = ()
-    cached_tokens: Count = 0  # With the first token. It may have found more since its `Admission`.
+    cached_tokens: Count = 0  # With the first token: how many it did find.
 
 
 class Commits(Struct, frozen=True, tag=True):

@@ -16,7 +16,7 @@ lost, and the sequence is *rebuilt*: a new epoch sends its committed rows again.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice
 from typing import Literal, NamedTuple
@@ -24,9 +24,10 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from relay.backend.constraint import Constraints
+from relay.backend.interface import PAGE_SLOTS
 from relay.ring.interface import GatewayId, Reply
 from relay.ring.kv_budget import KvBudget, Preempted
-from relay.ring.long_prompts import LongPrompts
+from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
     Admission,
     Commit,
@@ -63,11 +64,6 @@ class StepPlan(NamedTuple):
     is_long: bool = False
 
 
-class _Fetching(NamedTuple):
-    promised_slots: int  # What its gateway has been told that the first stage holds.
-    serial: float = math.inf  # Of the batch that told the other stages, once one has.
-
-
 class Scheduler:
     def __init__(
         self,
@@ -96,7 +92,7 @@ class Scheduler:
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
         self._ended: list[int] = []
-        self.fetching: dict[Sequence, _Fetching] = {}
+        self.fetching: dict[Sequence, float] = {}  # With the serial of the batch that tells the other stages.
 
     def __len__(self) -> int:
         return len(self._sequences)
@@ -116,8 +112,8 @@ class Scheduler:
 
     def take_fetches(self) -> tuple[Fetch, ...]:
         """For the batch that has just been numbered."""
-        due = [each for each, fetching in self.fetching.items() if fetching.serial == math.inf]
-        self.fetching |= {each: self.fetching[each]._replace(serial=self.budget.serial) for each in due}
+        due = [each for each, serial in self.fetching.items() if serial == math.inf]
+        self.fetching |= dict.fromkeys(due, self.budget.serial)
         return tuple(Fetch(each.number, each.limit_slots, tuple(each.keys())) for each in due)
 
     def admit(self, gateway: GatewayId, submit: Submit, now_s: float) -> Admission:
@@ -126,11 +122,9 @@ class Scheduler:
         sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
         if pages_for(sequence.total) > self.kv.capacity_pages:
             return Admission(submit.ticket, "too_large")
-        cached_rows = self.tally.cached_rows
         if self.preempted.bars(submit.job.tenant) or not self._start(sequence, now_s):
             return Admission(submit.ticket, "full")
-        promised_slots = self.fetching[sequence].promised_slots if sequence in self.fetching else 0
-        return Admission(submit.ticket, "admitted", self.tally.cached_rows - cached_rows + promised_slots)
+        return Admission(submit.ticket, "admitted", sequence.cached_tokens)
 
     def _start(self, sequence: Sequence, now_s: float) -> bool:
         """Number the sequence and grant its first pages, preempting others if it may.
@@ -144,13 +138,11 @@ class Scheduler:
         sequence.number, self._next_sequence = self._next_sequence, self._next_sequence + 1
         self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
         self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys())
-        held = self._cache.load(sequence.number, sequence.keys())
-        sequence.rebuild(held)
+        sequence.rebuild(self._cache.load(sequence.number, sequence.keys()))
         self.tally.prompt_rows += len(sequence.text)
         if sequence.number in self._cache.loading:
-            self.fetching[sequence] = _Fetching(held)
+            self.fetching[sequence] = math.inf
         else:
-            self.tally.cached_rows += held
             self.queue.add(sequence, now_s)
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
@@ -213,7 +205,7 @@ class Scheduler:
             # step would carry a few rows, and prompts would pay a step's fixed cost for each few.
             room, self.retry_s = 0, min(self.retry_s, now_s + lacking * budget.row_s)
         committed, left = self.queue.take(
-            room, budget.even_share(len(self)), budget.far_share, self._look_again
+            room, budget.even_share(len(self)), budget.far_share, self._may_begin
         )
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
@@ -237,19 +229,26 @@ class Scheduler:
         """Decide the next chunk of a long prompt. It has no drafts, and the drafter does without its rows."""
         if not self.long or not self.budget.flowing(now_s):
             return None
-        if not (chunk := self.long.take(self._look_again, now_s)):
+        if not (chunk := self.long.take(self._may_begin, now_s)):
             self.retry_s = min(self.retry_s, self.long.ready_s if self.long.ready_s > now_s else math.inf)
             return None
         sequence, rows = chunk
         self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
         return StepPlan(*self._cut_windows({sequence.number: rows}, DraftPlan(), now_s), None, is_long=True)
 
-    def _look_again(self, sequence: Sequence) -> None:
-        """As a prompt's turn comes, those before it may have put more of it in the prefix cache."""
-        if sequence.is_new and (more := self._cache.look_again(sequence.number, sequence.keys())):
-            sequence.cached_tokens = self._cache.sequences[sequence.number].held
-            sequence.rebuild(sequence.cached_tokens)
-            self.tally.cached_rows += more
+    def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
+        """As a prompt's turn comes, those before it may have put more of it in the prefix cache.
+
+        False if they are about to, in this very step. It then waits for the next.
+        """
+        if not sequence.is_new:
+            return True
+        held, keys = self._cache.look_again(sequence.number, sequence.keys()), sequence.keys()
+        if held > sequence.cached_tokens:
+            sequence.rebuild(held)
+        leader = next((each for each in in_this_step if share_a_page(sequence, each, held)), None)
+        pages = self._cache.layers.reachable(keys, set(leader.keys()).__contains__) if leader else 0
+        return pages * PAGE_SLOTS <= held
 
     def _charge(self, windows: tuple[Window, ...], now_s: float) -> None:
         budget, rows = self.budget, sum([len(window.tokens) for window in windows])
@@ -337,26 +336,21 @@ class Scheduler:
                 self._rebuild(sequence, gap.held, now_s)
                 if gap.is_loading:
                     self.queue.discard(sequence)
-                    self.fetching[sequence] = _Fetching(0)
+                    self.fetching[sequence] = math.inf
         spoiled = self._abort(message.spoiled, "spoiled")
         self.tally.spoiled += len(spoiled)
-        return (
-            commits + spoiled + self._abort(message.too_costly, "too_costly") + self._resume(message, now_s)
-        )
+        self._resume(message, now_s)
+        return commits + spoiled + self._abort(message.too_costly, "too_costly")
 
-    def _resume(self, message: Verdicts, now_s: float) -> list[Reply]:
+    def _resume(self, message: Verdicts, now_s: float) -> None:
         """Queue each fetching sequence whose pages no stage is still loading."""
-        loading, replies = {number for load in message.loads[1:] for number in load.loading}, []
-        for sequence, (promised_slots, serial) in list(self.fetching.items()):
+        loading = {number for load in message.loads[1:] for number in load.loading}
+        for sequence, serial in list(self.fetching.items()):
             state = self._cache.sequences[sequence.number]
             if serial <= message.serial and not (state.loading or sequence.number in loading):
                 del self.fetching[sequence]
                 sequence.rebuild(state.held)
                 self.queue.add(sequence, now_s)
-                self.tally.cached_rows += state.held if promised_slots else 0
-                if state.held < promised_slots:
-                    replies.append(Reply(sequence.gateway, Admission(sequence.ticket, "missed", state.held)))
-        return replies
 
     def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Reply]:
         sequences = [self._sequences[number] for number in set(numbers) if number in self._sequences]

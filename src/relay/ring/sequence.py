@@ -42,7 +42,7 @@ class Sequence:
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
-        self.cached_tokens = 0  # Set only if it found more in the prefix cache while it waited.
+        self.cached_tokens = 0  # What the prefix cache has of it, or will have once it is loaded.
         self.can_wait = submit.can_wait
         self.next_tapped = 0  # The position whose taps would continue those that have come.
         self._was_tapped = self._has_lead_in = False
@@ -105,6 +105,7 @@ class Sequence:
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
+        self.cached_tokens = held if self.is_new else self.cached_tokens
         if self.job.sampling.prompt_logprobs is not None and len(self.text) == len(self.job.prompt):
             held = 0  # The last stage must see every row to score it. Stages still recall what they hold.
         self._open_epoch(min(held, len(self.text) - 1), moved=())
@@ -162,6 +163,7 @@ class Sequence:
             tapped_from=tapped_from,
             root=(start + committed if committed else self.reach) - 1,
         )
+        self._tally.cached_rows += self.cached_tokens if self.is_new else 0
         self._tally.windows += count > 0
         self._tally.drafts += count
         self._trace_event("sent", position, committed + count, now_s)

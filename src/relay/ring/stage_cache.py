@@ -153,21 +153,19 @@ class StageCache:
         if sequence not in self.sequences and not self._has_ended(sequence) and self._can_open(keys):
             self.open(sequence, 0, fetch.limit_slots, keys)
             self.load(sequence, keys)
-            if sequence not in self.loading:
-                self._free(
-                    sequence
-                )  # The prefix cache may hold more by the time that its first window comes.
+            if sequence not in self.loading:  # The cache may hold more by the time that its window comes.
+                self._free(sequence)
 
     def _can_open(self, keys: Sequence[bytes]) -> bool:
         return len(self.sequences) < self.layers.max_sequences and self._has_room(len(keys))
 
     def look_again(self, sequence: int, keys: Sequence[bytes]) -> int:
-        """For a sequence with no rows yet. Returns how many more of its slots are now in the prefix cache."""
+        """For a sequence with no rows yet. Returns how many of its slots are now in the prefix cache."""
         state = self.sequences[sequence]
         if not (wanted := keys[state.sealed_slots // PAGE_SLOTS :][:1]) or self.layers.refresh(wanted):
-            return 0
+            return state.held
         self._free(sequence)
-        return self.open(sequence, state.epoch, state.limit_slots, keys).held - state.held
+        return self.open(sequence, state.epoch, state.limit_slots, keys).held
 
     def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
         """Apply the window to its sequence, rolling the KV cache back if it says so.
@@ -296,7 +294,7 @@ class StageCache:
             if state.loading:
                 self._store.loads.cancel(state.loading)
                 del self.loading[sequence]
-            self._store.on_used(state.sealed_keys)
+            self._store.on_ended(state.sealed_keys)
             self.layers.close(state.handle)
             self.held_pages -= state.pages
 

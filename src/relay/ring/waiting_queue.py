@@ -8,7 +8,7 @@ one to finish, and a long one is never starved.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
@@ -103,11 +103,11 @@ class WaitingQueue:
         room: float,
         max_tokens: int,
         far_share: float,
-        on_turn: Callable[[Sequence], None] = lambda _: None,
+        may_begin: Callable[[Sequence, Iterable[Sequence]], bool] = lambda *_: True,
     ) -> Taken:
         """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
 
-        At most `max_tokens` of them are decode rows. `on_turn` is called as a prompt's turn comes.
+        At most `max_tokens` of them are decode rows. `may_begin` is shown a prompt, and those before it.
         """
         resuming = [sequence for sequence in self._prompts if sequence.has_begun]
         if resuming:
@@ -120,12 +120,15 @@ class WaitingQueue:
         for sequence in resuming:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
                 rows[sequence], room = self._take_chunk(sequence, room, far_share)
+        prompts: list[Sequence] = []
         while self._tenants and room >= 1:
             self._turns += 1
             is_oldests = len(self._tenants) > 2 and self._turns % 2
             name = next(iter(self._prompts)).job.tenant if is_oldests else next(iter(self._tenants))
             self._tenants[name] = tenant = self._tenants.pop(name)
-            on_turn(sequence := tenant.next_prompt())
+            if not may_begin(sequence := tenant.next_prompt(), prompts):
+                break
+            prompts.append(sequence)
             rows[sequence], room = self._take_chunk(sequence, room, far_share)
         return Taken(rows, room)
 

@@ -2,7 +2,8 @@
 
 A page is sent as it is sealed. Each stream's keys are also sent in turn, which keeps its pages from being
 evicted over there, and lets the partner ask for any that it lacks. So a new partner, a lost message and an
-eviction are all mended in one way, and nothing is sent that the partner has.
+eviction are all mended in one way, and nothing is sent that the partner has. Texts that ended before the
+partner came are offered to it a few times, since their next turns would otherwise be computed from nothing.
 """
 
 from collections import deque
@@ -20,6 +21,7 @@ ROUND_S = 2.0  # Every stream's keys are sent once in this time.
 FIRST_ROUND_S = 0.2  # A new partner lacks everything, and is no use until it has asked.
 HELD_BATCHES = 6  # A stage that dies may have passed on a few batches whose pages it had yet to send.
 MAX_CHAINS_A_MESSAGE = 64
+OFFERS_AFTER_S = (1, 8, 64)  # A partner that is still loading its layers may miss the first.
 
 Keys = tuple[Annotated[bytes, Meta(max_length=64)], ...]
 
@@ -48,7 +50,10 @@ class Text(Protocol):
 
 
 class Copies:
-    def __init__(self, layers: Layers, span: range, texts: Mapping[int, Text], now_s: float) -> None:
+    def __init__(
+        self, layers: Layers, span: range, texts: Mapping[int, Text], ended: Iterable[Keys], now_s: float
+    ) -> None:
+        self._offers = deque((now_s + after_s, keys) for after_s in OFFERS_AFTER_S for keys in ended)
         self.outbox = Outbox(layers, now_s)
         self._layers, self._span, self._texts = layers, span, texts
         self._held_back: dict[bytes, int] = {}  # With the serial of the batch that must come back first.
@@ -64,7 +69,7 @@ class Copies:
 
     @property
     def has_work(self) -> bool:
-        return bool(self.outbox or self._held_back)
+        return bool(self.outbox or self._held_back or self._offers)
 
     def add(self, keys: Iterable[bytes], serials: tuple[int, int] | None) -> None:
         """A first stage gives the `serials` of the latest batches to have left and to have come back.
@@ -88,6 +93,8 @@ class Copies:
             self._is_first_round = True
             return []
         start, stop, in_use = self._span.start, self._span.stop, self._next_chains(elapsed_s)
+        if self._offers and self._offers[0][0] <= now_s:
+            in_use = (KeyChain(tuple(takewhile(self._has_left, self._offers.popleft()[1])), True), *in_use)
         parcels = self.outbox.take(reserved_per_s, idle_per_s, now_s)
         messages = [Pages(start, stop, tuple(keys), contents) for keys, contents in parcels]
         return [*messages, Pages(start, stop, in_use=in_use)] if in_use else messages

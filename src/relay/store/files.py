@@ -2,7 +2,7 @@
 
 One hash of a page's key and its *scope* (the model, its arithmetic and the layers) gives both the file's name
 and the secret that encrypts it. So a file cannot be read without its tenant and its text, and one that is
-torn, damaged, or put under another's name fails its check. Nothing need ever be synced or repaired.
+torn, damaged, or put under another's name fails its check. Nothing need ever be repaired.
 
 What must always hold: the files, with those being written, take no more than the limit.
 """
@@ -10,7 +10,7 @@ What must always hold: the files, with those being written, take no more than th
 import math
 import re
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
 from typing import NamedTuple
@@ -32,7 +32,8 @@ class Address(NamedTuple):
         digest = blake2b(key, key=scope, digest_size=48).digest()
         return cls(f"{digest[:16].hex()}.page", digest[16:])
 
-    def encrypt(self, page: bytes | memoryview, nonce: bytes) -> bytes:
+    def encrypt(self, page: bytes | memoryview, random_bytes: Callable[[int], bytes]) -> bytes:
+        nonce = random_bytes(NONCE_BYTES)
         return nonce + AESGCM(self.secret).encrypt(nonce, page, None)
 
     def decrypt(self, file: bytes) -> bytes | None:
@@ -47,7 +48,7 @@ def file_bytes(page_bytes: int) -> int:
 
 
 class Update(NamedTuple):
-    """A request to the disk, to be done in this order. Only one is under way at a time."""
+    """A request to the disk, to be done in this order, and synced. Only one is under way at a time."""
 
     deleted: Sequence[str]
     written: Sequence[tuple[Address, memoryview]]
@@ -109,10 +110,8 @@ class FileIndex:
                 self._add(name, size_bytes, now_s - max(age_s, 0))
         else:
             self.delete(answer.unwritten)
-        self.is_busy, self._most_bytes = (
-            False,
-            max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0),
-        )
+        self._most_bytes = max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0)
+        self.is_busy = False
 
     def touch(self, names: Iterable[str], now_s: float) -> None:
         for name in filter(self._files.__contains__, names):

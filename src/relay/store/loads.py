@@ -1,8 +1,9 @@
 """Reads pages back from the disk for the sequences that need them, the nearest to its end first.
 
 Loading goes on only while it keeps ahead of computing the same pages. Each page that arrives earns the time
-that it has saved, and when that runs out every sequence makes do with what it has. Nor does one wait for
-longer than it would take to compute, with those that go before it.
+that it has saved, and when that runs out every sequence makes do with what it has. Savings carry over to the
+next load, so a slow disk is waited for once. Nor does a sequence wait for longer than it would take to
+compute, with those that go before it.
 """
 
 import math
@@ -16,6 +17,7 @@ from relay.store.outlets import LEAST_TEXT_S, PARCEL_BYTES
 
 MAX_READING_BYTES = 128 * 2**20  # Pages are taken in between steps, so this many must last through one.
 PATIENCE_S = 2.0  # The most time that can be saved up, and so the longest wait for a disk that has hung.
+LEAST_PATIENCE_S = 0.1  # In this a disk that has recovered can show it. The ring's trip hides most of it.
 
 
 @dataclass(slots=True, eq=False)
@@ -36,7 +38,7 @@ class Loads:
         self._layers, self._stored = layers, stored
         self._loading: dict[Loading, None] = {}
         self._reads: dict[Read, tuple[Loading, list[bytes]]] = {}
-        self._deadline_s = math.inf
+        self._deadline_s, self._saved_s = math.inf, PATIENCE_S
         self._is_too_slow = False  # It was given up on, and has yet to finish the reads that it had then.
         self._pages_a_read = max(PARCEL_BYTES // layers.page_bytes, 1)
 
@@ -83,15 +85,16 @@ class Loads:
         )
 
     def outgoing(self, now_s: float) -> list[Read]:
+        """Call only when the disk's answers have been taken in, or it would be blamed for a long step."""
         if is_behind := now_s >= self._deadline_s:
-            self._is_too_slow = bool(self._reads)
+            self._is_too_slow, self._saved_s = bool(self._reads), LEAST_PATIENCE_S
         for each in list(self._loading):
             if is_behind or now_s >= each.give_up_s:
                 self._end(each)
             elif each.give_up_s == math.inf:
                 slots = sum(other.slots for other in self._loading if other.slots <= each.slots)
                 each.give_up_s = now_s + slots * self.row_s
-                self._deadline_s = min(self._deadline_s, now_s + PATIENCE_S)
+                self._deadline_s = now_s + self._saved_s if self._deadline_s == math.inf else self._deadline_s
         reads = []
         while loading := self._next_to_read():
             keys = [loading.unread.popleft() for _ in range(min(self._pages_a_read, len(loading.unread)))]
@@ -121,6 +124,7 @@ class Loads:
                 self._deadline_s = min(self._deadline_s + PAGE_SLOTS * self.row_s, now_s + PATIENCE_S)
             else:
                 loading.has_missed, loading.unread = True, deque()
+        self._saved_s = max(self._deadline_s - now_s, LEAST_PATIENCE_S)
         loading.reads -= 1
         if loading.has_missed and not loading.reads:
             self._plan(loading)  # A recurrent layer may now need an earlier snapshot.

@@ -1,18 +1,20 @@
 """The store of one range of layers. It lasts as long as they are loaded, through every generation."""
 
 import math
+from collections import deque
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from hashlib import blake2b
 from itertools import filterfalse
 
 from relay.backend.interface import PAGE_SLOTS, Layers
-from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Pages, Text
-from relay.store.files import DiskRequest, FileIndex, Stored, Update
+from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Keys, Pages, Text
+from relay.store.files import FileIndex, Stored, Update
 from relay.store.loads import Loads
 from relay.store.outlets import DISK, LEAST_TEXT_S, LINK, Outbox, idle_bytes_per_s
 
 TICK_S = 0.1
+MAX_ENDED_TEXTS = 64  # A new partner is offered the latest so many, since their next turns may yet come.
 
 
 class PageStore:
@@ -26,6 +28,7 @@ class PageStore:
         self._copies: Copies | None = None
         self._sealed: list[bytes] = []
         self._used: list[Sequence[bytes]] = []
+        self._ended: deque[Keys] = deque(maxlen=MAX_ENDED_TEXTS)
         self._ticked_s = -math.inf
         self.serve(None)
 
@@ -38,7 +41,8 @@ class PageStore:
 
     def supply(self, texts: Mapping[int, Text], now_s: float, *, is_twin: bool) -> None:
         """Begin on a new partner. A twin must take over at once, so it gets even cheap pages in idle time."""
-        self._copies, self._has_twin = Copies(self._layers, self._span, texts, now_s), is_twin
+        ended = self._ended if self._is_worth_sending else ()
+        self._copies, self._has_twin = Copies(self._layers, self._span, texts, ended, now_s), is_twin
 
     @property
     def owes_twin_pages(self) -> bool:
@@ -53,17 +57,24 @@ class PageStore:
         if self._keeps(text_pages):
             self._unwritten.add(keys)
 
-    def on_used(self, keys: Sequence[bytes]) -> None:
+    def _on_used(self, keys: Sequence[bytes]) -> None:
         if self._keeps(len(keys)):
             self._used.append(keys)
+
+    def on_ended(self, keys: Sequence[bytes]) -> None:
+        self._on_used(keys)
+        if self._is_long(len(keys)):
+            self._ended.append(tuple(keys))
 
     def forget(self, keys: Sequence[bytes]) -> None:
         self._layers.forget(keys)
         self._files.delete(self._stored.names(keys))
 
     def _keeps(self, text_pages: int) -> bool:
-        is_long = text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_TEXT_S
-        return is_long and self._is_worth_writing and self._files.limit_bytes > 0
+        return self._is_long(text_pages) and self._is_worth_writing and self._files.limit_bytes > 0
+
+    def _is_long(self, text_pages: int) -> bool:
+        return text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_TEXT_S
 
     def receive(self, pages: Pages) -> list[Pages]:
         """Pages are named by their tokens, so they are right whichever generation sent them."""
@@ -80,7 +91,7 @@ class PageStore:
         for chain in pages.in_use[:MAX_CHAINS_A_MESSAGE]:
             lacking = self._layers.refresh(chain.keys[: self._layers.context // PAGE_SLOTS])
             if chain.may_ask and self._is_worth_sending:
-                self.on_used(chain.keys[: self._layers.context // PAGE_SLOTS])
+                self._on_used(chain.keys[: self._layers.context // PAGE_SLOTS])
                 wanted += filterfalse(self._stored.has, lacking)
             elif chain.may_ask:
                 wanted += lacking
@@ -91,11 +102,11 @@ class PageStore:
         due_s = math.inf if self._files.is_busy else -math.inf if self._unwritten else self._files.due_s
         if self._used or (self._copies and self._copies.has_work):
             due_s = -math.inf
-        return min(max(due_s, self._ticked_s + TICK_S), self.loads.wake_s)
+        return max(due_s, self._ticked_s + TICK_S)
 
-    def outgoing(self, serials: tuple[int, int] | None, now_s: float) -> list[Pages | DiskRequest]:
+    def outgoing(self, serials: tuple[int, int] | None, now_s: float) -> list[Pages | Update]:
         """Call after each step, and at `wake_s`. For `serials`, see `Copies.add`."""
-        effects: list[Pages | DiskRequest] = [*self.loads.outgoing(now_s)]
+        effects: list[Pages | Update] = []
         idle_per_s = idle_bytes_per_s(self.spare)
         if self._copies:
             self._copies.add(self._sealed, serials)

@@ -5,21 +5,11 @@ import queue
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from relay.store.files import (
-    NAME,
-    NONCE_BYTES,
-    DiskAnswer,
-    DiskRequest,
-    Found,
-    Listed,
-    Read,
-    Updated,
-    file_bytes,
-)
+from relay.store.files import NAME, DiskAnswer, DiskRequest, Found, Listed, Read, Updated, file_bytes
 
 THREADS = 8  # A disk is quick only when it has several reads to do.
 KEPT_FREE_SHARE, KEPT_FREE_BYTES = 0.1, 2 * 2**30  # The lesser is left for etcd, logs and everyone else.
@@ -39,8 +29,10 @@ class Folder:
                         yield entry.name, entry.stat().st_size, time.time() - entry.stat().st_mtime
 
     def room_bytes(self) -> int:
-        total, _, free = shutil.disk_usage(self._path if self._path.exists() else self._path.parent)
-        return free - int(min(KEPT_FREE_SHARE * total, KEPT_FREE_BYTES))
+        with suppress(OSError):
+            total, _, free = shutil.disk_usage(self._path if self._path.exists() else self._path.parent)
+            return free - int(min(KEPT_FREE_SHARE * total, KEPT_FREE_BYTES))
+        return 0
 
     def read(self, name: str, most_bytes: int) -> bytes:
         with open(self._path / name, "rb", buffering=0, opener=_private) as file:
@@ -50,6 +42,15 @@ class Folder:
         self._path.mkdir(mode=0o700, exist_ok=True)
         with open(self._path / name, "wb", opener=_private) as file:
             file.write(contents)
+
+    def sync(self, names: Sequence[str]) -> None:
+        """Make these files outlast a power cut."""
+        for path in (*(self._path / name for name in names), self._path) if names else ():
+            descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
 
     def touch(self, name: str) -> None:
         os.utime(self._path / name, ns=(time.time_ns(),) * 2, follow_symlinks=False)
@@ -72,29 +73,23 @@ def answer(folder: Folder, request: DiskRequest | None) -> DiskAnswer:
                 pages[index] = address.decrypt(folder.read(address.name, file_bytes(request.page_bytes) + 1))
         return Found(request, pages)
     if request is None:
-        return Listed(list(folder.list()), _room_bytes(folder))
+        return Listed(list(folder.list()), folder.room_bytes())
     for name in request.deleted:
         with suppress(OSError):
             folder.delete(name)
-    unwritten = []
+    written = [address.name for address, _ in request.written]
+    lacking = {*written, *request.touched}
     for address, page in request.written:
-        try:
-            folder.write(address.name, address.encrypt(page, os.urandom(NONCE_BYTES)))
-        except OSError:
-            unwritten.append(address.name)
+        with suppress(OSError):
+            folder.write(address.name, address.encrypt(page, os.urandom))
+            lacking.discard(address.name)
     for name in request.touched:
-        try:
+        with suppress(OSError):  # Somebody has deleted it, as they may.
             folder.touch(name)
-        except OSError:  # Somebody has deleted it, as they may.
-            unwritten.append(name)
-    return Updated(unwritten, _room_bytes(folder))
-
-
-def _room_bytes(folder: Folder) -> int:
-    try:
-        return folder.room_bytes()
-    except OSError:
-        return 0
+            lacking.discard(name)
+    with suppress(OSError):
+        folder.sync([name for name in written if name not in lacking])
+    return Updated(sorted(lacking), folder.room_bytes())
 
 
 def start_disk(path: Path, on_answer: Callable[[DiskAnswer], None]) -> Callable[[DiskRequest], None]:

@@ -193,7 +193,8 @@ class StageRunner:
 
     @property
     def wake_s(self) -> float:
-        return min(self._stage_wake_s, self.store.wake_s if self.store else math.inf)
+        store_s = min(self.store.wake_s, self.store.loads.wake_s) if self.store else math.inf
+        return min(self._stage_wake_s, store_s)
 
     @property
     def _stage_wake_s(self) -> float:
@@ -205,6 +206,8 @@ class StageRunner:
 
     def advance(self, now_s: float) -> Output:
         """Do the one thing that is next, so that its effects leave before another is begun."""
+        if self.store and not self.is_mid_step and now_s >= self.store.loads.wake_s:
+            return Output([*self.store.loads.outgoing(now_s)])
         if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
             return Output(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
         if not self._stage or now_s < self._stage_wake_s:

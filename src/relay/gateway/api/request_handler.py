@@ -19,13 +19,11 @@ from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
-from relay.gateway.api.writers import EventWriter, WholeWriter, Writer
+from relay.gateway.api.writers import KEEP_ALIVE_S, EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, Stream, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
 from relay.placement.record import Reason
-
-KEEP_ALIVE_S = 5.0
 
 log = structlog.get_logger()
 
@@ -74,7 +72,10 @@ class RequestHandler(Response):
             buffer.release()
 
     async def _write(self, buffer: SendBuffer) -> None:
-        writer = (EventWriter if self._request.options.stream else WholeWriter)(self._reply, buffer)
+        # A request that finds its ring gone is thus still told so by its status.
+        reply, quiet_s = self._reply, 1.5 * self._admissions.cluster.stall_s + KEEP_ALIVE_S
+        is_streamed = self._request.options.stream
+        writer = EventWriter(reply, buffer) if is_streamed else WholeWriter(reply, buffer, quiet_s)
         if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
             await writer.fail(error)
         else:

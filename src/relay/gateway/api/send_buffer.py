@@ -42,8 +42,9 @@ class SendBuffer:
         self.hold(-self._held_bytes)
 
     def open(self, status: int, headers: Mapping[str, str]) -> None:
+        """Only the first call counts."""
         raw = [(name.encode(), value.encode()) for name, value in headers.items()]
-        self._head = {"type": "http.response.start", "status": status, "headers": raw}
+        self._head = self._head or {"type": "http.response.start", "status": status, "headers": raw}
         self._news.set()
 
     def put(self, part: bytes) -> None:

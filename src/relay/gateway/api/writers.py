@@ -4,6 +4,7 @@ A stream of events ends in its dialect's last event or in an error. It never jus
 that for success.
 """
 
+import time
 from collections.abc import Iterable, Mapping
 from typing import Protocol
 
@@ -13,11 +14,8 @@ from relay.gateway.api.replies import Reply, encode
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.errors import ApiError
 
-_EVENT_HEADERS = {
-    "content-type": "text/event-stream; charset=utf-8",
-    "cache-control": "no-cache",
-    "x-accel-buffering": "no",  # Or nginx holds tokens back.
-}
+KEEP_ALIVE_S = 5.0
+_UNBUFFERED = {"cache-control": "no-cache", "x-accel-buffering": "no"}  # Or nginx holds tokens back.
 
 
 class Writer(Protocol):
@@ -33,7 +31,7 @@ class Writer(Protocol):
 class EventWriter:
     def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
         self._reply, self._buffer = reply, buffer
-        buffer.open(200, {**_EVENT_HEADERS, **reply.headers})
+        buffer.open(200, {"content-type": "text/event-stream; charset=utf-8", **_UNBUFFERED, **reply.headers})
         buffer.put(reply.first_events())
 
     def put(self, choice: Choice, piece: Piece) -> None:
@@ -47,13 +45,20 @@ class EventWriter:
 
 
 class WholeWriter:
-    """Sends nothing until the end, because the status depends on how the choices end."""
+    """The status depends on how the choices end, so it sends nothing for as long as it dares.
 
-    def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
-        self._reply, self._buffer = reply, buffer
+    Then it answers 200, and keeps the connection alive with the blank lines that JSON may begin with.
+    """
+
+    def __init__(self, reply: Reply, buffer: SendBuffer, quiet_s: float) -> None:
+        self._reply, self._buffer, self._due_s = reply, buffer, time.monotonic() + quiet_s
 
     def put(self, choice: Choice, piece: Piece) -> None:
         self._buffer.hold(self._reply.keep(choice, piece))
+        if (now_s := time.monotonic()) >= self._due_s:
+            self._due_s = now_s + KEEP_ALIVE_S
+            self._buffer.open(200, {"content-type": "application/json", **_UNBUFFERED, **self._reply.headers})
+            self._buffer.put(b"\n")
 
     async def finish(self) -> None:
         self._buffer.release()  # What was kept is counted again as it is put.
