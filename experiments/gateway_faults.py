@@ -20,9 +20,9 @@ from pathlib import Path
 import httpx
 import psutil
 
-from relay.testbed.cluster.machines import Machine, Machines
 from tests.agent.test_gateways import is_whole, power_off
 from tests.gateway.readings import Reading, connect, reference
+from tools.machines import Machine, Machines
 
 STREAMS, TOKENS = 4, 300
 PAUSE_S = 7.0  # Longer than a lease.

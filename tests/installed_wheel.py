@@ -28,12 +28,13 @@ def install_and_serve(python: str, wheel: str) -> None:
 
 def serve() -> None:
     """Runs in the fresh environment."""
+    sys.path.append(str(Path(__file__).parents[1]))  # For `tools`. Relay itself must come from the wheel.
     import httpx
 
     from relay.backend.interface import Sampling
     from relay.backend.reference import decode, whole_model
     from relay.model.checkpoint import TOY, open_checkpoint
-    from relay.testbed.cluster.machines import Machines
+    from tools.machines import Machines
 
     assert "site-packages" in TOY.parts
     assert not any(map(importlib.util.find_spec, ("torch", "matplotlib")))

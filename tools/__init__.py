@@ -3,4 +3,5 @@
 simulator/   `simulate`: the same nodes in one thread and in virtual time, from a seed
 chaos/       `chaos`: faults under load, on real processes
 attacks/     `attack`: a hostile tenant
+machines.py  real `relay serve` and `relay join` commands on loopback, for tests
 """

@@ -9,9 +9,9 @@ import httpx
 import psutil
 
 from experiments.own_etcd import running_etcd
-from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport.tls import Credentials
 from tests.gateway.readings import Reading, connect, reference
+from tools.machines import Machine, Machines
 
 
 def voters(machine: Machine) -> dict[str, int]:

@@ -23,11 +23,11 @@ import pytest
 from relay.control import keys, wire
 from relay.control.etcd import put
 from relay.model.checkpoint import TOY
-from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport.frames import header
 from relay.transport.tcp import allow_many_connections, split_address
 from relay.transport.tls import Credentials
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference
+from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.xdist_group("hardships")
 

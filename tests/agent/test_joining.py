@@ -25,12 +25,12 @@ from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint
 from relay.terminal import Terminal
 from relay.testbed.cluster import probes
-from relay.testbed.cluster.machines import Machine, Machines
 from relay.transport import certificates
 from relay.transport.frames import header
 from relay.transport.tcp import split_address
 from relay.transport.tls import Credentials, trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
+from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.xdist_group("joining")
 

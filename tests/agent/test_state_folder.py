@@ -11,7 +11,7 @@ from relay.backend import weight_cache
 from relay.disk import claimed
 from relay.errors import UserError
 from relay.model.disk_cache import cache_folder
-from relay.testbed.cluster.machines import Machines
+from tools.machines import Machines
 
 
 def plant(*files: Path) -> tuple[Path, ...]:

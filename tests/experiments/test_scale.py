@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from experiments.scale.mix import KINDS, Mix
 from experiments.scale.outcomes import judge
 from relay.control.joining.token import parse_token
-from relay.testbed.cluster.machines import Machines
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
+from tools.machines import Machines
 
 
 def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_path: Path) -> None:

@@ -15,9 +15,9 @@ from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
 from relay.testbed.cluster.local import local_cluster
-from relay.testbed.cluster.machines import Machines
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import HALF_CHARACTERS, TOKENIZER, Reading, connect, metric, reference, request
+from tools.machines import Machines
 from tools.simulator.models import toy_checkpoint
 
 pytestmark = pytest.mark.xdist_group("gateway-limits")
