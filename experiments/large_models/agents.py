@@ -134,7 +134,7 @@ async def time_one(server: Server, name: str, request: Request) -> Request:
     await server.stream(request)
     server.say(
         f"{name}: {len(request.prompt)} tokens, {request.cached_tokens} cached:"
-        f" first token {request.first_token_s:.1f} s, then {1 / mean(request.gaps_s()):.2f} tokens/s"
+        f" first token {request.first_token_s:.2f} s, then {1 / mean(request.gaps_s()):.2f} tokens/s"
     )
     return request
 
@@ -153,17 +153,19 @@ def turn(
     url: str,
     tokens: int = 12_000,
     new: int = 870,
+    turns: Annotated[int, typer.Option(help="How many warm turns to time.")] = 1,
     between: Annotated[str, typer.Option(help="Run this after a warm turn, and then time another.")] = "",
     seed: int = 0,
     record: Record = None,
 ) -> None:
     async def trial() -> None:
-        cold = await time_one(server, "first turn", server.request("turn", tokens, 32))
-        warm = await time_one(server, "next turn, warm", server.request("warm", new, 32, cold))
+        last = await time_one(server, "first turn", server.request("turn", tokens, 32))
+        for number in range(turns):
+            last = await time_one(server, "next turn, warm", server.request(f"warm {number}", new, 32, last))
         if between:
             await server.shell(between)
             await server.wait_until_up()
-            await time_one(server, "next turn, after that", server.request("after", new, 32, warm))
+            await time_one(server, "next turn, after that", server.request("after", new, 32, last))
 
     run(server := Server(url, seed, record), trial())
 

@@ -1,11 +1,14 @@
 """What clients see when a stage or a gateway goes, on a cluster with two gateways and API keys."""
 
+import re
 import shutil
+import subprocess
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from relay.client import Client, RelayError
+from relay.processes import RELAY
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import (
@@ -154,6 +157,21 @@ def test_the_live_page_asks_for_a_key_and_races_through_a_failover(guarded):
         expect(page.locator("#timeline rect.accepted")).not_to_have_count(0)
     assert not errors
     assert all(url.startswith(guarded.url) for url in urls)
+
+
+def test_the_live_page_and_the_status_command_show_a_long_prompts_progress():
+    if (chromium := shutil.which("chromium") or shutil.which("google-chrome")) is None:
+        pytest.skip("Chromium is not installed")
+    options = Options(profile="lan,layer_row_us=20000", stages=1, spares=0)
+    with local_cluster(options) as slow, connect(slow.url) as http, sync_playwright() as playwright:
+        body = {"prompt": [5] * 8000, "max_tokens": 1, "stream": True}
+        with http.stream("POST", "/v1/completions", json=body):
+            page = playwright.chromium.launch(executable_path=chromium).new_page()
+            page.goto(slow.url)
+            some = re.compile(r"[1-9][0-9,]* of a prompt's 8,000 tokens read")
+            expect(page.locator("#prompts li")).to_contain_text(some, timeout=TIMEOUT_S * 1000)
+            status = subprocess.check_output([*RELAY, "status", "--url", slow.url], text=True)
+    assert re.search(r"[1-9][0-9,]*\W+8,000\W+\d+%", status)
 
 
 def test_on_a_phone_the_live_page_fits_chats_and_kills_a_stage(guarded, capsys):

@@ -15,7 +15,7 @@ from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.files import Found, Read, Stored
 from relay.store.outlets import LEAST_TEXT_S, PARCEL_BYTES
 
-MAX_READING_BYTES = 128 * 2**20  # Pages are taken in between steps, so this many must last through one.
+MAX_READING_BYTES = 32 * 2**20  # Pages are taken in between steps, and this many hold one up for 0.1 s.
 PATIENCE_S = 2.0  # The most time that can be saved up, and so the longest wait for a disk that has hung.
 LEAST_PATIENCE_S = 0.1  # In this a disk that has recovered can show it. The ring's trip hides most of it.
 

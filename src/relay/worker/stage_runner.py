@@ -76,7 +76,7 @@ class StageRunner:
         self._next_part: Literal["finish", "follow_up"] | None = None  # Of the step that is under way.
         self.leaves_s = self._free_s = -math.inf  # When its output may leave, and the next step begin.
         self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
-        self._may_step = False
+        self._may_step = self._owes_a_step = False
 
     def prepare(self, shard: Shard | None) -> None:
         """Load the layers, which is slow. If those in memory will do, they stay, with their prefix cache."""
@@ -206,7 +206,9 @@ class StageRunner:
 
     def advance(self, now_s: float) -> Output:
         """Do the one thing that is next, so that its effects leave before another is begun."""
-        if self.store and not self.is_mid_step and now_s >= self.store.loads.wake_s:
+        is_steps_turn = self.is_mid_step or (self._owes_a_step and now_s >= self._stage_wake_s)
+        if self.store and not is_steps_turn and now_s >= self.store.loads.wake_s:
+            self._owes_a_step = True  # Or a quick disk would keep it taking in pages until the last.
             return Output([*self.store.loads.outgoing(now_s)])
         if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
             return Output(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
@@ -234,6 +236,7 @@ class StageRunner:
         So reading messages overlaps a modelled step, as a host's work overlaps its accelerator's.
         """
         assert self.loaded
+        self._owes_a_step = False
         forgiven_s = _FORGIVEN_SHARE * self.loaded.layers.count * self._floor.layer.step_s
         began_s = max(self._free_s, self._ready_s, now_s - forgiven_s)
         if (step := stage.step(began_s)) is None:

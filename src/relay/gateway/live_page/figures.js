@@ -56,7 +56,7 @@ function drawThroughput() {
 
 function drawFigures(status, report) {
   const figures = [
-    ["streams", report && whole(report.sequences), "being decoded on this ring"],
+    ["streams", report && whole(report.sequences), "open on this ring"],
     ["KV cache", report && percent(report.reserved_pages / report.capacity_pages), "held by those streams"],
     ["streams recovered", whole(status.recoveries), "moved after a failure, with no token lost"],
   ];
