@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from relay.backend.synthetic import RandomCheckpoint
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config, DeltaNet, Experts, Rope, SlidingWindow
+from relay.model.config import Config, DeltaNet, Experts, Latent, Rope, SlidingWindow
 from relay.model.stored import KINDS
 
 PLAIN = Config(
@@ -44,6 +44,29 @@ CONFIGS = {
     ),
     "recurrent": replace(
         PLAIN, delta_net=DeltaNet(2, 4, 48, 64, taps=3, tiled=True), recurrent_layers=(0, 1)
+    ),
+    "sinks": replace(
+        PLAIN,
+        qkv_bias=True,
+        biased=True,
+        sinks=True,
+        activation="clamped",
+        experts=Experts(5, 2, True),
+        window=SlidingWindow(21, (0,), Rope()),
+    ),
+    "corrected": replace(
+        PLAIN, qk_norm=True, whole_qk_norm=True, rotary_width=32, experts=Experts(5, 2, False, corrected=True)
+    ),
+    "latent": replace(
+        PLAIN,
+        heads=32,
+        key_heads=1,
+        head_width=272,
+        rotary_width=16,
+        latent=Latent(256, 256, 16),
+        experts=Experts(9, 3, True, 256, corrected=True, groups=3, groups_used=2, scale=2.5),
+        dense_layers=(0,),
+        dense_width=512,
     ),
 }
 

@@ -69,6 +69,23 @@ HYBRID = {
     "linear_value_head_dim": 32,
 }
 HYBRID_EXPERTS = EXPERTS | HYBRID | {"moe_intermediate_size": 16, "shared_expert_intermediate_size": 32}
+YARN = {"rope_type": "yarn", "rope_theta": 5000.0, "factor": 8.0, "original_max_position_embeddings": 32}
+YARN |= {"beta_fast": 2.0, "beta_slow": 0.25}
+GPT_OSS = {"num_local_experts": 5, "num_experts_per_tok": 2, "head_dim": 16, "sliding_window": 23}
+GPT_OSS |= {"rope_parameters": YARN | {"truncate": False}}
+CORRECTED = {
+    "num_hidden_layers": 3,
+    "first_k_dense_replace": 1,
+    "n_routed_experts": 12,
+    "num_experts_per_tok": 3,
+    "moe_intermediate_size": 32,
+    "routed_scaling_factor": 2.5,
+    "rms_norm_eps": 1e-6,
+}
+LATENT = CORRECTED | {"q_lora_rank": 32, "kv_lora_rank": 64, "num_key_value_heads": 6, "v_head_dim": 48}
+LATENT |= {"qk_nope_head_dim": 32, "qk_rope_head_dim": 8}
+DEEPSEEK = {"n_group": 4, "topk_group": 2, "rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 1.0}}
+MINIMAX = {"num_local_experts": 5, "num_experts_per_tok": 2, "head_dim": 16, "rotary_dim": 8}
 CONFIGS = {
     "llama": ("llama", {"tie_word_embeddings": True}),
     "llama3": ("llama", {"head_dim": 80, "rope_parameters": LLAMA3_ROPE}),
@@ -82,6 +99,13 @@ CONFIGS = {
     "qwen3_next": ("qwen3_next", HYBRID_EXPERTS),
     "gemma3": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 16}),
     "gemma3_27b": ("gemma3_text", GEMMA | {"query_pre_attn_scalar": 8}),
+    "qwen3_yarn": ("qwen3", {"head_dim": 16, "rope_parameters": YARN}),
+    "gpt_oss": ("gpt_oss", GPT_OSS),
+    "glm4_air": ("glm4_moe", CORRECTED | {"head_dim": 16, "attention_bias": True}),
+    "glm4_moe": ("glm4_moe", CORRECTED | {"head_dim": 16, "attention_bias": True, "use_qk_norm": True}),
+    "glm4_flash": ("glm4_moe_lite", LATENT),
+    "minimax_m2": ("minimax_m2", MINIMAX | {"bos_token_id": 1, "eos_token_id": 2}),
+    "deepseek_v3": ("deepseek_v3", LATENT | DEEPSEEK),
 }
 # Those that are also tested as GGUF files. That format has no fields for the others' options.
 IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
@@ -100,6 +124,11 @@ def random_model(name, deviation=0.15, **changes):
             weights.data = torch.linspace(-7, -1, len(weights))
         if name.endswith("dt_bias"):
             weights.data = torch.randn_like(weights)
+        if name.endswith(("sinks", "gate_up_proj_bias")):  # Large enough to count, and to be clamped.
+            weights.data = 4 * torch.randn_like(weights)
+    for name, buffer in model.named_buffers():
+        if name.endswith("e_score_correction_bias"):
+            buffer += 0.2 * torch.randn_like(buffer)
     return model
 
 
@@ -176,11 +205,11 @@ def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
     write_gguf(tmp_path / "wide.gguf", oracle, [kind])
 
     # Rounding the inputs costs about 0.02 a row with these types' random weights, and with Q6_K's.
-    limit = 0.05 if kind in ("Q3_K", "IQ3_S", "IQ4_XS") else 0.04 if "Q" in kind else 0.01
+    limit = 0.05 if kind in ("Q3_K", "IQ3_S", "IQ4_XS") else 0.04 if KINDS[kind].weights > 1 else 0.01
     assert relative_errors(tmp_path / "wide.gguf", oracle).max() < limit
 
 
-@pytest.mark.parametrize("kind", ["MXFP4", "TQ2_0"])
+@pytest.mark.parametrize("kind", ["TQ1_0", "TQ2_0"])
 def test_a_type_with_no_kernel_is_widened_and_its_cost_is_told(kind, tmp_path):
     oracle, told = random_model("llama", 0.02, **WIDE), []
     write_gguf(tmp_path / "wide.gguf", oracle, [kind])
@@ -309,7 +338,8 @@ def change_config(folder, **fields):
     "fields",
     [
         {"model_type": "gemma"},
-        {"rope_scaling": {"type": "yarn"}},
+        {"rope_scaling": {"type": "longrope"}},
+        {"quantization_config": {"quant_method": "compressed-tensors", "format": "pack-quantized"}},
         {"use_sliding_window": True},
         {"partial_rotary_factor": 0.5},
         {"model_type": "qwen4_exp"},
@@ -382,4 +412,6 @@ def test_a_gateway_can_open_a_checkpoint_without_numba():
 @pytest.mark.parametrize("architecture", ARCHITECTURES, ids=lambda each: each.gguf_name)
 def test_each_architecture_is_tested_here_and_named_in_refusals(architecture):
     assert set(architecture.model_types) & {model_type for model_type, _ in CONFIGS.values()}
-    assert architecture.gguf_name in SUPPORTED.lower().replace(" ", "").replace(".", "")
+    assert architecture.gguf_name.replace("deepseek2", "deepseekv3") in SUPPORTED.lower().replace(
+        " ", ""
+    ).replace(".", "")

@@ -136,7 +136,8 @@ def model_bytes(checkpoint: Checkpoint) -> int:
 def multiplied_weights(config: Config) -> int:
     """How many of one layer's weights a row is multiplied by: its active parameters."""
     idle_experts = config.experts.count - config.experts.used if config.experts else 0
-    return config.layer_weights - idle_experts * 3 * config.width * config.mlp_width
+    routed = 1 - len(config.dense_layers) / config.layers
+    return config.layer_weights - int(routed * idle_experts * 3 * config.width * config.mlp_width)
 
 
 def work_in_layers(draft: Config, served: Config) -> float:

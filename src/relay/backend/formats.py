@@ -21,6 +21,7 @@ PANEL = 32  # Outputs that are stored together: one in each lane of a vector.
 WORD = 4  # The inputs that one lane multiplies at once.
 BLOCK_WORDS = BLOCK // WORD
 WIDENED_AT_ONCE_BYTES = 2**20
+HALF_POWER = "E8M0"  # A byte that stands for half of the float32 with that exponent.
 
 
 class Blocks(NamedTuple):
@@ -31,7 +32,7 @@ class Blocks(NamedTuple):
     """
 
     levels: Bytes  # [..., block, input]
-    units: NDArray[np.float16]  # [..., 1 or 2]: the scale, and the minimum if there is one.
+    units: NDArray[Any]  # [..., 1 or 2]: the scale, and the minimum if there is one.
     # [..., block, term], in the K types: for the block or each half in turn, what it multiplies each unit by.
     factors: NDArray[np.int8] | None = None
 
@@ -44,6 +45,7 @@ class Format(NamedTuple):
     group_blocks: int = 1
     parts: int = 1  # Two if each half of a block has its own factors.
     table: tuple[int, ...] = ()  # The level that each stored index stands for.
+    unit_kind: str = "F16"  # Or `HALF_POWER`.
 
     @property
     def level_bits(self) -> int:
@@ -62,7 +64,7 @@ class Format(NamedTuple):
     @property
     def units_bytes(self) -> int:
         """The size of a panel's units, which open each group."""
-        return PANEL * 2 * (1 + self.has_minimum)
+        return PANEL * (1 if self.unit_kind == HALF_POWER else 2) * (1 + self.has_minimum)
 
     @property
     def factors_bytes(self) -> int:
@@ -165,6 +167,11 @@ def _iq3_s(raw: Bytes) -> Blocks:
     )
 
 
+def _mxfp4(raw: Bytes) -> Blocks:
+    return Blocks(_fields(raw[..., 1:], 16, 4), raw[..., :1])
+
+
+FP4_LEVELS = tuple(16 + sign * doubled for sign in (1, -1) for doubled in (0, 1, 2, 3, 4, 6, 8, 12))
 IQ4_LEVELS = 1, 24, 45, 63, 79, 93, 106, 118, 129, 141, 153, 166, 181, 197, 217, 241
 FORMATS = {
     "Q8_0": Format(_q8_0, (8,), offset=128),
@@ -180,6 +187,7 @@ FORMATS = {
     "IQ3_S": Format(_iq3_s, (4,), offset=16, group_blocks=8, table=tuple(range(1, 32, 2))),
     "IQ4_NL": Format(_q4, (4,), offset=128, table=IQ4_LEVELS),
     "IQ4_XS": Format(_iq4_xs, (4,), offset=128, group_blocks=8, table=IQ4_LEVELS),
+    "MXFP4": Format(_mxfp4, (4,), offset=16, table=FP4_LEVELS, unit_kind=HALF_POWER),
 }
 
 
@@ -192,13 +200,15 @@ def terms(kind: str, raw: Bytes) -> tuple[NDArray[np.int32], Floats]:
     """Each `level - offset`, and each scale and any minimum. Both are `[output, block or half, those]`."""
     how, blocks = FORMATS[kind], split(kind, raw)
     levels = np.array(how.table, np.uint8)[blocks.levels] if how.table else blocks.levels
-    scales = np.tile(blocks.units.astype(np.float32), how.parts)[:, :, None]
+    scales = np.tile(to_floats(how.unit_kind, blocks.units.view(np.uint8)), how.parts)[:, :, None]
     scales = scales if blocks.factors is None else scales * blocks.factors
     whole = levels.reshape(len(raw), -1, BLOCK // how.parts).astype(np.int32) - how.offset
     return whole, scales.reshape(*whole.shape[:2], -1)
 
 
 def to_floats(kind: str, raw: Bytes) -> Floats:
+    if kind == HALF_POWER:
+        return (raw.astype(np.uint32) << 23).view(np.float32) / np.float32(2)
     if kind == "BF16":
         return (raw.view(np.uint16).astype(np.uint32) << 16).view(np.float32)
     if kind not in FORMATS:

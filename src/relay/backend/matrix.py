@@ -13,10 +13,11 @@ from relay.backend.interface import Floats
 from relay.backend.kernels.products import MATRIX, multiply_plain
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.memory import reserve
-from relay.backend.tensors import read_rows
+from relay.backend.tensors import read_by_expert, read_floats
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
+from relay.model.config import bias_of
 from relay.model.stored import KINDS
 
 PACKED_AT_ONCE_BYTES = 2**18  # Packing makes several copies, which should stay in the processor's cache.
@@ -24,10 +25,16 @@ PACKED_AT_ONCE_BYTES = 2**18  # Packing makes several copies, which should stay 
 
 class Matrix:
     def __init__(
-        self, kind: str, outputs: int, inputs: int, packed: Bytes, processor: Processor = NATIVE
+        self,
+        kind: str,
+        outputs: int,
+        inputs: int,
+        packed: Bytes,
+        processor: Processor = NATIVE,
+        biases: Floats | None = None,
     ) -> None:
-        """`packed` may hold several experts' panels, one after another."""
-        self.packed = packed  # Kept alive here, since `record` holds only its address.
+        """`packed` may hold several experts' panels, one after another. `biases` has as many."""
+        self.packed, self._biases = packed, biases  # Kept alive here: `record` holds only their addresses.
         tile = product_tile(kind, processor)
         fields = (
             tile.address,
@@ -36,6 +43,7 @@ class Matrix:
             outputs,
             panel_bytes(kind, inputs),
             kind in FORMATS,
+            0 if biases is None else biases.ctypes.data,
         )
         self.record, self._inputs = np.array([fields], MATRIX), inputs
 
@@ -55,9 +63,22 @@ class Matrix:
         outputs, inputs = tensor.shape[-2:]
         size_bytes = packed_bytes(checkpoint, name)
         paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
-        key = _layout(tensor.kind), tensor.kind, tensor.shape, paired_within, checkpoint.digests()[name]
+        undone = filter(None, (tensor.scales, tensor.cut, tensor.transposed))
+        key = (
+            _layout(tensor.kind),
+            tensor.kind,
+            tensor.shape,
+            paired_within,
+            checkpoint.digests()[name],
+            *undone,
+        )
         packed = weight_cache.cached(key, size_bytes, lambda: _panels(checkpoint, name), resident=True)
-        return Matrix(tensor.kind, outputs, inputs, packed, processor)
+        biases = None
+        if bias_of(name) in checkpoint.tensors:
+            biases = np.pad(
+                read_floats(checkpoint, bias_of(name)).reshape(-1, outputs), [(0, 0), (0, -outputs % PANEL)]
+            )
+        return Matrix(tensor.kind, outputs, inputs, packed, processor, biases)
 
     def multiply(self, x: Floats, out: Floats) -> None:
         """`out = x @ weights.T`. Its rows may be padded with zeros to whole panels."""
@@ -68,11 +89,12 @@ class Matrix:
 
 
 def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
-    tensor, rows = checkpoint.tensors[name], read_rows(checkpoint, name)
-    step = PANEL * max(1, PACKED_AT_ONCE_BYTES // (PANEL * rows.shape[1]))
-    for expert in rows.reshape(-1, tensor.shape[-2], rows.shape[1]):
-        for start in range(0, len(expert), step):
-            yield pack(tensor.kind, expert[start : start + step])
+    tensor = checkpoint.tensors[name]
+    for rows in read_by_expert(checkpoint, name):
+        step = PANEL * max(1, PACKED_AT_ONCE_BYTES // (PANEL * rows.shape[1]))
+        for matrix in rows.reshape(-1, tensor.shape[-2], rows.shape[1]):
+            for start in range(0, len(matrix), step):
+                yield pack(tensor.kind, matrix[start : start + step])
 
 
 @functools.cache

@@ -18,7 +18,7 @@ from relay.backend.sampler import noise
 from relay.backend.synthetic import RandomCheckpoint
 from relay.backend.weights import SEGMENT_POSITIONS
 from relay.model.checkpoint import Checkpoint, open_checkpoint
-from relay.model.config import Config, Experts
+from relay.model.config import Config, Latent
 from relay.model.stored import KINDS
 
 ROWS = 50
@@ -54,7 +54,8 @@ def probe_arithmetic(checkpoint: Checkpoint) -> str:
 def shrink(config: Config, kinds: list[str]) -> Config:
     """A tiny model with every option of this one, and a width that each of its types allows."""
     width = 256 if is_16_bit(config) or any(KINDS[kind].weights == 256 for kind in kinds) else 32
-    heads = width // math.gcd(width, config.head_width)
+    head_width = config.head_width + (width - config.value_width) * bool(config.latent)
+    heads = width // math.gcd(width, head_width)
     experts, net = config.experts, config.delta_net
     # An option that lists layers might name neither of the two that are left, so it is given the first.
     listing = [name for name, value in asdict(config).items() if name.endswith("_layers") and value]
@@ -66,10 +67,21 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         mlp_width=width,
         heads=heads,
         key_heads=1,
+        head_width=head_width,
+        dense_width=width * bool(config.dense_width),
+        latent=config.latent and Latent(width, width, width),
         vocabulary=64,
         context=ROWS + SEGMENT_POSITIONS * is_16_bit(config),
         window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
-        experts=experts and Experts(4, 2, experts.normalised, width if experts.shared_width else 0),
+        experts=experts
+        and replace(
+            experts,
+            count=4,
+            used=2,
+            shared_width=width * bool(experts.shared_width),
+            groups=min(experts.groups, 2),
+            groups_used=1,
+        ),
         delta_net=net and replace(net, key_heads=2, value_heads=width // 8, key_width=32, value_width=16),
     )
 

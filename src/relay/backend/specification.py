@@ -11,6 +11,7 @@ from relay.backend.formats import BLOCK, FORMATS, Bytes, terms, to_floats
 from relay.backend.interface import Floats
 from relay.backend.kernels import maths, rounding
 from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
+from relay.backend.kernels.experts import TINY
 from relay.backend.kernels.simd import LANES
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats, read_rows
@@ -110,7 +111,10 @@ def norm(x: Floats, gains: Floats, epsilon: float) -> Floats:
 
 
 def activate(x: Floats, name: str) -> Floats:
-    exponent = 0 - x if name == "silu" else fma(x * x, 0.044715, 1) * x * F32(-maths.GELU_SLOPE)
+    if name == "gelu_tanh":
+        exponent = fma(x * x, 0.044715, 1) * x * F32(-maths.GELU_SLOPE)
+    else:
+        exponent = x * F32(-maths.SWIGLU_SLOPE if name == "clamped" else -1)
     return x / (exp(np.minimum(exponent, F32(maths.EXP_RANGE))) + 1)
 
 
@@ -146,7 +150,9 @@ def whole_sums(weights: Floats, values: Floats) -> Floats:
     )
 
 
-def attend(queries: Floats, keys: Floats, values: Floats, first: int, is_whole: bool) -> Floats:
+def attend(
+    queries: Floats, keys: Floats, values: Floats, first: int, is_whole: bool, sinks: Floats | None = None
+) -> Floats:
     """The last position's queries `[head, dimension]`, over `[position, head, dimension]` from `first`."""
     scores = whole_scores(queries, keys) if is_whole else chain(queries.T[:, :, None], keys.T)
     segment = SEGMENT_POSITIONS if is_whole else len(keys)
@@ -168,6 +174,8 @@ def attend(queries: Floats, keys: Floats, values: Floats, first: int, is_whole: 
             fma(own_total, added, total * kept),
             fma(own_sums, added, sums * kept),
         )
+    if sinks is not None:
+        total = total + exp(np.minimum(sinks[:, None] - top, F32(maths.EXP_RANGE)))
     return sums / total
 
 
@@ -189,6 +197,15 @@ def choose_experts(scores: Floats, experts: Experts) -> list[tuple[int, np.float
     return list(zip(chosen.tolist(), weights[chosen] / counted.cumsum()[-1], strict=True))
 
 
+def choose_corrected(scores: Floats, corrections: Floats, experts: Experts) -> list[tuple[int, np.float32]]:
+    ranks = (sigmoid(scores) + corrections).reshape(experts.groups, -1)
+    ranks[np.argsort(-np.sort(ranks)[:, -2:].sum(1), kind="stable")[experts.groups_used :]] = -np.inf
+    chosen = np.argsort(-ranks.ravel(), kind="stable")[: experts.used]
+    shares = sigmoid(scores)[chosen]
+    total = np.r_[F32(TINY), shares].cumsum()[-1] if experts.normalised else F32(1)
+    return list(zip(chosen.tolist(), shares / total * F32(experts.scale), strict=True))
+
+
 def to_bfloat16(x: Floats) -> Floats:
     fraction, exponent = np.frexp(x)
     return np.asarray(np.ldexp(np.rint(fraction * 256) / 256, exponent), F32)
@@ -203,9 +220,8 @@ class Layer:
     def __call__(self, x: Floats) -> Floats:
         net = self._config.delta_net if self._config.is_recurrent(self._index) else None
         normed = self._norm("attn_norm", x)
-        x = x + self._norm(
-            "post_attention_norm", self._delta_net(normed, net) if net else self._attention(normed)
-        )
+        attention = self._latent_attention if self._config.latent else self._attention
+        x = x + self._norm("post_attention_norm", self._delta_net(normed, net) if net else attention(normed))
         x = x + self._norm("post_ffw_norm", self._feed_forward(self._norm("ffn_norm", x)))
         return to_bfloat16(x) if is_16_bit(self._config) else x
 
@@ -221,14 +237,38 @@ class Layer:
             rotate(self._norm("attn_q_norm", q), config, rope),
             rotate(self._norm("attn_k_norm", k), config, rope),
         )
+        gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
+        return self._linear("attn_output", self._attend(q, k, v, reach).reshape(len(x), -1) * gates)
+
+    def _attend(self, q: Floats, k: Floats, v: Floats, reach: int) -> Floats:
+        config, sinks = self._config, self._vector("attn_sinks.weight") if self._config.sinks else None
         q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width))
         k, v = (each.repeat(config.heads // config.key_heads, 1) for each in (k, v))
-        mixed = [
-            attend(q[at], k[: at + 1], v[: at + 1], max(0, at + 1 - reach), is_16_bit(config))
-            for at in range(len(x))
-        ]
-        gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
-        return self._linear("attn_output", np.array(mixed).reshape(len(x), -1) * gates)
+        spans = (slice(max(0, stop - reach), stop) for stop in range(1, len(q) + 1))
+        return np.array(
+            [
+                attend(q[at.stop - 1], k[: at.stop], v[: at.stop], at.start, is_16_bit(config), sinks)
+                for at in spans
+            ]
+        )
+
+    def _latent_attention(self, x: Floats) -> Floats:
+        config, rank = self._config, self._config.value_width
+
+        def by_head(role: str, heads: Floats) -> Floats:
+            return np.stack([self._linear(role, heads[:, at], at) for at in range(config.heads)], 1)
+
+        def rotated(pairs: Floats) -> Floats:
+            order = np.r_[0 : pairs.shape[-1] : 2, 1 : pairs.shape[-1] : 2]
+            return rotate(pairs[..., order], config, config.rope)[..., order.argsort()]
+
+        q = self._linear("attn_q_b", self._norm("attn_q_a_norm", self._linear("attn_q_a", x)))
+        plain, turned = np.split(q.reshape(len(x), config.heads, -1), [rank - config.head_width], 2)
+        latent, key = np.split(self._linear("attn_kv_a_mqa", x)[:, None], [rank], 2)
+        q = np.concatenate([by_head("attn_k_b", plain), rotated(turned)], 2)
+        k = np.concatenate([self._norm("attn_kv_a_norm", latent), rotated(key)], 2)
+        values = by_head("attn_v_b", self._attend(q, k, k, len(x))[..., :rank])
+        return self._linear("attn_output", values.reshape(len(x), -1))
 
     def _delta_net(self, x: Floats, net: DeltaNet) -> Floats:
         raw = np.pad(self._linear("attn_qkv", x), [(net.taps - 1, 0), (0, 0)])
@@ -251,28 +291,37 @@ class Layer:
         )
 
     def _feed_forward(self, x: Floats) -> Floats:
-        if not (experts := self._config.experts):
+        if not (experts := self._config.experts_of(self._index)):
             return self._mlp(x, "", 0)
         outputs = [self._mlp(x, "_exps", expert) for expert in range(experts.count)]
         blended = np.zeros_like(x)
         for row, scores in enumerate(self._linear("ffn_gate_inp", x)):
-            for expert, share in choose_experts(scores, experts):
+            if experts.corrected:
+                chosen = choose_corrected(scores, self._vector("exp_probs_b.bias"), experts)
+            for expert, share in chosen if experts.corrected else choose_experts(scores, experts):
                 blended[row] = fma(outputs[expert][row], share, blended[row])
         if not experts.shared_width:
             return blended
-        shares = sigmoid(lane_sum(x, self._vector("ffn_gate_inp_shexp.weight")[None]))
+        shares = (
+            1 if experts.corrected else sigmoid(lane_sum(x, self._vector("ffn_gate_inp_shexp.weight")[None]))
+        )
         return fma(self._mlp(x, "_shexp", 0), shares, blended)
 
     def _mlp(self, x: Floats, suffix: str, expert: int) -> Floats:
         gates, values = (self._linear(f"ffn_{name}{suffix}", x, expert) for name in ("gate", "up"))
+        if self._config.activation == "clamped":
+            gates, values = (
+                gates.clip(max=maths.SWIGLU_LIMIT),
+                values.clip(-maths.SWIGLU_LIMIT, maths.SWIGLU_LIMIT) + 1,
+            )
         return self._linear(f"ffn_down{suffix}", activate(gates, self._config.activation) * values, expert)
 
     def _linear(self, role: str, x: Floats, expert: int = 0) -> Floats:
         name, bias = f"blk.{self._index}.{role}.weight", f"blk.{self._index}.{role}.bias"
         tensor = self._checkpoint.tensors[name]
-        stored = read_rows(self._checkpoint, name)[expert * tensor.shape[-2] :][: tensor.shape[-2]]
-        out = product(x, tensor.kind, stored)
-        return out + read_floats(self._checkpoint, bias) if bias in self._checkpoint.tensors else out
+        own = slice(expert * tensor.shape[-2], (expert + 1) * tensor.shape[-2])
+        out = product(x, tensor.kind, read_rows(self._checkpoint, name)[own])
+        return out + read_floats(self._checkpoint, bias)[own] if bias in self._checkpoint.tensors else out
 
     def _vector(self, name: str) -> Floats:
         return read_floats(self._checkpoint, f"blk.{self._index}.{name}")
@@ -281,4 +330,5 @@ class Layer:
         """If the architecture has this one."""
         if (name := f"blk.{self._index}.{role}.weight") not in self._checkpoint.tensors:
             return x
-        return norm(x, read_floats(self._checkpoint, name), self._config.norm_epsilon)
+        gains = read_floats(self._checkpoint, name)
+        return norm(x.reshape(-1, len(gains)), gains, self._config.norm_epsilon).reshape(x.shape)

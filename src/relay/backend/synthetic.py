@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -30,6 +30,7 @@ QUANTIZED = {
     "Q6_K": (208, 1370, None),
     "IQ3_S": (0, 140, None),
     "IQ4_XS": (0, 1300, None),
+    "MXFP4": (0, 5.8, None),
 }
 
 
@@ -40,7 +41,9 @@ def random_rows(kind: str, shape: tuple[int, ...], seed: str) -> Bytes:
     fresh, deviation = min(count, MAX_FRESH_BYTES // block.size_bytes), 1 / math.sqrt(shape[-1])
     noise = hashlib.shake_128(seed.encode()).digest(fresh * block.size_bytes)
     blocks = np.frombuffer(noise, np.uint8).reshape(fresh, -1).copy()
-    if kind in QUANTIZED:
+    if kind == "MXFP4":
+        blocks[:, 0] = 128 - round(math.log2(1.5 * QUANTIZED[kind][1] / deviation)) + blocks[:, 0] % 2
+    elif kind in QUANTIZED:
         at, spread, minimum = QUANTIZED[kind]
         units = blocks[:, at : at + (4 if minimum else 2)]
         scales = deviation / spread * (0.5 + units[:, :1] / 256)
@@ -70,8 +73,9 @@ class RandomCheckpoint(Checkpoint):
         digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
         super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, None, {}), digests)
 
-    def read(self, name: str) -> memoryview:
-        return random_rows(self.tensors[name].kind, self.tensors[name].shape, name).reshape(-1).data
+    def read_pieces(self, name: str, count: int) -> Iterator[memoryview]:
+        rows = random_rows(self.tensors[name].kind, self.tensors[name].shape, name)
+        return (piece.data for piece in rows.reshape(count, -1))
 
 
 def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
@@ -83,7 +87,10 @@ def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
         return checkpoint.tensors[own].kind if name.startswith("blk.1.") else "F32"
 
     recurrent = (1,) if config.is_recurrent(config.layers // 2) else ()
-    return RandomCheckpoint(replace(config, layers=3, recurrent_layers=recurrent), kind_of)
+    dense = (1,) if config.layers // 2 in config.dense_layers else ()
+    return RandomCheckpoint(
+        replace(config, layers=3, recurrent_layers=recurrent, dense_layers=dense), kind_of
+    )
 
 
 def _no_tokenizer() -> NoReturn:

@@ -1,30 +1,82 @@
 """Reads a checkpoint's tensors into arrays, undoing what each file format does to them. It needs no Numba."""
 
 import math
+from collections.abc import Iterator
 from decimal import Context, Decimal
 
 import numpy as np
 
 from relay.backend import weight_cache
-from relay.backend.formats import FORMATS, Bytes, to_floats, widen
+from relay.backend.formats import FORMATS, Bytes, to_floats, to_q8_0, widen
 from relay.backend.interface import Floats, Ints
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import EMBEDDING, OUTPUT_NORM
+from relay.model.stored import KINDS, Scales
 
 MAX_WIDENED_WEIGHTS = 2**20
+SCALED_ROWS = 32  # At a time, so that their floats stay in the processor's cache.
+# What each byte of E4M3 stands for: the float16 with the same fields, but for the exponent's bias.
+_BYTES = np.arange(256, dtype=np.uint16)
+FP8 = np.where(
+    _BYTES & 127 == 127, np.nan, (_BYTES >> 7 << 15 | (_BYTES & 127) << 7).view(np.float16) * np.float32(256)
+)
 
 
 def read_rows(checkpoint: Checkpoint, name: str) -> Bytes:
     """The stored bytes of each output, with the experts' one after another. A vector is one column."""
-    tensor = checkpoint.tensors[name]
-    outputs = math.prod(tensor.shape[:-1]) if len(tensor.shape) > 1 else tensor.shape[0]
-    rows = np.frombuffer(checkpoint.read(name), np.uint8).reshape(outputs, -1)
-    if tensor.widened_from:
+    return _restore(checkpoint, name, checkpoint.read(name), 1)
+
+
+def read_by_expert(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
+    """Likewise, but only one expert's are in memory at a time: a tensor of them may take gigabytes."""
+    count = checkpoint.tensors[name].shape[0] if name.endswith("_exps.weight") else 1
+    return (_restore(checkpoint, name, piece, count) for piece in checkpoint.read_pieces(name, count))
+
+
+def _restore(checkpoint: Checkpoint, name: str, piece: memoryview, pieces: int) -> Bytes:
+    tensor, raw = checkpoint.tensors[name], np.frombuffer(piece, np.uint8)
+    numbers, inputs = math.prod(tensor.shape) // pieces, tensor.shape[-1] if len(tensor.shape) > 1 else 1
+    if tensor.scales:
+        raw = _with_scales(raw, tensor.scales, tensor.kind)
+    if cut := tensor.cut:
+        runs = raw.reshape(numbers // (cut.taken_rows * cut.row_numbers), cut.period, -1)
+        raw = np.concatenate([runs[:, start:stop].ravel() for start, stop in cut.spans])
+    rows = raw.reshape(numbers // (tensor.shape[-2] if tensor.transposed else inputs), -1)
+    if tensor.widened_from and not tensor.scales:
         rows = widen(tensor.widened_from, rows)
+    if tensor.transposed:
+        is_rounded = tensor.kind in FORMATS
+        each = to_floats(tensor.kind, rows) if is_rounded else rows.view(f"u{KINDS[tensor.kind].size_bytes}")
+        each = each.reshape(-1, inputs, tensor.shape[-2]).swapaxes(1, 2).copy().reshape(-1, inputs)
+        return to_q8_0(each) if is_rounded else each.view(np.uint8)
     if tensor.adjacent_pairs:  # Undo llama.cpp's permutation: our RoPE pairs a head's two halves.
         pairs = rows.reshape(-1, checkpoint.config.head_width // 2, 2, rows.shape[1])
         return pairs.swapaxes(1, 2).reshape(rows.shape)
     return rows
+
+
+def _with_scales(raw: Bytes, scales: Scales, kind: str) -> Bytes:
+    """MXFP4 in GGUF's order, or FP8 as Q8_0."""
+    (outputs, inputs), count = scales.matrix, math.prod(scales.grid)
+    if kind == "MXFP4":
+        weights, units = np.split(raw.reshape(-1, 17 * count), [16 * count], 1)
+        first, second = np.moveaxis(weights.reshape(-1, 2, 8), 1, 0)
+        joined = np.stack([first & 15 | second << 4, first >> 4 | second & 240], -1)
+        return np.hstack([units.reshape(-1, 1), joined.reshape(-1, 16)])
+    # The last block of a row or a column may be short. Whole ones are a power of two long.
+    down, across = (
+        np.arange(size) >> ((size - 1) // blocks).bit_length()
+        for size, blocks in zip(scales.matrix, scales.grid, strict=True)
+    )
+    rounded = []
+    for matrix in raw.reshape(-1, outputs * inputs + count * KINDS[scales.kind].size_bytes):
+        units = to_floats(scales.kind, matrix[outputs * inputs :].copy()).reshape(scales.grid)[:, across]
+        weights = matrix[: outputs * inputs].reshape(outputs, inputs)
+        for at in range(0, outputs, SCALED_ROWS):
+            rounded.append(
+                to_q8_0(FP8.take(weights[at : at + SCALED_ROWS]) * units[down[at : at + SCALED_ROWS]])
+            )
+    return np.concatenate(rounded)
 
 
 def read_floats(checkpoint: Checkpoint, name: str) -> Floats:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,8 +13,18 @@ from relay.backend.footprint import is_16_bit, packed_bytes
 from relay.backend.interface import Floats
 from relay.backend.kernels.attention import Attention
 from relay.backend.kernels.delta_net import DeltaNetWeights
-from relay.backend.kernels.feed_forward import FeedForward
-from relay.backend.kernels.forward import MATRICES, MIXER_OUT, Weights
+from relay.backend.kernels.experts import Router
+from relay.backend.kernels.feed_forward import EXPERTS, MLP, FeedForward
+from relay.backend.kernels.forward import (
+    ATTENTION,
+    DELTA_NET,
+    FEED_FORWARD,
+    LATENT,
+    MATRICES,
+    MIXER_OUT,
+    MIXER_WITHIN,
+    Weights,
+)
 from relay.backend.kernels.products import MATRIX
 from relay.backend.kernels.self_attention import AttentionWeights
 from relay.backend.matrix import Matrix
@@ -23,12 +34,16 @@ from relay.backend.tiles.attention import attention_tiles
 from relay.backend.tiles.compiler import Processor
 from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config, DeltaNet
+from relay.model.config import Activation, Config, DeltaNet, Experts
 
 SEGMENT_POSITIONS = 512  # Small enough that one head's keys and values stay in a core's cache.
 MAX_LOADING_THREADS = 8  # Each may hold one stored tensor in memory.
-ATTENTION_ROLES = "attn_q", "attn_k", "attn_v", "attn_gate", "attn_output"
-DELTA_NET_ROLES = "attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "ssm_out"
+MAX_GROUP_HEADS = 16  # Latent attention's heads are shared out to threads in such groups.
+MIXER_ROLES = {
+    ATTENTION: ("attn_q", "attn_k", "attn_v", "attn_gate", "", "", "", "attn_output"),
+    DELTA_NET: ("attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "", "", "", "ssm_out"),
+    LATENT: ("attn_q_a", "attn_kv_a_mqa", "", "", "attn_q_b", "attn_k_b", "attn_v_b", "attn_output"),
+}
 
 
 def load_weights(
@@ -38,7 +53,7 @@ def load_weights(
 
     The outputs of the layers in `kept` are written to the cache, in that order.
     """
-    config, experts = checkpoint.config, checkpoint.config.experts
+    config = checkpoint.config
     places = {
         name: (index, place)
         for index, layer in enumerate(layers)
@@ -54,16 +69,14 @@ def load_weights(
     weights = Weights(
         attention=_attention_weights(checkpoint, attending, processor),
         delta_net=_delta_net_weights(checkpoint, recurrent),
-        feed_forward=FeedForward(
-            use_gelu=config.activation == "gelu_tanh",
-            experts_used=experts.used if experts else 0,
-            normalised_experts=bool(experts and experts.normalised),
-            shared_gates=_vectors(checkpoint, layers, "ffn_gate_inp_shexp.weight"),
-        ),
+        feed_forward=_feed_forward(checkpoint, layers, records["outputs"][:, FEED_FORWARD:]),
         epsilon=config.norm_epsilon,
-        projected_width=int(records["outputs"][:, :MIXER_OUT].sum(axis=1).max()),
+        projected_width=int(records["outputs"][:, :MIXER_WITHIN].sum(axis=1).max()),
         matrices=records,
-        recurrent=np.array([layer in recurrent for layer in layers]),
+        mixers=np.array([_mixer(config, layer) for layer in layers]),
+        mixed_widths=np.array(
+            [checkpoint.tensors[name].shape[1] for name, at in places.items() if at[1] == MIXER_OUT]
+        ),
         places=_places([layer in recurrent for layer in layers]),
         kept_at=np.array([kept.index(layer) if layer in kept else 0 for layer in layers]),
         is_kept=np.array([layer in kept for layer in layers]),
@@ -75,11 +88,15 @@ def load_weights(
     return weights, matrices
 
 
+def _mixer(config: Config, layer: int) -> int:
+    return DELTA_NET if config.is_recurrent(layer) else LATENT if config.latent else ATTENTION
+
+
 def _roles(config: Config, layer: int) -> list[str]:
     """Those of the matrices that a layer may have, in the order that `forward` takes them."""
-    suffixes = "_shexp" if config.experts else "", "_exps"
+    suffixes = "_shexp" if config.experts_of(layer) else "", "_exps"
     mlps = [f"ffn_{part}{suffix}" for suffix in suffixes for part in ("gate", "up", "down")]
-    return [*(DELTA_NET_ROLES if config.is_recurrent(layer) else ATTENTION_ROLES), *mlps, "ffn_gate_inp"]
+    return [*MIXER_ROLES[_mixer(config, layer)], *mlps, "ffn_gate_inp"]
 
 
 def _places(kinds: list[bool]) -> NDArray[np.int64]:
@@ -87,11 +104,32 @@ def _places(kinds: list[bool]) -> NDArray[np.int64]:
     return np.array([kinds[:index].count(kind) for index, kind in enumerate(kinds)], np.int64)
 
 
-def _vectors(checkpoint: Checkpoint, layers: Sequence[int], *roles: str) -> Floats:
-    """Joined, for each layer. Empty if this model has none."""
-    names = [f"blk.{layer}.{role}" for layer in layers for role in roles]
-    parts = [read_floats(checkpoint, name) for name in names if name in checkpoint.tensors]
-    return np.concatenate([np.empty(0, np.float32), *parts]).reshape(len(layers), -1 if layers else 0)
+def _vectors(checkpoint: Checkpoint, layers: Sequence[int], role: str) -> Floats:
+    """A row for each layer: zeros if it has no such vector, and empty if none has."""
+    names = {
+        at: name for at, layer in enumerate(layers) if (name := f"blk.{layer}.{role}") in checkpoint.tensors
+    }
+    width = max((checkpoint.tensors[name].shape[0] for name in names.values()), default=0)
+    vectors = np.zeros((len(layers), width), np.float32)
+    for at, name in names.items():
+        vectors[at] = read_floats(checkpoint, name)
+    return vectors
+
+
+def _feed_forward(checkpoint: Checkpoint, layers: range, outputs: NDArray[np.int64]) -> FeedForward:
+    config, experts = checkpoint.config, checkpoint.config.experts or Experts(1, 1, False)
+    used, corrections = (
+        experts.used if config.experts else 0,
+        _vectors(checkpoint, layers, "exp_probs_b.bias"),
+    )
+    return FeedForward(
+        activation=get_args(Activation).index(config.activation),
+        router=Router(
+            used, experts.normalised, experts.groups, experts.groups_used, float(experts.scale), corrections
+        ),
+        shared_gates=_vectors(checkpoint, layers, "ffn_gate_inp_shexp.weight"),
+        inner_floats=3 * int(max(outputs[:, MLP].max(), used * outputs[:, EXPERTS].max())),
+    )
 
 
 def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Processor) -> AttentionWeights:
@@ -106,9 +144,9 @@ def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Pro
         window_rotary=rotary(config, window.rope if window else config.rope).table,
         windowed=np.array(windowed, bool),
         first_heads=_places(windowed) * config.key_heads,
-        bias=_vectors(checkpoint, layers, "attn_q.bias", "attn_k.bias", "attn_v.bias"),
-        query_gains=_vectors(checkpoint, layers, "attn_q_norm.weight"),
-        key_gains=_vectors(checkpoint, layers, "attn_k_norm.weight"),
+        sinks=_vectors(checkpoint, layers, "attn_sinks.weight"),
+        query_gains=_vectors(checkpoint, layers, f"attn_{'q_a' if config.latent else 'q'}_norm.weight"),
+        key_gains=_vectors(checkpoint, layers, f"attn_{'kv_a' if config.latent else 'k'}_norm.weight"),
     )
 
 
@@ -146,15 +184,19 @@ def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processo
 
 
 def _attention(config: Config, processor: Processor) -> Attention:
+    group = config.heads // config.key_heads
     return Attention(
-        tiles=attention_tiles(is_16_bit(config), config.head_width, processor),
+        tiles=attention_tiles(is_16_bit(config), config.head_width, config.value_width, processor),
         heads=config.heads,
         key_heads=config.key_heads,
         head_width=config.head_width,
+        value_width=config.value_width,
+        group=group if group % MAX_GROUP_HEADS else MAX_GROUP_HEADS,
         scale=float(1 / np.sqrt(config.score_divisor_squared or config.head_width)),
         # A narrow model's attention is too little work to share out.
         segment=SEGMENT_POSITIONS if is_16_bit(config) else config.context,
         window=config.context,
         windowed=False,
         first_head=0,
+        sinks=np.empty(0, np.float32),
     )

@@ -1,7 +1,6 @@
 """A model on disk: its shape, its tokenizer and its tensors' bytes, each read only when asked for."""
 
 import hashlib
-import mmap
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,7 +13,7 @@ from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, read_gguf
 from relay.model.hugging_face import read_folder
-from relay.model.stored import Extent, Source
+from relay.model.stored import KINDS, Extent, Source
 
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
 
@@ -37,6 +36,10 @@ class Checkpoint:
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
                 raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
+            if shape[-1] % KINDS[self.tensors[name].kind].weights:
+                raise CheckpointError(
+                    f"the rows of {name} in {path} cannot be blocks of {self.tensors[name].kind}"
+                )
         if not isinstance(self.chat_template, str | None):
             raise CheckpointError(f"the chat template in {path} is not text")
         if digests is not None and digests.keys() != self.tensors.keys():
@@ -53,23 +56,25 @@ class Checkpoint:
     def extents(self, layers: range, *, ends: bool = False) -> list[Extent]:
         """With `header_extents`, all that a worker with these layers reads. See `Config.shapes_of`."""
         names = self.config.shapes_of(layers, ends=ends)
-        return sorted(extent for name in names for extent in self.tensors[name].extents)
+        return sorted({extent for name in names for extent in self.tensors[name].extents})
 
     def read(self, name: str) -> memoryview:
         """A tensor's bytes, checked against its digest. Raises CheckpointError."""
-        tensor = self.tensors[name]
+        [contents] = self.read_pieces(name, 1)
+        return contents
+
+    def read_pieces(self, name: str, count: int) -> Iterator[memoryview]:
+        """Likewise, in equal pieces that overwrite each other. The check comes after the last."""
+        tensor, digest = self.tensors[name], hashlib.sha256()
         self.supply(tensor.extents)
-        # Zeroing a bytearray this large would hold the GIL for longer than a heartbeat.
-        contents, filled = memoryview(mmap.mmap(-1, tensor.size_bytes, mmap.MAP_PRIVATE)), 0
         try:
-            for extent in tensor.extents:
-                extent.read_into(contents[filled : filled + extent.stop - extent.start])
-                filled += extent.stop - extent.start
+            for piece in tensor.read(tensor.size_bytes // count):
+                digest.update(piece)
+                yield piece
         except OSError as error:
             raise CheckpointError(f"cannot read {name} from {self.path}: {error!r}") from error
-        if hashlib.sha256(contents).hexdigest() != self.digests()[name]:
+        if digest.hexdigest() != self.digests()[name]:
             raise CheckpointError(f"{name} in {self.path} is damaged, or has changed since it was opened")
-        return contents
 
     def digests(self) -> Digests:
         """Each tensor's SHA-256. Unless they were given or cached, this reads the whole model."""

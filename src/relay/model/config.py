@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 
 from relay.fields import Tokens
 from relay.model.errors import CheckpointError, unsupported
@@ -16,12 +17,18 @@ WIDTH_MULTIPLE = 16
 EMBEDDING, OUTPUT_NORM, OUTPUT = "token_embd.weight", "output_norm.weight", "output.weight"
 
 Shapes = dict[str, tuple[int, ...]]
+Activation = Literal["silu", "gelu_tanh", "clamped"]  # The last is gpt-oss's SwiGLU.
 
 # Kernels check no index, and a model's files are a stranger's. So give every number below a bounded type.
 Size = Annotated[int, Meta(ge=1, le=2**24)]
+SizeOrZero = Annotated[int, Meta(ge=0, le=2**24)]
 Few = Annotated[int, Meta(ge=1, le=2**12)]  # Of what is listed one by one, such as layers.
 Layer = Annotated[int, Meta(ge=0, lt=2**12)]
 Factor = Annotated[float, Meta(ge=1e-20, le=1e20)]
+
+
+def bias_of(matrix: str) -> str:
+    return matrix.removesuffix("weight") + "bias"
 
 
 class Llama3Scaling(Struct, frozen=True):
@@ -52,7 +59,28 @@ class Experts(Struct, frozen=True, omit_defaults=True):
     count: Few
     used: Few
     normalised: bool  # Their shares sum to one.
-    shared_width: Annotated[int, Meta(ge=0, le=2**24)] = 0  # Of one more MLP, which every row goes through.
+    shared_width: SizeOrZero = 0  # Of one more MLP, which every row goes through.
+    # As in DeepSeek V3: scores are sigmoids, and a correction is added to them for the choice alone. The
+    # choice is among the best `groups_used` of `groups` runs of experts. The shared MLP has no gate.
+    corrected: bool = False
+    groups: Few = 1
+    groups_used: Few = 1
+    scale: Factor = 1.0  # Of their shares.
+
+    def __post_init__(self) -> None:
+        if (
+            self.count % self.groups
+            or not self.used <= self.count // self.groups * self.groups_used <= self.count
+        ):
+            raise unsupported(f"the mixture {self}")
+
+
+class Latent(Struct, frozen=True):
+    """A mixer with a compressed KV cache: see `backend.kernels.latent_attention`."""
+
+    query_rank: Size  # `q_lora_rank`.
+    plain_width: Few  # Of the part of one head's query that is not rotated: `qk_nope_head_dim`.
+    value_width: Few  # `v_head_dim`.
 
 
 class DeltaNet(Struct, frozen=True):
@@ -97,7 +125,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
     qkv_bias: bool = False
     qk_norm: bool = False  # Each head's queries and keys are normed before they are rotated.
     post_norms: bool = False  # What attention and the MLP add to a row is normed first.
-    activation: Literal["silu", "gelu_tanh"] = "silu"
+    activation: Activation = "silu"
     scaled_embedding: bool = False  # By the square root of the width.
     score_divisor_squared: Factor | None = None  # Gemma's `query_pre_attn_scalar`; by default `head_width`.
     window: SlidingWindow | None = None
@@ -106,6 +134,12 @@ class Config(Struct, frozen=True, omit_defaults=True):
     gated_attention: bool = False  # Attention's output is multiplied by a sigmoid of another projection.
     delta_net: DeltaNet | None = None
     recurrent_layers: tuple[Layer, ...] = ()  # These have `delta_net` in place of attention.
+    whole_qk_norm: bool = False  # `qk_norm` is over all heads at once.
+    sinks: bool = False  # Each head has one more score, which takes a share of the softmax and has no value.
+    biased: bool = False  # Attention's output, the router and the experts have biases.
+    dense_layers: tuple[Layer, ...] = ()  # These have one MLP in place of `experts`...
+    dense_width: SizeOrZero = 0  # ...which is this wide.
+    latent: Latent | None = None  # Then the one key head is a row's latent, followed by its rotated key.
     head: Literal["eagle3", "mtp"] | None = None  # This is no whole model: see `draft_model`.
 
     def __post_init__(self) -> None:
@@ -117,6 +151,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
         widths = [self.width, self.mlp_width, self.head_width if self.qk_norm or self.gated_attention else 0]
         widths += [self.delta_net.key_width, self.delta_net.value_width] if self.delta_net else []
         widths += [self.experts.shared_width] if self.experts else []
+        widths += [self.dense_width, *([self.value_width, *astuple(self.latent)] if self.latent else [])]
         if any(width % WIDTH_MULTIPLE for width in widths):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
         if self.heads % self.key_heads or self.head_width % 2:
@@ -128,8 +163,8 @@ class Config(Struct, frozen=True, omit_defaults=True):
                 raise unsupported(f"{len(rope.scaling)} rotary divisors for {rotated} dimensions")
         if self.window and self.recurrent_layers:
             raise unsupported("a sliding window beside recurrent layers")
-        if self.experts and self.experts.used > self.experts.count:
-            raise unsupported(f"using {self.experts.used} experts of {self.experts.count}")
+        if (self.latent and not self.value_width) or (self.dense_layers and not self.dense_width):
+            raise unsupported("a layer with a part of no width")
 
     @property
     def query_width(self) -> int:
@@ -140,6 +175,14 @@ class Config(Struct, frozen=True, omit_defaults=True):
         """Numbers in one row's keys, and in its values."""
         return self.key_heads * self.head_width
 
+    @property
+    def value_width(self) -> int:
+        """Of what one head sums."""
+        return self.head_width - (self.rotary_width or self.head_width) if self.latent else self.head_width
+
+    def experts_of(self, layer: int) -> Experts | None:
+        return None if layer in self.dense_layers else self.experts
+
     def is_recurrent(self, layer: int) -> bool:
         return layer in self.recurrent_layers
 
@@ -148,11 +191,12 @@ class Config(Struct, frozen=True, omit_defaults=True):
 
     def layer_shapes(self, layer: int) -> Shapes:
         """One layer's tensors. A matrix is `(outputs, inputs)`."""
+        attention = self._latent_shapes(self.latent) if self.latent else self._attention_shapes
         return {
             "attn_norm.weight": (self.width,),
-            **(self._delta_net_shapes if self.is_recurrent(layer) else self._attention_shapes),
+            **(self._delta_net_shapes if self.is_recurrent(layer) else attention),
             "ffn_norm.weight": (self.width,),
-            **self._feed_forward_shapes,
+            **self._feed_forward_shapes(layer),
             **{f"post_{name}_norm.weight": (self.width,) for name in ("attention", "ffw") if self.post_norms},
         }
 
@@ -160,12 +204,28 @@ class Config(Struct, frozen=True, omit_defaults=True):
     def _attention_shapes(self) -> Shapes:
         outputs = {"q": self.query_width, "k": self.key_width, "v": self.key_width}
         inputs = self.width * (2 if self.head == "eagle3" else 1)
+        normed = {name: outputs[name] if self.whole_qk_norm else self.head_width for name in "qk"}
         return {
             **{f"attn_{name}.weight": (size, inputs) for name, size in outputs.items()},
             **{f"attn_{name}.bias": (size,) for name, size in outputs.items() if self.qkv_bias},
-            **{f"attn_{name}_norm.weight": (self.head_width,) for name in "qk" if self.qk_norm},
+            **{f"attn_{name}_norm.weight": (size,) for name, size in normed.items() if self.qk_norm},
             **({"attn_gate.weight": (self.query_width, self.width)} if self.gated_attention else {}),
+            **({"attn_sinks.weight": (self.heads,)} if self.sinks else {}),
             "attn_output.weight": (self.width, self.query_width),
+            **({"attn_output.bias": (self.width,)} if self.biased else {}),
+        }
+
+    def _latent_shapes(self, latent: Latent) -> Shapes:
+        query_width = latent.plain_width + self.head_width - self.value_width
+        return {
+            "attn_q_a.weight": (latent.query_rank, self.width),
+            "attn_q_a_norm.weight": (latent.query_rank,),
+            "attn_q_b.weight": (self.heads * query_width, latent.query_rank),
+            "attn_kv_a_mqa.weight": (self.head_width, self.width),
+            "attn_kv_a_norm.weight": (self.value_width,),
+            "attn_k_b.weight": (self.heads, self.value_width, latent.plain_width),
+            "attn_v_b.weight": (self.heads, latent.value_width, self.value_width),
+            "attn_output.weight": (self.width, self.heads * latent.value_width),
         }
 
     @property
@@ -184,20 +244,24 @@ class Config(Struct, frozen=True, omit_defaults=True):
             "ssm_out.weight": (self.width, net.output_width),
         }
 
-    @property
-    def _feed_forward_shapes(self) -> Shapes:
+    def _feed_forward_shapes(self, layer: int) -> Shapes:
         def mlp(suffix: str, inner: int, *stack: int) -> Shapes:
             into = {f"ffn_{name}{suffix}.weight": (*stack, inner, self.width) for name in ("gate", "up")}
             return {**into, f"ffn_down{suffix}.weight": (*stack, self.width, inner)}
 
-        if not (experts := self.experts):
-            return mlp("", self.mlp_width)
+        if not (experts := self.experts_of(layer)):
+            return mlp("", self.dense_width or self.mlp_width)
         routed = {
             "ffn_gate_inp.weight": (experts.count, self.width),
             **mlp("_exps", self.mlp_width, experts.count),
         }
-        shared = {"ffn_gate_inp_shexp.weight": (self.width,), **mlp("_shexp", experts.shared_width)}
-        return routed | shared if experts.shared_width else routed
+        if self.biased:
+            routed |= {bias_of(name): (math.prod(shape[:-1]),) for name, shape in routed.items()}
+        if experts.corrected:
+            routed["exp_probs_b.bias"] = (experts.count,)
+        elif experts.shared_width:
+            routed["ffn_gate_inp_shexp.weight"] = (self.width,)
+        return routed | mlp("_shexp", experts.shared_width) if experts.shared_width else routed
 
     def shapes_of(self, layers: range, *, ends: bool = False) -> Shapes:
         """The tensors that these layers need. `ends` adds the embedding and the LM head, for a drafter."""

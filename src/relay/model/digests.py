@@ -23,11 +23,7 @@ def tensor_digests(tensors: Mapping[str, StoredTensor]) -> Digests:
 
 
 def _digest(tensor: StoredTensor) -> str:
-    digest, buffer = hashlib.sha256(), memoryview(bytearray(min(CHUNK_BYTES, tensor.size_bytes)))
-    for extent in tensor.extents:
-        size_bytes = extent.stop - extent.start
-        for offset in range(0, size_bytes, CHUNK_BYTES):
-            chunk = buffer[: size_bytes - offset]
-            extent.read_into(chunk, offset)
-            digest.update(chunk)
+    digest = hashlib.sha256()
+    for piece in tensor.read(CHUNK_BYTES):
+        digest.update(piece)
     return digest.hexdigest()

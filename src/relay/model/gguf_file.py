@@ -10,6 +10,7 @@ from tokenizers import Tokenizer
 
 from relay.model.architectures import for_gguf
 from relay.model.architectures.architecture import Architecture, Fields
+from relay.model.architectures.yarn import with_yarn
 from relay.model.config import OUTPUT, Config, Rope
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, unfuse
@@ -18,7 +19,16 @@ from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
 from relay.model.stored import Extent, Source, StoredTensor
 
 # Chat models end a turn with these, which their files do not always list as end-of-text.
-END_OF_TURN = {"<|endoftext|>", "<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<end_of_turn>"}
+END_OF_TURN = {
+    "<|endoftext|>",
+    "<|im_end|>",
+    "<|eot_id|>",
+    "<|eom_id|>",
+    "<|end_of_text|>",
+    "<end_of_turn>",
+    "<|return|>",
+    "<|call|>",
+}
 ROPE_DIVISORS = "rope_freqs.weight"
 BLOCK_TENSOR = re.compile(r"blk\.(\d+)\.(\w+)(.*)")
 PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
@@ -34,7 +44,7 @@ def read_gguf(path: Path) -> Source:
     fields, tensors, header_extents = read_parts(path)
     architecture = for_gguf(fields["general.architecture"])
     shape, tokenizer_fields = under(f"{architecture.gguf_name}.", fields), under("tokenizer.ggml.", fields)
-    config = architecture.from_gguf(common_config(shape, tokenizer_fields, tensors), shape)
+    config = read_config(architecture, fields, tensors)
     if divisors := tensors.pop(ROPE_DIVISORS, None):
         config = with_divisors(config, divisors)
         header_extents += divisors.extents
@@ -46,8 +56,8 @@ def read_gguf(path: Path) -> Source:
     if missing := config.shapes.keys() - tensors.keys():
         raise CheckpointError(f"{path} lacks the tensor {min(missing)}")
     if architecture.gguf_adjacent_pairs:
-        if config.rotary_width:
-            raise unsupported("rotating only part of a head")
+        if config.rotary_width or config.qk_norm:
+            raise unsupported("a Llama that norms its heads, or rotates only part of them,")
         tensors = with_adjacent_pairs(tensors)
 
     def tokenizer() -> Tokenizer:
@@ -58,6 +68,12 @@ def read_gguf(path: Path) -> Source:
     return Source(
         config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields), has_head
     )
+
+
+def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) -> Config:
+    shape = {**architecture.defaults, **under(f"{architecture.gguf_name}.", fields)}
+    config = architecture.from_gguf(common_config(shape, under("tokenizer.ggml.", fields), tensors), shape)
+    return with_yarn(config, under("rope.scaling.", shape))
 
 
 def read_parts(path: Path) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
@@ -123,6 +139,8 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
         norm_epsilon=shape["attention.layer_norm_rms_epsilon"],
         rope=_rope(shape),
         tied=OUTPUT not in tensors,
+        qkv_bias=any(name.endswith(".attn_q.bias") for name in tensors),
+        qk_norm=any(name.endswith(".attn_q_norm.weight") for name in tensors),
         rotary_width=None if rotary_width == head_width else rotary_width,
     )
 
@@ -130,7 +148,7 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
 def _rope(shape: Fields) -> Rope:
     factor = shape.get("rope.scaling.factor") or shape.get("rope.scale_linear")
     kind = shape.get("rope.scaling.type", "linear")
-    if kind not in ("none", "linear"):
+    if kind not in ("none", "linear", "yarn"):
         raise unsupported(f"the rotary scaling {kind!r}")
     return Rope(shape.get("rope.freq_base", 10_000.0), (factor,) if factor and kind == "linear" else None)
 
@@ -138,6 +156,5 @@ def _rope(shape: Fields) -> Rope:
 def with_divisors(config: Config, tensor: StoredTensor) -> Config:
     if tensor.kind != "F32":
         raise unsupported(f"{ROPE_DIVISORS} in {tensor.kind}")
-    contents = bytearray(tensor.size_bytes)
-    tensor.extents[0].read_into(memoryview(contents))
+    [contents] = tensor.read(tensor.size_bytes)
     return replace(config, rope=Rope(config.rope.theta, struct.unpack(f"<{tensor.shape[0]}f", contents)))

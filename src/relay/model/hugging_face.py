@@ -1,17 +1,28 @@
 """Opens a checkpoint folder in Hugging Face's layout, sharded or not."""
 
 import json
+import math
 from pathlib import Path
 from typing import Any
 
 from tokenizers import Tokenizer
 
 from relay.model.architectures import for_hugging_face
-from relay.model.architectures.architecture import Architecture, Fields, read_rope, rotary_share
+from relay.model.architectures.architecture import Architecture, Fields, read_rope, rope_fields, rotary_share
+from relay.model.architectures.yarn import with_yarn
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, fusions, unfuse
-from relay.model.stored import Extent, Source, StoredTensor, cut_short, stored_at
+from relay.model.stored import (
+    BYTE_KINDS,
+    WIDENED_TO,
+    Extent,
+    Scales,
+    Source,
+    StoredTensor,
+    cut_short,
+    stored_at,
+)
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
 INDEX = "model.safetensors.index.json"
@@ -24,6 +35,7 @@ SMALL_FILES = (
     INDEX,
 )
 MAX_HEADER_BYTES = 100 * 2**20
+QUANTIZATIONS = {"fp8", "float-quantized", "mxfp4"}
 
 Listing = dict[str, tuple[Extent, Fields]]  # By a tensor's name, its file's header and its entry there.
 
@@ -60,9 +72,9 @@ def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
     """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
     architecture = for_hugging_face(fields.get("model_type"))
     fields = {**architecture.defaults, **fields, **fields.get("text_config", {})}
-    for feature in ("attention_bias", "mlp_bias", "use_sliding_window", "quantization_config"):
-        if fields.get(feature):
-            raise unsupported(feature)
+    stored = fields.get("quantization_config") or {}
+    if stored and not QUANTIZATIONS & {stored.get("quant_method"), stored.get("format")}:
+        raise unsupported(f"the quantization {stored.get('format') or stored.get('quant_method')!r}")
     heads = fields["num_attention_heads"]
     activation = fields.get("hidden_activation") or fields.get("hidden_act", "silu")
     if activation not in ("silu", "gelu_pytorch_tanh"):
@@ -82,7 +94,10 @@ def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
         tied=fields.get("tie_word_embeddings", False),
         activation="silu" if activation == "silu" else "gelu_tanh",
     )
-    config = architecture.from_hugging_face(common, fields)
+    config = with_yarn(architecture.from_hugging_face(common, fields), rope_fields(fields))
+    for feature in ("mlp_bias", "use_sliding_window", *["attention_bias"] * (not config.qkv_bias)):
+        if fields.get(feature):
+            raise unsupported(feature)
     if rotary_share(fields) != 1 and not config.rotary_width:
         raise unsupported("rotating only part of a head")
     return config
@@ -101,9 +116,7 @@ def _list_tensors(file: Path) -> Listing:
 
 
 def find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
-    fused = (
-        f"blk.{layer}.{role}.weight" for layer in range(config.layers) for role in fusions(config, layer)
-    )
+    fused = (name for layer in range(config.layers) for name in fusions(config, layer))
     found = {name: _find(listing, architecture, config, name) for name in (*config.shapes, *fused)}
     tensors = unfuse(config, {name: tensor for name, tensor in found.items() if tensor})
     if missing := [name for name in config.shapes if name not in tensors]:
@@ -117,22 +130,49 @@ def _find(listing: Listing, architecture: Architecture, config: Config, name: st
         theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
-        tensor = locate(listing, theirs) if theirs in listing else None
+        tensor = locate(listing, theirs) if listing.keys() & {theirs, f"{theirs}_blocks"} else None
+        if tensor and architecture.transposed_experts and len(tensor.shape) == 3 and not tensor.scales:
+            tensor = tensor._replace(shape=(tensor.shape[0], *tensor.shape[:0:-1]), transposed=True)
         return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
     assert config.experts
     experts = [locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
-    if len({(expert.kind, expert.shape) for expert in experts}) > 1:
+    if len({expert._replace(extents=()) for expert in experts}) > 1:
         raise unsupported(f"experts of several types or shapes in {name}")
     extents = tuple(extent for expert in experts for extent in expert.extents)
-    return StoredTensor(experts[0].kind, (len(experts), *experts[0].shape), extents)
+    return experts[0]._replace(shape=(len(experts), *experts[0].shape), extents=extents)
 
 
 def locate(listing: Listing, name: str) -> StoredTensor:
+    if f"{name}_blocks" in listing:
+        blocks, units = _plain(listing, f"{name}_blocks"), _plain(listing, f"{name}_scales")
+        if (blocks.kind, units.kind, blocks.shape) != ("U8", "U8", (*units.shape, 16)):
+            raise CheckpointError(f"the blocks and scales of {name} are not MXFP4")
+        return _scaled(blocks._replace(kind="MXFP4", shape=(*units.shape[:-1], 32 * units.shape[-1])), units)
+    if (tensor := _plain(listing, name)).kind == "F8_E4M3":
+        units = _plain(listing, f"{name}_scale" if f"{name}_scale" in listing else f"{name}_scale_inv")
+        if units.kind in ("F32", "F16", "BF16"):
+            return _scaled(tensor._replace(kind=WIDENED_TO, widened_from="FP8"), units)
+    if tensor.kind in BYTE_KINDS:
+        raise CheckpointError(f"{name} is of the type {tensor.kind}, which Relay cannot decode")
+    return tensor
+
+
+def _plain(listing: Listing, name: str) -> StoredTensor:
     if name not in listing:
         raise CheckpointError(f"the model lacks the tensor {name}")
     header, entry = listing[name]
     start = header.stop + entry["data_offsets"][0]
-    return stored_at(name, entry["dtype"], tuple(entry["shape"]), header.file, start)
+    return stored_at(name, entry["dtype"], tuple(entry["shape"]) or (1,), header.file, start)
+
+
+def _scaled(weights: StoredTensor, units: StoredTensor) -> StoredTensor:
+    *stack, outputs, inputs = weights.shape
+    down, across = (*units.shape[len(stack) :], 1, 1)[:2]
+    if math.prod(units.shape) != math.prod(stack) * down * across:
+        raise CheckpointError(f"scales of {units.shape} do not fit weights of {weights.shape}")
+    pairs = zip(*(each.extents[0].split(math.prod(stack)) for each in (weights, units)), strict=True)
+    scales = Scales(units.kind, (down, across), (outputs, inputs))
+    return weights._replace(extents=tuple(extent for pair in pairs for extent in pair), scales=scales)
 
 
 def read_json(file: Path) -> dict[str, Any]:

@@ -1,7 +1,8 @@
 """What every checkpoint format provides: where each tensor's bytes lie, and in which of GGUF's types."""
 
 import math
-from collections.abc import Callable
+import mmap
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,7 +37,9 @@ KINDS = {
     "Q6_K": Block(256, 210),
     "IQ3_S": Block(256, 110),
     "IQ4_XS": Block(256, 136),
+    "MXFP4": Block(32, 17),
 }
+BYTE_KINDS = dict.fromkeys(("U8", "F8_E4M3"), Block(1, 1))  # Of folders. They mean nothing without `Scales`.
 WIDENED_TO = "Q8_0"  # What any other type becomes as it is read, if the `gguf` library can decode it.
 
 
@@ -51,12 +54,29 @@ class Extent(NamedTuple):
     def whole(file: Path) -> "Extent":
         return Extent(file, 0, file.stat().st_size)
 
-    def read_into(self, buffer: memoryview, offset: int = 0) -> None:
-        """Fill `buffer` from `offset` bytes into this extent."""
-        with self.file.open("rb") as stream:
-            stream.seek(self.start + offset)
-            if stream.readinto(buffer) < len(buffer):
-                raise cut_short(self.file)
+    def split(self, count: int) -> list["Extent"]:
+        size_bytes = (self.stop - self.start) // count
+        return [Extent(self.file, at, at + size_bytes) for at in range(self.start, self.stop, size_bytes)]
+
+
+class Cut(NamedTuple):
+    """A stored tensor is runs of `period` rows, of which ours has every first span, then every second."""
+
+    period: int
+    spans: tuple[tuple[int, int], ...]
+    row_numbers: int
+
+    @property
+    def taken_rows(self) -> int:
+        return sum(stop - start for start, stop in self.spans)
+
+
+class Scales(NamedTuple):
+    """Folders store them apart from FP8 or MXFP4 weights. Among our extents, each matrix's follow it."""
+
+    kind: str
+    grid: tuple[int, int]  # Each is for one block of the matrix.
+    matrix: tuple[int, int]
 
 
 class StoredTensor(NamedTuple):
@@ -68,6 +88,24 @@ class StoredTensor(NamedTuple):
     less_one: bool = False  # Gemma's folders store a norm's gains less one.
     logarithm: bool = False  # Qwen3.5's folders store a rate of decay as the logarithm of its negative.
     widened_from: str | None = None  # Its type in the file, if that is not `kind`.
+    scales: Scales | None = None
+    cut: Cut | None = None
+    transposed: bool = False  # Once it is cut, each of its matrices is `(inputs, outputs)`.
+
+    def read(self, piece_bytes: int) -> Iterator[memoryview]:
+        """Its bytes, in pieces that overwrite each other. Raises OSError."""
+        # Zeroing a bytearray this large would hold the GIL for longer than a heartbeat.
+        piece, filled = memoryview(mmap.mmap(-1, piece_bytes, mmap.MAP_PRIVATE)), 0
+        for file, start, stop in self.extents:
+            with file.open("rb") as stream:
+                stream.seek(start)
+                while count := min(stop - stream.tell(), piece_bytes - filled):
+                    if stream.readinto(piece[filled : filled + count]) < count:
+                        raise cut_short(file)
+                    if not (filled := (filled + count) % piece_bytes):
+                        yield piece
+        if filled:
+            yield piece[:filled]
 
     @property
     def size_bytes(self) -> int:
@@ -83,16 +121,15 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
     """A tensor in one piece. Raises CheckpointError."""
     if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
-    block = (
-        Block(1, 8) if (name, kind) == (TOKEN_IDS, "I64") else KINDS.get(kind) or _decodable_block(name, kind)
-    )
+    known = KINDS | BYTE_KINDS | ({"I64": Block(1, 8)} if name == TOKEN_IDS else {})
+    block = known.get(kind) or _decodable_block(name, kind)
     if shape[-1] % block.weights or (len(shape) == 1 and block.weights > 1):
         raise CheckpointError(f"the rows of {name} in {file} cannot be blocks of {kind}")
     stop = start + math.prod(shape) // block.weights * block.size_bytes
     if stop > file.stat().st_size:
         raise cut_short(file)
     tensor = StoredTensor(kind, shape, (Extent(file, start, stop),))
-    return tensor if kind in KINDS or kind == "I64" else tensor._replace(kind=WIDENED_TO, widened_from=kind)
+    return tensor if kind in known else tensor._replace(kind=WIDENED_TO, widened_from=kind)
 
 
 def _decodable_block(name: str, kind: str) -> Block:

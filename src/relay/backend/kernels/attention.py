@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.jit import inline, inner, kernel
-from relay.backend.kernels.maths import exp, exp_of, largest
+from relay.backend.kernels.maths import EXP_RANGE, exp, exp_of, largest
 from relay.backend.kernels.rounding import level, levels, scale_by_length, scale_for
 from relay.backend.kernels.rowwise import row_threads
 from relay.backend.kernels.simd import (
@@ -53,11 +53,14 @@ class Attention(NamedTuple):
     heads: int
     key_heads: int
     head_width: int
+    value_width: int
+    group: int  # How many heads a task has. They share a key head.
     scale: float
     segment: int  # How many positions a segment has.
     window: int  # How many positions a query sees at most.
     windowed: bool  # Whether its keys and values are in `Slots.window_kv`.
     first_head: int  # Where this layer's key heads start in a page.
+    sinks: Floats  # For each head, if the model has them.
 
 
 class Scratch(NamedTuple):
@@ -75,11 +78,11 @@ class Scratch(NamedTuple):
 
 
 class Task(NamedTuple):
-    """The queries of some rows of one sequence that share a key head, over one segment."""
+    """The queries of some rows of one sequence for one group of heads, over one segment."""
 
     first_row: int
     stop_row: int
-    key_head: int
+    first_head: int
     segment: int
 
 
@@ -164,10 +167,10 @@ def _begin_tile(
 ) -> tuple[int, int, int]:
     """Load a tile's queries. Returns the range of slots that they all share, and the last slot needed."""
     start = shared = scratch.weights.shape[1]
-    last_slot, bounds, group = 0, scratch.bounds, how.heads // how.key_heads
+    last_slot, bounds, group = 0, scratch.bounds, how.group
     for query, number in enumerate(tile):
         row, within = divmod(number, group)
-        head = task.key_head * group + within
+        head = task.first_head + within
         bounds[query, ROW], bounds[query, HEAD] = row, head
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
         if bounds[query, START] < bounds[query, STOP]:
@@ -188,8 +191,9 @@ def _attend_task(
 ) -> None:
     """Compute one task's partial results, a tile of queries at a time."""
     kv, tables = (cache.window_kv, cache.window_tables) if how.windowed else (cache.kv, cache.tables)
-    group, table = how.heads // how.key_heads, tables[rows.sequences[task.first_row]]
-    head = address(kv[0, how.first_head + task.key_head], 0), kv.strides[0], address(table, 0)
+    group, table = how.group, tables[rows.sequences[task.first_row]]
+    key_head = task.first_head * how.key_heads // how.heads
+    head = address(kv[0, how.first_head + key_head], 0), kv.strides[0], address(table, 0)
     weights, bounds = (address(scratch.weights, 0), scratch.weights.strides[0]), scratch.bounds
     mixed_by = (address(scratch.levels, 0), scratch.levels.strides[0]) if how.tiles.is_whole else weights
     for first in range(task.first_row * group, task.stop_row * group, how.tiles.queries):
@@ -225,7 +229,7 @@ def _finish(
         is_whole, slots = how.tiles.is_whole, address(path, rest)
         weights = address(scratch.levels[query], rest) if is_whole else address(scratch.weights[query], rest)
         call_tile(how.tiles.mix_path, (*head, slots, bounds[STOP] - rest, address(sums, 0), weights))
-    for at in range(0, how.head_width, LANES):
+    for at in range(0, how.value_width, LANES):
         some = load(sums, at, LANES)
         store(partial, at, to_float(to_bits(some)) * scratch.units[query] if how.tiles.is_whole else some)
 
@@ -258,10 +262,10 @@ def _attend_tasks(
         lowest, highest = min(lowest, _first_position(how, position)), max(highest, position)
         if stop < min(len(x), start + TASK_ROWS) and rows.sequences[stop] == rows.sequences[start]:
             continue
-        count = (highest // how.segment - lowest // how.segment + 1) * how.key_heads
+        count = (highest // how.segment - lowest // how.segment + 1) * (how.heads // how.group)
         while ticket < passed + count:
-            segment, key_head = divmod(ticket - passed, how.key_heads)
-            task = Task(start, stop, key_head, lowest // how.segment + segment)
+            segment, first_head = divmod((ticket - passed) * how.group, how.heads)
+            task = Task(start, stop, first_head, lowest // how.segment + segment)
             _attend_task(how, cache, rows, x, task, scratch, partials)
             ticket = take_ticket(tickets)
         passed, start, lowest, highest = passed + count, stop, last_slot, 0
@@ -269,11 +273,11 @@ def _attend_tasks(
 
 @for_each
 def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Floats, out: Floats) -> None:
-    """Merge the segments' partial results, for one row's queries that share a KV head."""
-    (row, key_head), group, width = divmod(index, how.key_heads), how.heads // how.key_heads, how.head_width
+    """Merge the segments' partial results, for one group of a row's heads."""
+    (row, first_head), width = divmod(index * how.group, how.heads), how.value_width
     position = position_of(cache, rows, row)
     first, stop = _first_position(how, position) // how.segment, position // how.segment + 1
-    for head in range(key_head * group, (key_head + 1) * group):
+    for head in range(first_head, first_head + how.group):
         sums = partials[row, head, first]
         top, total = sums[TOP], sums[TOTAL]
         for segment in range(first + 1, stop):
@@ -283,6 +287,8 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
             for at in range(0, width, LANES):
                 store(sums, at, fma(load(partial, at, LANES), added, load(sums, at, LANES) * kept))
             top, total = new_top, lane(fma(splat(partial[TOTAL], LANES), added, total * kept), 0)
+        if len(how.sinks):
+            total += exp_of(min(how.sinks[head] - top, np.float32(EXP_RANGE)))
         result = out[row, head * width :]
         for at in range(width):
             result[at] = sums[at] / total
@@ -296,7 +302,7 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
         last_slot, seen = max(last_slot, slot), seen + min(slot, how.window)
     threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
     # Rows go in batches, which bounds the memory for their segments' partial results.
-    shape = how.heads, last_slot // how.segment + 1, -(-how.head_width // LANES) * LANES + LANES
+    shape = how.heads, last_slot // how.segment + 1, -(-how.value_width // LANES) * LANES + LANES
     batch = min(
         len(x), TASK_ROWS * max(1, MAX_PARTIAL_FLOATS // (TASK_ROWS * shape[0] * shape[1] * shape[2]))
     )
@@ -305,5 +311,5 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
         stop = min(start + batch, len(x))
         some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.parent_offsets[start:stop])
         _attend_tasks(threads, (how, cache, some, x[start:stop], partials, last_slot, np.zeros(1, np.int64)))
-        count = (stop - start) * how.key_heads
+        count = (stop - start) * how.heads // how.group
         _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))

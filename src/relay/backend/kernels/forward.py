@@ -1,7 +1,7 @@
 """A step through a range of decoder layers, as one call that never takes the GIL.
 
 A layer is a *mixer*, by which a row sees those before it, and then a *feed-forward*. Each reads the row
-through a norm, and adds its result to it. The mixer is `self_attention` or `delta_net`, between two products.
+through a norm, and adds its result to it. The mixer lies between two products.
 """
 
 from typing import NamedTuple
@@ -12,16 +12,9 @@ from numpy.typing import NDArray
 from relay.backend.formats import PANEL
 from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.delta_net import DeltaNetWeights, delta_net
-from relay.backend.kernels.feed_forward import (
-    EXPERTS,
-    MLP,
-    ROUTER,
-    FeedForward,
-    MlpScratch,
-    feed_forward,
-    new_mlp_scratch,
-)
+from relay.backend.kernels.feed_forward import ROUTER, FeedForward, feed_forward
 from relay.backend.kernels.jit import inner, kernel
+from relay.backend.kernels.latent_attention import latent_attention
 from relay.backend.kernels.maths import to_bfloat16
 from relay.backend.kernels.products import Matrices, multiply, plain_routes
 from relay.backend.kernels.rowwise import norm, row_threads
@@ -31,9 +24,10 @@ from relay.backend.kernels.slots import Slots, link_rows, locate, write_output
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 from relay.backend.recurrent_plan import Recurrence
 
-# A layer's matrices, in order: up to four into the mixer, one out of it, and the feed-forward's.
-MIXER_OUT, FEED_FORWARD = 4, 5
+# A layer's matrices: up to four into the mixer, three within it, one out of it, and then the feed-forward's.
+MIXER_WITHIN, MIXER_OUT, FEED_FORWARD = 4, 7, 8
 MATRICES = FEED_FORWARD + ROUTER + 1
+ATTENTION, DELTA_NET, LATENT = range(3)  # The mixers.
 # Every thread can keep a layer of this size in its cache. Threads then share out the rows, and meet once
 # a layer, where sharing out each matrix has them meet ten times (journal/real-time.md).
 CACHED_LAYER_BYTES = 2**20
@@ -49,7 +43,8 @@ class Weights(NamedTuple):
     epsilon: float
     projected_width: int  # Of the mixer whose projections are the widest.
     matrices: Matrices
-    recurrent: NDArray[np.bool_]  # Whether its mixer is `delta_net`.
+    mixers: NDArray[np.int64]
+    mixed_widths: NDArray[np.int64]  # Of its mixer's result.
     places: NDArray[np.int64]  # Its index among the range's layers with that mixer.
     kept_at: NDArray[np.int64]  # The place of its output among a slot's `outputs`, if it is...
     is_kept: NDArray[np.bool_]  # ...the last layer, or one that a drafter taps.
@@ -77,10 +72,9 @@ class Scratch(NamedTuple):
 
     normed: Floats
     change: Floats
-    attended: Floats
-    recurred: Floats
-    plain: MlpScratch
-    routed: MlpScratch
+    mixed: Floats  # This and the next are flat, since their widths differ from layer to layer.
+    inner: Floats
+    outputs: Floats
 
 
 @for_each
@@ -101,24 +95,13 @@ def _add(row: int, x: Floats, change: Floats, gains: Floats, epsilon: float, rou
 
 @kernel
 def new_scratch(weights: Weights, count: int, width: int) -> Scratch:
-    shape, net, matrices = weights.attention.shape, weights.delta_net, weights.matrices[0, FEED_FORWARD:]
     return Scratch(
         np.empty((count, width), np.float32),
         np.empty((count, width), np.float32),
-        np.empty((count, shape.heads * shape.head_width), np.float32),
-        np.empty((count, net.value_heads * net.gains.shape[1]), np.float32),
-        new_mlp_scratch(matrices[MLP:], count),
-        new_mlp_scratch(matrices[EXPERTS:], count * weights.feed_forward.experts_used),
+        np.empty(count * weights.mixed_widths.max(), np.float32),
+        np.empty(count * weights.feed_forward.inner_floats, np.float32),
+        np.empty((count * weights.feed_forward.router.used, width), np.float32),
     )
-
-
-@kernel
-def _first_rows(scratch: Scratch, count: int, experts_used: int) -> Scratch:
-    normed, change, attended, recurred, plain, routed = scratch
-    uses = count * experts_used
-    plain = MlpScratch(plain.gate_up[:count], plain.gated[:count], plain.out[:count])
-    routed = MlpScratch(routed.gate_up[:uses], routed.gated[:uses], routed.out[:uses])
-    return Scratch(normed[:count], change[:count], attended[:count], recurred[:count], plain, routed)
 
 
 @kernel
@@ -127,8 +110,8 @@ def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threa
     cache, _, rows, x, projected, mixer_input = step
     _norm(row_threads(x, threads), len(x), (x, weights.mixer_gains[layer], weights.epsilon, normed))
     read = mixer_input if mixer_input.shape[1] else normed
-    multiply(weights.matrices[layer, :MIXER_OUT], read, plain_routes(len(x)), projected, threads)
-    if not weights.recurrent[layer]:
+    multiply(weights.matrices[layer, :MIXER_WITHIN], read, plain_routes(len(x)), projected, threads)
+    if weights.mixers[layer] == ATTENTION:
         arguments = weights.attention, weights.places[layer], cache, rows, projected
         store_keys(row_threads(projected, threads), len(x), arguments)
 
@@ -136,17 +119,20 @@ def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threa
 @kernel
 def _finish_layer(weights: Weights, layer: int, step: Step, scratch: Scratch, threads: int) -> None:
     cache, recurrence, rows, x, projected, _ = step
-    normed, change, attended, recurred, plain, routed = scratch
     count, epsilon, few, matrices = len(x), weights.epsilon, row_threads(x, threads), weights.matrices[layer]
-    if weights.recurrent[layer]:
-        delta_net(weights.delta_net, weights.places[layer], recurrence, projected, recurred, threads)
+    normed, change, place = scratch.normed[:count], scratch.change[:count], weights.places[layer]
+    mixed = scratch.mixed[: count * weights.mixed_widths[layer]].reshape(count, -1)
+    if weights.mixers[layer] == DELTA_NET:
+        delta_net(weights.delta_net, place, recurrence, projected, mixed, threads)
+    elif weights.mixers[layer] == LATENT:
+        own = matrices[MIXER_WITHIN:MIXER_OUT]
+        latent_attention(weights.attention, place, own, cache, rows, projected, mixed, threads)
     else:
-        self_attention(weights.attention, weights.places[layer], cache, rows, projected, attended, threads)
-    mixed = recurred if weights.recurrent[layer] else attended
+        self_attention(weights.attention, place, cache, rows, projected, mixed, threads)
     multiply(matrices[MIXER_OUT:FEED_FORWARD], mixed, plain_routes(count), change, threads)
     _add(few, count, (x, change, weights.post_mixer_gains[layer], epsilon, False))
     _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
-    feed_forward(weights.feed_forward, layer, matrices[FEED_FORWARD:], normed, change, plain, routed, threads)
+    feed_forward(weights.feed_forward, layer, matrices[FEED_FORWARD:], normed, change, *scratch[-2:], threads)
     # A range may end after any layer, so every layer rounds its output as the wire would.
     _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
     for row in range(count if weights.is_kept[layer] else 0):
@@ -161,7 +147,7 @@ def _advance(weights: Weights, layers: range, step: Step, scratch: Scratch, thre
         if layer > 0:
             _finish_layer(weights, layer - 1, step, scratch, threads)
         if layer < len(weights.matrices):
-            _begin_layer(weights, layer, step, scratch.normed, threads)
+            _begin_layer(weights, layer, step, scratch.normed[: len(step.x)], threads)
 
 
 @together
@@ -185,8 +171,8 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
     tile_rows = matrices[FEED_FORWARD]["tile_rows"]
     if (
         threads == 1
-        or weights.feed_forward.experts_used
-        or len(weights.delta_net.gains)
+        or weights.feed_forward.router.used
+        or weights.mixers.max() != ATTENTION
         or layer_bytes > CACHED_LAYER_BYTES
         or count < threads * tile_rows
     ):
@@ -204,10 +190,4 @@ def forward(weights: Weights, step: Step, scratch: Scratch, start: int, stop: in
         for layer in layers:
             _advance_slices(threads, (weights, layer, step, slice_rows, np.zeros(1, np.int64)))
     else:
-        _advance(
-            weights,
-            layers,
-            step,
-            _first_rows(scratch, len(step.x), weights.feed_forward.experts_used),
-            threads,
-        )
+        _advance(weights, layers, step, scratch, threads)

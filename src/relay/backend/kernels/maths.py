@@ -27,6 +27,7 @@ EXP_RANGE = 87.0
 ONE_BITS, SQRT_HALF_BITS = 0x3F800000, 0x3F3504F3
 INFINITY_BITS, NAN_BITS = 0x7F800000, 0x7FC00000
 GELU_SLOPE = 1.5957691216057308  # The square root of 8 / pi.
+SWIGLU_LIMIT, SWIGLU_SLOPE = 7.0, 1.702
 
 
 @inline
@@ -71,6 +72,13 @@ def silu(x: Vector) -> Vector:
 def gelu(x: Vector) -> Vector:
     """The approximation by `tanh`, which is a sigmoid of a cubic."""
     return x / (exp(minimum(EXP_RANGE, fma(x * x, 0.044715, 1.0) * x * -GELU_SLOPE)) + 1.0)
+
+
+@inline
+def clamped_swiglu(gates: Vector, values: Vector) -> Vector:
+    x = minimum(SWIGLU_LIMIT, gates)
+    opened = x / (exp(minimum(EXP_RANGE, x * -SWIGLU_SLOPE)) + 1.0)
+    return opened * (minimum(SWIGLU_LIMIT, maximum(-SWIGLU_LIMIT, values)) + 1.0)
 
 
 @inline

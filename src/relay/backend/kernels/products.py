@@ -31,7 +31,10 @@ from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.backend.tiles.products import HALF_STARTS, INPUT_BLOCK_BYTES, SCALE, START_OFFSET, SUM
 
 MATRIX = np.dtype(
-    [(name, "i8") for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized")]
+    [
+        (name, "i8")
+        for name in ("tile", "tile_rows", "panels", "outputs", "panel_bytes", "quantized", "biases")
+    ]
 )
 Matrices = NDArray[np.void]
 
@@ -135,12 +138,15 @@ def _multiply_panel(
     # A tile writes whole panels. A matrix's last one may not fit, and then goes by way of `spill`.
     room = (matrix["outputs"] if index + 1 < len(matrices) else out.shape[1] - column) - panel * PANEL
     column += panel * PANEL
+    before = (weights - matrix["panels"]) // matrix["panel_bytes"] if matrix["biases"] else 0
+    biases = matrix["biases"] + before * PANEL * 4
     for row in range(start, stop, matrix["tile_rows"]):
         count, sources = min(matrix["tile_rows"], stop - row), address(routes.sources, row)
         target, at = (out, row * out.shape[1] + column) if room >= PANEL else (spill, 0)
         outputs = address(target, at), target.strides[0], count
         call_tile(
-            matrix["tile"], (weights, rows, sources, row_bytes, x.shape[1], *outputs, ahead, stride_bytes)
+            matrix["tile"],
+            (weights, rows, sources, row_bytes, x.shape[1], *outputs, ahead, stride_bytes, biases),
         )
         ahead += share_bytes
         for spilled in range(count * room if room < PANEL else 0):

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import inner, kernel
-from relay.backend.kernels.maths import INFINITY_BITS, gelu, silu
+from relay.backend.kernels.maths import INFINITY_BITS
 from relay.backend.kernels.simd import LANES, fma, load, max_lanes, maximum, splat, store, sum_lanes, to_bits
 from relay.backend.kernels.thread_pool import for_each
 
@@ -56,17 +56,6 @@ def finite_rows(x: Floats, threads: int) -> NDArray[np.bool_]:
     finite = np.empty(len(x), np.bool_)
     _check(row_threads(x, threads), len(x), (x, finite))
     return finite
-
-
-@inner
-def gate(row: int, gate_up: Floats, use_gelu: bool, out: Floats) -> None:
-    """The gated activation (SwiGLU or GeGLU). A row of `gate_up` is its gates, then its values."""
-    width = out.shape[1]
-    for column in range(0, width, LANES):
-        at = 2 * row * width + column
-        gates = load(gate_up, at, LANES)
-        opened = gelu(gates) if use_gelu else silu(gates)
-        store(out, row * width + column, opened * load(gate_up, at + width, LANES))
 
 
 @inner

@@ -29,7 +29,7 @@ class AttentionWeights(NamedTuple):
     window_rotary: Floats
     windowed: NDArray[np.bool_]
     first_heads: NDArray[np.int64]
-    bias: Floats
+    sinks: Floats
     query_gains: Floats
     key_gains: Floats
 
@@ -38,14 +38,14 @@ class AttentionWeights(NamedTuple):
 def store_keys(
     row: int, weights: AttentionWeights, layer: int, cache: Slots, rows: Rows, qkv: Floats
 ) -> None:
-    """Bias, norm and rotate a row's queries and keys, and write its keys and values to its slot."""
-    how, own, bias = weights.shape, qkv[row], weights.bias[layer]
+    """Norm and rotate a row's queries and keys, and write its keys and values to its slot."""
+    how, own = weights.shape, qkv[row]
     width, turned = how.head_width, how.heads + how.key_heads
-    for at in range(len(bias)):
-        own[at] += bias[at]
-    for head in range(turned if weights.query_gains.shape[1] else 0):
-        gains = weights.query_gains[layer] if head < how.heads else weights.key_gains[layer]
-        norm(qkv, row * len(own) + head * width, gains, weights.epsilon, qkv)
+    normed = 0
+    while weights.query_gains.shape[1] and normed < turned * width:  # Gains span one head, or all.
+        gains = weights.query_gains[layer] if normed < how.heads * width else weights.key_gains[layer]
+        norm(own, normed, gains, weights.epsilon, own)
+        normed += len(gains)
     rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
     rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
     for head in range(how.heads):
@@ -80,7 +80,9 @@ def self_attention(
     """After `store_keys` has been run for all the rows."""
     shape = weights.shape
     window = weights.window if weights.windowed[layer] else shape.window
-    how = Attention(*shape[:-3], window, weights.windowed[layer], weights.first_heads[layer])
+    how = Attention(
+        *shape[:-4], window, weights.windowed[layer], weights.first_heads[layer], weights.sinks[layer]
+    )
     attend(how, cache, rows, projected, out, threads)
     if weights.gated:
         first_gate = (shape.heads + 2 * shape.key_heads) * shape.head_width

@@ -35,6 +35,7 @@ class AttentionTiles(NamedTuple):
 class _Head(NamedTuple):
     is_whole: bool
     width: int
+    value_width: int  # Only the start of a latent head's values is summed.
     queries: int
     lanes: int  # Of sums, for each query, that fit in the registers.
     start: Value
@@ -65,14 +66,16 @@ class _Head(NamedTuple):
 
 
 @functools.cache
-def attention_tiles(is_whole: bool, head_width: int, processor: Processor) -> AttentionTiles:
+def attention_tiles(
+    is_whole: bool, head_width: int, value_width: int, processor: Processor
+) -> AttentionTiles:
     queries, lanes = 4, MAX_SCORED_PAGES * PAGE_SLOTS if processor.has("avx512f") else PAGE_SLOTS
     if is_whole:
         queries, lanes = (8, 2 * PAGE_SLOTS) if processor.has("avx512vnni") else (4, PAGE_SLOTS)
 
     def build(emit: Callable[..., None], arguments: int) -> int:
         def with_head(code: Code, *values: Value) -> None:
-            emit(code, _Head(is_whole, head_width, queries, lanes, *values[:3]), *values[3:])
+            emit(code, _Head(is_whole, head_width, value_width, queries, lanes, *values[:3]), *values[3:])
 
         return int(compile_tile(with_head, 3 + arguments, processor))
 
@@ -144,7 +147,7 @@ def _mix(
     start, stop = (code.udiv(slot, I64(head.in_word)) for slot in (start, stop))
     lines, line_bytes = I64(PAGE_SLOTS // head.in_word), 4 * head.width
     last = code.udiv(code.sub(stop, I64(1)), lines)
-    for column in range(0, head.width, head.lanes):
+    for column in range(0, head.value_width, head.lanes):
         with (
             _summing(code, head, sums, head.queries, column) as add,
             code.loop(code.udiv(start, lines), code.add(last, I64(1))) as page,
@@ -153,7 +156,7 @@ def _mix(
             ahead = head.part(code, code.least(code.add(page, I64(VALUES_AHEAD_PAGES)), last), VALUES)
             first = code.sub(start, code.least(start, origin))
             with code.loop(first, code.least(code.sub(stop, origin), lines)) as offset:
-                columns = min(head.lanes, head.width - column)
+                columns = min(head.lanes, head.value_width - column)
                 code.prefetch(code.step(ahead, offset, line_bytes), 4 * column, 4 * columns)
                 factors = [
                     code.read(code.step(row, code.add(origin, offset), 4), 0, head.word) for row in rows
@@ -162,7 +165,7 @@ def _mix(
 
 
 def _mix_path(code: Code, head: _Head, slots: Value, count: Value, sums: Value, weights: Value) -> None:
-    for column in range(0, head.width, head.lanes):
+    for column in range(0, head.value_width, head.lanes):
         with _summing(code, head, sums, 1, column) as add, code.loop(0, count) as index:
             slot = code.read_index(code.pointer(slots), index)
             values = head.part(code, code.udiv(slot, I64(PAGE_SLOTS)), VALUES)
@@ -182,7 +185,7 @@ def _summing(
     code: Code, head: _Head, sums: Value, queries: int, column: int
 ) -> Iterator[Callable[[Value, list[Value]], None]]:
     """Holds some columns of the queries' sums in registers. Yields how to add a line of values to them."""
-    words = Vector(head.word, min(head.lanes, head.width - column))
+    words = Vector(head.word, min(head.lanes, head.value_width - column))
     places = [4 * (query * head.width + column) for query in range(queries)]
     totals = [code.variable(code.read(code.pointer(sums), place, words)) for place in places]
 

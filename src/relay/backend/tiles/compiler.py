@@ -11,6 +11,8 @@ from numba.core import cgutils
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import cpu_target
 
+from relay.backend.formats import HALF_POWER
+
 Value = Any  # Of the program being generated.
 
 I8, I16, I32, I64 = map(ir.IntType, (8, 16, 32, 64))
@@ -55,8 +57,11 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
         return self.sext(self.read(self.step(pointer, index, 4), 0, I32), I64)
 
     def read_floats(self, pointer: Value, offset_bytes: int, kind: str, lanes: int) -> Value:
-        """A vector of F32, F16 or BF16, as float32."""
+        """A vector of F32, F16, BF16 or `HALF_POWER`, as float32."""
         floats = Vector(F32, lanes)
+        if kind == HALF_POWER:
+            bits = self.zext(self.read(pointer, offset_bytes, Vector(I8, lanes)), Vector(I32, lanes))
+            return self.fmul(self.bitcast(self.shl(bits, bits.type(23)), floats), floats(0.5))
         if kind == "F32":
             return self.read(pointer, offset_bytes, floats)
         if kind == "F16" and (self.processor.has("f16c") or platform.machine() != "x86_64"):

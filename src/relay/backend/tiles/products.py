@@ -30,7 +30,7 @@ START_OFFSET = 32
 class Tile(NamedTuple):
     # Takes the panel, the rows, an array that says which of those to use, the bytes in one of them and the
     # inputs in it; then where the first row's outputs go, the bytes to the next one's, and the count of rows;
-    # and last the two fields of a `_Prefetch`.
+    # then the two fields of a `_Prefetch`; and last the panel's biases, or zero.
     address: int
     rows: int  # At most.
 
@@ -59,22 +59,27 @@ class _Prefetch(NamedTuple):
 
 @functools.cache
 def product_tile(kind: str, processor: Processor) -> Tile:
-    shape = _shape(kind, processor)
+    shape, floats = _shape(kind, processor), Vector(F32, PANEL)
     body: Callable[..., None] = _quantized if kind in FORMATS else _floats
 
     def emit(code: Code, *arguments: Value) -> None:
-        panel, x, sources, x_bytes, inputs, out, out_bytes, rows, ahead, stride_bytes = arguments
+        panel, x, sources, x_bytes, inputs, out, out_bytes, rows, ahead, stride_bytes, biases = arguments
         panel, x, sources, out, ahead = map(code.pointer, (panel, x, sources, out, ahead))
         prefetch = functools.partial(_Prefetch(ahead, stride_bytes).keep_up, code, panel)
         for count in range(1, shape.rows + 1):
             with code.when_equal(rows, count):
                 starts = [code.step(x, code.read_index(sources, row), x_bytes) for row in range(count)]
-                totals = [code.variable(Vector(F32, PANEL)(0.0)) for _ in starts]
+                totals = [code.variable(floats(0.0)) for _ in starts]
                 body(code, kind, shape, panel, starts, inputs, totals, prefetch)
                 for row, total in enumerate(totals):
-                    code.write(code.step(out, row, out_bytes), 0, code.read(total, 0, Vector(F32, PANEL)))
+                    code.write(code.step(out, row, out_bytes), 0, code.read(total, 0, floats))
+        with code.if_then(code.icmp_signed("!=", biases, I64(0))), code.loop(0, rows) as row:
+            own = code.step(out, row, out_bytes)
+            code.write(
+                own, 0, code.fadd(code.read(own, 0, floats), code.read(code.pointer(biases), 0, floats))
+            )
 
-    return Tile(compile_tile(emit, 10, processor), shape.rows)
+    return Tile(compile_tile(emit, 11, processor), shape.rows)
 
 
 def _shape(kind: str, processor: Processor) -> _Shape:
@@ -126,7 +131,7 @@ def _quantized(
         stored = code.step(panel, group, how.group_bytes)
         prefetch(stored, how.units_bytes)
         units = [
-            code.variable(code.read_floats(stored, at, "F16", PANEL))
+            code.variable(code.read_floats(stored, at, how.unit_kind, PANEL))
             for at in range(0, how.units_bytes, 2 * PANEL)
         ]
         with code.loop(0, how.group_blocks) as index:

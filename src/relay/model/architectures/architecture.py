@@ -37,11 +37,12 @@ class Architecture:
     # `Config`.
     from_gguf: Callable[[Config, Fields], Config]
     from_hugging_face: Callable[[Config, Fields], Config]
-    defaults: Fields = field(default_factory=dict)  # For what `config.json` may leave out.
+    defaults: Fields = field(default_factory=dict)  # For what either kind of file may leave out.
     names: Mapping[str, str] = field(default_factory=dict)  # Tensor names that differ from those above.
     gguf_roles: Mapping[str, str] = field(default_factory=dict)  # Ours, for those that GGUF names otherwise.
     gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
     gains_less_one: bool = False  # Its RMSNorm multiplies by `1 + weight`, as Gemma's does.
+    transposed_experts: bool = False  # In a folder, unless they are quantized.
 
     def hugging_face_name(self, name: str) -> str | None:
         """None if it has no such tensor. Some of `names` are whole: they have no `.weight` to add."""
@@ -52,19 +53,22 @@ class Architecture:
         return theirs and (f"model.layers.{index}.{theirs}" if index else theirs)
 
 
+def rope_fields(fields: Fields, layer_type: str = "full_attention") -> Fields:
+    """From `config.json`, as `transformers` wrote it before version 5 or since."""
+    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
+    return rope.get(layer_type) or rope
+
+
 def rotary_share(fields: Fields) -> float:
     """How much of each head is rotated."""
-    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
-    return float(rope.get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1)
+    return float(rope_fields(fields).get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1)
 
 
 def read_rope(fields: Fields, layer_type: str = "full_attention") -> Rope:
-    """From `config.json`, as `transformers` wrote it before version 5 or since."""
-    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
-    rope = rope.get(layer_type) or rope
+    rope = rope_fields(fields, layer_type)
     theta = float(rope.get("rope_theta") or fields.get("rope_theta", 10_000))
     match rope.get("rope_type") or rope.get("type", "default"):
-        case "default":
+        case "default" | "yarn":  # `with_yarn` comes later.
             return Rope(theta)
         case "linear":
             return Rope(theta, (float(rope["factor"]),))
