@@ -3,8 +3,10 @@
 import math
 from collections.abc import Iterator
 from decimal import Context, Decimal
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relay.backend import weight_cache
 from relay.backend.formats import FORMATS, Bytes, to_floats, to_q8_0, widen
@@ -44,15 +46,18 @@ def _restore(checkpoint: Checkpoint, name: str, piece: memoryview, pieces: int) 
     rows = raw.reshape(numbers // (tensor.shape[-2] if tensor.transposed else inputs), -1)
     if tensor.widened_from and not tensor.scales:
         rows = widen(tensor.widened_from, rows)
+    if tensor.transposed and tensor.kind in FORMATS:
+        return to_q8_0(_transposed(to_floats(tensor.kind, rows), inputs))
     if tensor.transposed:
-        is_rounded = tensor.kind in FORMATS
-        each = to_floats(tensor.kind, rows) if is_rounded else rows.view(f"u{KINDS[tensor.kind].size_bytes}")
-        each = each.reshape(-1, inputs, tensor.shape[-2]).swapaxes(1, 2).copy().reshape(-1, inputs)
-        return to_q8_0(each) if is_rounded else each.view(np.uint8)
+        return _transposed(rows.view(f"u{KINDS[tensor.kind].size_bytes}"), inputs).view(np.uint8)
     if tensor.adjacent_pairs:  # Undo llama.cpp's permutation: our RoPE pairs a head's two halves.
         pairs = rows.reshape(-1, checkpoint.config.head_width // 2, 2, rows.shape[1])
         return pairs.swapaxes(1, 2).reshape(rows.shape)
     return rows
+
+
+def _transposed(rows: NDArray[Any], inputs: int) -> NDArray[Any]:
+    return rows.reshape(-1, inputs, rows.shape[1]).swapaxes(1, 2).copy().reshape(-1, inputs)
 
 
 def _with_scales(raw: Bytes, scales: Scales, kind: str) -> Bytes:

@@ -82,7 +82,7 @@ def clamped_swiglu(gates: Vector, values: Vector) -> Vector:
 
 
 @inline
-def exp_of(x: float) -> float:
+def exp_of(x: float | np.float32) -> float:
     result: float = lane(exp(splat(x, LANES)), 0)
     return result
 
