@@ -64,10 +64,10 @@ def _with_scales(raw: Bytes, scales: Scales, kind: str) -> Bytes:
     """MXFP4 in GGUF's order, or FP8 as Q8_0."""
     (outputs, inputs), count = scales.matrix, math.prod(scales.grid)
     if kind == "MXFP4":
-        weights, units = np.split(raw.reshape(-1, 17 * count), [16 * count], 1)
+        weights, powers = np.split(raw.reshape(-1, 17 * count), [16 * count], 1)
         first, second = np.moveaxis(weights.reshape(-1, 2, 8), 1, 0)
         joined = np.stack([first & 15 | second << 4, first >> 4 | second & 240], -1)
-        return np.hstack([units.reshape(-1, 1), joined.reshape(-1, 16)])
+        return np.hstack([powers.reshape(-1, 1), joined.reshape(-1, 16)])
     # The last block of a row or a column may be short. Whole ones are a power of two long.
     down, across = (
         np.arange(size) >> ((size - 1) // blocks).bit_length()
