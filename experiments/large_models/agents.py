@@ -3,6 +3,7 @@
     python -m experiments.large_models.agents prompt URL   # One prompt's first token.
     python -m experiments.large_models.agents crowd URL    # Eight at once, with chats beside them.
     python -m experiments.large_models.agents turn URL     # A prompt, and then its next turn.
+    python -m experiments.large_models.agents llama URL    # The same, of `llama-server`.
     python -m experiments.large_models.agents check RECORD MODEL.gguf
 
 A seed fixes the prompts, so use a new one for a cold run. `crowd --fault COMMAND` runs a shell command while
@@ -168,6 +169,18 @@ def turn(
             await time_one(server, "next turn, after that", server.request("after", new, 32, last))
 
     run(server := Server(url, seed, record), trial())
+
+
+@app.command()
+def llama(url: str, tokens: int = 12_000, new: int = 870, seed: int = 0) -> None:
+    """As `turn`, for `llama-server`, by its own clock. Its first turn writes one token."""
+    prompt = random.Random(seed).choices(ORDINARY_TOKENS, k=tokens + new)
+    for length, written in ((tokens, 1), (tokens + new, 32)):
+        body = {"prompt": prompt[:length], "n_predict": written, "ignore_eos": True} | SAMPLING
+        took = httpx.post(f"{url}/completion", json=body, timeout=3600, trust_env=False).json()["timings"]
+        speed = f", then {took['predicted_per_second']:.2f} tokens/s" if written > 1 else ""
+        first_s = took["prompt_ms"] / 1000
+        print(f"{length} tokens, {took['cache_n']} cached: first token {first_s:.1f} s{speed}")
 
 
 async def chat_on(server: Server, name: str, made: list[Request]) -> None:
