@@ -39,6 +39,12 @@ in order of arrival, an agent's next turn passes a cold prompt, and nothing star
 
 **Shared prefixes** then come nearly free: when its turn comes, a prompt looks in the prefix cache again. One that shares text
 still on its way round the ring follows it as a long prompt, however little it adds. Otherwise it would overtake the pages that it needs.
+A short prompt that shares pages with one in the same step waits for the next step, and later stages do not merge the two. It waits only
+if the backend says that it would then hit. Otherwise, on a recurrent model, like prompts would leave one at a time for nothing.
+
+**Keeping a whole reply alive.** A stream has empty chunks. A reply that is not streamed has only its status line, which cannot be
+taken back. An interim `102` would keep the status open, but Python's `http.client` takes it for the final one. So Relay waits until a lost
+ring would have been reported, and then sends 200 and blank lines.
 
 ## What lost
 
@@ -53,5 +59,4 @@ still on its way round the ring follows it as a long prompt, however little it a
 after each pause. A review found that such models never paused at all, since each chunk replayed the last row of the one before. And two more fields changed the first bytes of a batch's frame, by which the simulator chose what to tamper with.
 It tampered with no batch at all, and only a test that counts fenced windows noticed.
 
-**Left undone.** Nothing overtakes on a link, so chunks are paced there by its measured cost. Short prompts that share a prefix and
-leave in the same step still each compute it. A prompt's last chunk carries no drafts, and the drafter does without a long prompt's rows.
+**Left undone.** Nothing overtakes on a link, so chunks are paced there by its measured cost. A prompt's last chunk carries no drafts, and the drafter does without a long prompt's rows.

@@ -12,7 +12,7 @@ pages, but for a second machine at every stage, and whether or not a page was wo
 ## Why nothing needs to be consistent
 
 A page's key is a hash of its tenant and of all the text up to it, and its bits depend on nothing else. So a copy can be
-missing, but never stale. There is no log, no sync, no version and no repair. Keys have no salt, and the planner gives
+missing, but never stale. There is no log, no version and no repair. Keys have no salt, and the planner gives
 the same machines the same split, so a restarted cluster asks for the same names.
 
 One hash of the key and its scope (the fingerprint, the backend's source, the layers and the page's size) gives both a
@@ -26,7 +26,7 @@ another tenant. It also means that a stolen disk tells nothing to someone who ca
 | A row in SQLite, with a SHA-256 | 0.21 to 0.43 | 0.05 to 0.07 | 2.5 to 4.1 | 0.86 to 1.73 |
 
 That is `python -m experiments.page_store disk FOLDER`, with reads from a cold disk. SQLite reads small pages faster, but
-those are the ones not worth keeping. It also must sync, or one power cut could spoil every page. We guessed that eight
+those are the ones not worth keeping. One unsynced write to it could also spoil every page. We guessed that eight
 threads would read several times faster than one. On these disks they gain a quarter at best, and lose on small pages.
 They stay so that no read waits behind a write.
 
@@ -96,12 +96,45 @@ The next restart took 10.7 s, and showed a second way to the same fault. A repai
 that have no lease, and so gave Melbourne's to the spare. The ring happened to go home before the turn came. That is
 mended too, but shown only in the simulator.
 
+## The second restart that found nothing
+
+After a power cut of every machine, an audit's two agents had 0 and 304 tokens cached, of 4,724 and 3,416. We blamed the files, which
+were not synced. Its record shows three causes, and that was perhaps the least.
+
+1. **The audit damaged a tenth of all files just as those two turns were placed,** and a hit ends at its first bad page. That
+   predicts about 150 tokens. Using the sound pages beyond a hole would need a page table with gaps, and cannot work for recurrent
+   layers. It is not built: a power cut tears a text's end, not its middle.
+2. **The ring came back on other machines.** Earlier faults had moved three of its stages, and the restart sent them home.
+3. **A power cut emptied every file of its last minute or so.** Now each update writes its files, syncs them and their folder, and
+   only then answers. That happens on the disk's threads, and meanwhile new pages wait in the cache, as they do for any slow disk.
+   One `syncfs` would be cheaper, but would also flush whatever every other program has written.
+
+The same audit found a turn cold after the first stage had failed over to a spare in its own city. A spare was offered only the pages
+of open streams, and an agent between turns has none. In the simulator that lost the text whenever the spare was named after the turn
+(8.4 s, against 0.33). A new partner is now also offered the last 64 long texts to have ended.
+
+## How long to wait for a disk
+
+A load that falls behind computing is given up. The slack for that was 2 s, afresh for every text, so a steadily slow disk cost each
+of them 2 s. Now the slack is one balance, which pages that arrive pay into and waiting draws on, with a floor of 0.1 s. A slow
+disk costs 2 s once, and then each text the trip that asks for it: 5.36 s against 5.19 cold, in virtual time.
+
+| not built | why |
+|---|---|
+| Backing off for a while | A disk that had recovered would cost a whole text its 30 s. |
+| Probing it in the background | The probe's file would come from the kernel's cache, and always look quick. |
+| Computing while loading, as Cake does | It alone would delay nobody. But each page would be held twice, and recalled rows cross every link. |
+
+Two things were hiding behind those 2 s. The deadline was checked straight after a step, with the disk's answers still unread, so a
+long step could be blamed on the disk. And taking pages in holds the stage's thread, for 1.3 to 1.9 ms a page on a machine that has
+just started, nearly all that a load takes. While reads kept ending, a step could wait for half a second or more. Now steps and
+loads take turns, with 32 MiB a turn.
+
 ## What is left
 
 - Twice, a sound first stage was replaced as its ring started. Once it fell silent for a second, about when its layers had
   loaded. Once it reported a neighbour that had just returned, and seems to have been taken for deaf.
 - A text whose sequence never ended, because its worker died, is still deleted head first.
-- A disk that is steadily too slow costs each stored text up to 2 s. It is tried again as soon as it has caught up.
 - Eight agents' pages took 15 s to load, about 190 MB a second, though the disk reads them at 330 or more.
 - A spare covers one stage, and only in its own site. Pages are never fetched from a peer on demand.
 - Every recurrent snapshot is written, though a next turn needs only the last few. They are the first to be deleted.
