@@ -38,6 +38,12 @@ class Played:
     def refresh(self, keys):
         return list(keys)
 
+    def reachable(self, keys, is_stored):
+        return 0
+
+    def pin(self, keys):
+        return {}
+
     def recall(self, sequence, start, stop):
         return np.zeros((stop - start, 1), np.float32)
 
@@ -55,7 +61,7 @@ class Played:
     def seal(self, *_):
         return []
 
-    rewind = settle = close
+    rewind = settle = unpin = close
 
 
 class PlayedDrafter:

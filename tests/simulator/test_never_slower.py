@@ -51,9 +51,7 @@ def speeds(
 @pytest.mark.parametrize("hit_rate", [0, 0.5])
 @pytest.mark.parametrize("streams", [8, 150])
 @pytest.mark.parametrize(("hop_ms", "row_us"), [(1, 40), (40, 40), (1, 1500), (40, 1500)])
-def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate, drafter, request):
-    if (hop_ms, row_us, streams, hit_rate, drafter) == (1, 1500, 8, 0.5, OracleDrafter):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="0.89 in total: nothing prices noting"))
+def test_speculation_keeps_up_with_off(hop_ms, row_us, streams, hit_rate, drafter):
     on, off = (
         speeds(mode, hop_ms, row_us, streams, hit_rate, drafter=drafter) for mode in ("adaptive", "off")
     )

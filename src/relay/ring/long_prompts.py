@@ -63,6 +63,11 @@ class LongPrompts:
     def rows(self) -> int:
         return sum(sequence.unsent for sequence in self._prompts)
 
+    @property
+    def unfinished_rows(self) -> int:
+        """Those in flight count too, since a draft would overtake them at every stage."""
+        return sum(len(sequence.text) - prompt.done_slots for sequence, prompt in self._prompts.items())
+
     def progress(self, now_s: float) -> Iterator[PromptProgress]:
         for sequence in self:
             prompt = self._prompts[sequence]

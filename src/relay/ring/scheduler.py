@@ -214,7 +214,7 @@ class Scheduler:
         drafting = self._plan_drafts(
             roots,
             budget.draft_room(room, int(left)),
-            self.waiting_rows - chunked_rows,
+            self.queue.rows + self.long.unfinished_rows - chunked_rows,
             max(rows.values(), default=0) > 1,
             now_s,
         )
@@ -226,7 +226,7 @@ class Scheduler:
         return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
 
     def schedule_chunk(self, now_s: float) -> StepPlan | None:
-        """Decide the next chunk of a long prompt. It has no drafts, and the drafter does without its rows."""
+        """Decide the next chunk of a long prompt. It has no drafts."""
         if not self.long or not self.budget.flowing(now_s):
             return None
         if not (chunk := self.long.take(self._may_begin, now_s)):
@@ -234,7 +234,8 @@ class Scheduler:
             return None
         sequence, rows = chunk
         self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
-        return StepPlan(*self._cut_windows({sequence.number: rows}, DraftPlan(), now_s), None, is_long=True)
+        drafting = DraftPlan(noting=bool(self.policy and self.policy.always_notes))
+        return StepPlan(*self._cut_windows({sequence.number: rows}, drafting, now_s), None, is_long=True)
 
     def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
         """As a prompt's turn comes, those before it may have put more of it in the prefix cache.
@@ -270,6 +271,7 @@ class Scheduler:
             return DraftPlan()
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
+        budget.streams = len(self) - self.queue.prompts - len(self.long) - len(self.fetching)
         price = budget.price(waiting_s, now_s)
         self.price = min(price, 1.0)
         if not self._forest:
@@ -293,15 +295,17 @@ class Scheduler:
         self, rows: dict[int, int], drafting: DraftPlan, now_s: float
     ) -> tuple[tuple[Window, ...], tuple[bool, ...]]:
         """A window for each sequence with committed `rows` or drafts, and whether the drafter notes it."""
-        drafts, _, noting, wants_feedback = drafting
+        drafts, _, noting, tapped = drafting
         windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
         # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
-        tap_room = 0 if self.queue.prompts or max(rows.values(), default=0) > 1 else MAX_LEAD_IN_ROWS
+        tap_room = (
+            0 if self.queue.prompts or self.long or max(rows.values(), default=0) > 1 else MAX_LEAD_IN_ROWS
+        )
         for number in {**rows, **drafts}:
             sequence, speculating = self._sequences[number], number in drafts or number in self._forest
             committed, own = rows.get(number, 0), drafts.get(number, no_drafts)
             tapped_from = None
-            if speculating and wants_feedback and self.lead_in_rows is not None:
+            if self.lead_in_rows is not None and number in tapped:
                 tapped_from = sequence.tap(committed, self.lead_in_rows, tap_room)
                 tap_room -= 0 if tapped_from is None else max(len(sequence.text) - 1 - tapped_from, 0)
             windows.append(sequence.cut_window(committed, own, tapped_from, now_s))

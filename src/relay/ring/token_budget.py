@@ -70,6 +70,7 @@ class TokenBudget:
         self.trip_s = 0.0  # Round the ring: a moving mean.
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
+        self.streams = 0  # Those past their prompts.
         self.needed_rows = Rate(_RATE_SPAN_S)  # Those sent that were not drafts.
         self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
@@ -186,7 +187,9 @@ class TokenBudget:
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
         delay_s = max(row_s * self._held_share / (1 - load), self._delay_when_idle_s(now_s))
-        price = _PRICE_SCALE * self.tokens.per_s(now_s) * delay_s
+        # Each stream commits a token a trip at least, which shows a surge a second before the measured rate does.
+        tokens_per_s = max(self.tokens.per_s(now_s), self.streams / self.trip_s if self.trip_s else 0)
+        price = _PRICE_SCALE * tokens_per_s * delay_s
         age_s = now_s - self._carrying_from_s
         least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
         return max(price, least, _MIN_PRICE)

@@ -23,7 +23,11 @@ class SpeculationConfig(NamedTuple):
             return FixedDepth(self.depth)
         if self.mode == "off":
             return None
-        return DraftBudget(drafter.draft_share / layers if drafter else None)
+        return (
+            DraftBudget(drafter.draft_share / layers, drafter.note_share / layers)
+            if drafter
+            else DraftBudget(None)
+        )
 
     def describe(self, drafter: Drafter | None) -> str:
         if self.mode != "adaptive":

@@ -7,8 +7,8 @@ the drafter is run on fewer rows, and finally not at all.
 """
 
 import math
-from collections.abc import Callable, Mapping
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Container, Mapping
+from typing import NamedTuple, Protocol, cast
 
 from relay.speculation.interface import Candidates
 from relay.speculation.tree.forest import Drafts, Forest
@@ -17,17 +17,17 @@ from relay.speculation.tree.selection import Rules, Terms
 
 RULES = Rules()
 _QUERY_PRICE = 0.6  # Above this price the drafter is not run: hardly any of its drafts would be sent.
-# Above this price the drafter does not even note rows. It is the higher of the two because a prompt that is
-# noted now will help drafts long after the present queue has gone.
-_NOTE_PRICE = 0.9
+# What is noted now may help drafts long after the present queue has gone. So noting goes on at any price, if
+# it takes no more than this share of the ring. Dearer noting is paid for by the queries.
+_CHEAP_NOTING_SHARE = 0.035
 # Running the drafter on a row is charged at this share of its true cost. Its gain is computed as the drafts
 # that it adds, which leaves out the whole trip that each averted reject saves.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
-# A drafter that is right less often than this never holds up a step, and is run only at far lower prices. Its
-# record fades, and is then made up of a few imagined hits. So one that has been rested is tried again, a few
-# rows a second.
-_GOOD_HIT_RATE, _IMAGINED_HITS, _RECORD_SPAN_S = 0.25, 1.0, 20.0
+_GOOD_HIT_RATE = 0.25  # A drafter that is right less often never holds up a step.
+_POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pass on a single row.
+_RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
+_PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
@@ -53,10 +53,14 @@ class DraftPlan(NamedTuple):
     drafts: Mapping[int, Drafts] = {}
     queries: Queries | None = None
     noting: bool = False  # The drafter is to note the step's rows.
-    wants_feedback: bool = False
+    tapped: Container[int] = ()  # The sequences whose feedback the drafter wants.
 
 
 class DraftPolicy(Protocol):
+    @property
+    def always_notes(self) -> bool:
+        """Whether the drafter notes even the chunks of long prompts, which have no plan."""
+
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         """Choose this step's drafts. `Forest.begin_step` has been called."""
 
@@ -64,11 +68,14 @@ class DraftPolicy(Protocol):
 class DraftBudget:
     """`--speculation adaptive`."""
 
-    def __init__(self, query_rows: float | None) -> None:
+    def __init__(self, query_rows: float | None, note_rows: float = 0) -> None:
         """Drafting after one row costs as much as `query_rows` rows of the stage. None means no drafter."""
-        self._query_rows = query_rows
+        self._query_rows, self._note_rows = query_rows, note_rows
+        self.always_notes = self._notes_cheaply(price=1)
         self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
-        self._hits = self._trials = self._recorded_s = 0.0
+        self._hits = self._trials = 1.0
+        self._probed: int | None = None  # The stream on which a resting drafter is tried.
+        self._asked_s = -math.inf  # When the drafter was last run.
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         terms = Terms(
@@ -82,23 +89,28 @@ class DraftBudget:
             now_s=float(conditions.now_s),
             rules=RULES,
         )
-        skill = min(self._hit_rate(forest, terms.now_s) / _GOOD_HIT_RATE, 1)
-        query_price = _QUERY_PRICE * skill**2
         # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
         # look at the price that the slowest one would pay.
-        price = forest.least_price(terms) if terms.price >= query_price else terms.price
-        may_query = self._query_rows is not None and price < query_price
-        terms = terms._replace(has_drafter=may_query and self._surplus > 0)
+        price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
+        may_query = self._query_rows is not None and price < _QUERY_PRICE
+        self._record(*forest.take_drafter_record())
+        pass_cost = terms.price * ((self._query_rows or 0) + self._note_rows) * (1 + conditions.fixed_rows)
+        is_resting = self._hit_rate < min(pass_cost, _POOR_HIT_RATE)
+        terms = terms._replace(has_drafter=may_query and not is_resting and self._surplus > 0)
         if price < 1 and terms.room > 0:
             terms = terms._replace(room=forest.grow_best_first(terms))
-            if may_query and skill == 1 and conditions.draft_ahead:
+            if may_query and self._hit_rate >= _GOOD_HIT_RATE and conditions.draft_ahead:
                 self._grow_deeper(forest, terms, conditions)
-        return DraftPlan(
-            forest.drafts(),
-            self._queries(forest, terms, conditions.fixed_rows) if may_query else None,
-            noting=price < _NOTE_PRICE,
-            wants_feedback=may_query,
-        )
+        drafts, queries, tapped = forest.drafts(), None, cast(Container[int], ())
+        if may_query:
+            queries = None if is_resting else self._queries(forest, terms, conditions.fixed_rows)
+            queries = queries or self._probe(forest, terms)
+            tapped = (self._probed,) if is_resting else forest
+        noting = self._notes_cheaply(price) or terms.has_drafter or queries is not None
+        return DraftPlan(drafts, queries, noting, tapped)
+
+    def _notes_cheaply(self, price: float) -> bool:
+        return min(price, 1) * self._note_rows <= _CHEAP_NOTING_SHARE
 
     def _grow_deeper(self, forest: Forest, terms: Terms, conditions: Conditions) -> None:
         """A level that waits for the next step is late by that step. One drafted now, only by a pass."""
@@ -109,33 +121,51 @@ class DraftBudget:
             forest.take_candidates(queries, conditions.draft_ahead(queries))
             terms = terms._replace(room=forest.grow_best_first(terms))
 
-    def _hit_rate(self, forest: Forest, now_s: float) -> float:
-        (hits, trials), fade = (
-            forest.take_drafter_record(),
-            math.exp(min(self._recorded_s - now_s, 0) / _RECORD_SPAN_S),
-        )
-        self._hits, self._trials, self._recorded_s = (
-            self._hits * fade + hits,
-            self._trials * fade + trials,
-            now_s,
-        )
-        return (self._hits + _IMAGINED_HITS) / (self._trials + _IMAGINED_HITS)
+    @property
+    def _hit_rate(self) -> float:
+        return self._hits / self._trials
+
+    def _record(self, hits: int, trials: int) -> None:
+        fade = _RECORD_FADE**trials
+        self._hits, self._trials = self._hits * fade + hits, self._trials * fade + trials
+
+    def _probe(self, forest: Forest, terms: Terms) -> Queries | None:
+        """One row now and then, so that a drafter that is not in use can show that it has improved.
+
+        It keeps to one stream, since a head must first read the text of each.
+        """
+        if self._probed not in forest:
+            self._probed = forest.newest
+        pass_s = ((self._query_rows or 0) + self._note_rows) * terms.step_s
+        if terms.now_s < self._asked_s + pass_s / _PROBE_SHARE:
+            return None
+        queries = forest.queries(terms, 0, only=self._probed)
+        return self._ask(queries, terms) if queries.draws else None
+
+    def _ask(self, queries: Queries, terms: Terms) -> Queries:
+        self._asked_s = terms.now_s
+        return queries
 
     def _queries(self, forest: Forest, terms: Terms, fixed_rows: float) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""
         assert self._query_rows is not None
         row_cost = terms.price * self._query_rows
         queries = forest.queries(terms, _QUERY_DISCOUNT * row_cost, _LEAST_QUERIED * terms.price)
-        surplus = queries.gain - row_cost * fixed_rows
+        gain = queries.gain
+        if not self._notes_cheaply(terms.price):  # It is paid on every row, so only real profit can repay it.
+            profit = self._hit_rate * (gain - terms.price * len(queries.draws))
+            gain = profit - terms.price * self._note_rows * (fixed_rows + queries.offered)
+        surplus = gain - row_cost * fixed_rows
         if queries.offered:
             self._surplus += _BLEND * (surplus - self._surplus)
-        return queries if surplus > 0 else None
+        return self._ask(queries, terms) if surplus > 0 else None
 
 
 class FixedDepth(NamedTuple):
     """`--speculation fixed:N`, for comparison: N drafts in flight for each stream, whatever the load."""
 
     depth: int
+    always_notes: bool = False
 
     def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
         forest.grow_chains(self.depth, conditions.room, conditions.now_s)

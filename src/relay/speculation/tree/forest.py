@@ -67,8 +67,12 @@ class Forest:
     def __len__(self) -> int:
         return len(self._samplings)
 
-    def __contains__(self, sequence: int) -> bool:
+    def __contains__(self, sequence: object) -> bool:
         return sequence in self._samplings
+
+    @property
+    def newest(self) -> int:
+        return next(reversed(self._samplings))
 
     def take_drafter_record(self) -> list[int]:
         """How often the drafter's first choice has been right since the last call, and how often tested."""
@@ -137,14 +141,19 @@ class Forest:
             drafts[sequence] = Drafts(start, position, tokens[own], parent_offsets[own])
         return drafts
 
-    def queries(self, terms: Terms, row_cost: float, least_gain: float = 0.0) -> Queries:
+    def queries(
+        self, terms: Terms, row_cost: float, least_gain: float = 0.0, only: int | None = None
+    ) -> Queries:
         """The rows after which running the drafter is expected to gain more than `row_cost` tokens.
 
-        A row is left out if even a certain draft after it would gain less than `least_gain`.
+        A row is left out if even a certain draft after it would gain less than `least_gain`. With `only`,
+        all are but that sequence's first.
         """
         records = np.empty(MAX_QUERIES, QUERY)
-        count, gain, offered = choose_queries(self._trees, terms, row_cost, least_gain, records)
-        records = records[:count]
+        count, gain, offered = choose_queries(self._trees, terms, float(row_cost), least_gain, records)
+        records = (
+            records[:count] if only is None else records[:count][records["sequence"][:count] == only][:1]
+        )
         samplings = [self._samplings[sequence] for sequence in records["sequence"].tolist()]
         draws = list(map(Draw, samplings, (records["position"] + 1).tolist()))
         for number, sequence in enumerate(records["sequence"].tolist() if self._guides else ()):
