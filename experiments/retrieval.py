@@ -31,7 +31,7 @@ class Text(NamedTuple):
     tokens: np.ndarray
     states: np.ndarray  # The first stage's, for all but the last token.
     top: np.ndarray  # For each output token, the model's likeliest...
-    top_chances: np.ndarray
+    top_probabilities: np.ndarray
     draws: list[Draw]
 
 
@@ -84,8 +84,8 @@ def write(model: str):
             draws[at].append(now[at])
             tops[at].append((likeliest.indices[at].numpy(), likeliest.values[at].numpy()))
     for at in owners:
-        top, chances = map(np.stack, zip(*tops[at], strict=True))
-        text = Text(np.int32(texts[at]), np.stack(states[at][:-1]), top, chances, draws[at])
+        top, probabilities = map(np.stack, zip(*tops[at], strict=True))
+        text = Text(np.int32(texts[at]), np.stack(states[at][:-1]), top, probabilities, draws[at])
         known = np.unique([*text.tokens, *top.flat])
         yield text, known, np.concatenate([noise([draw], first.vocabulary)[:, known] for draw in text.draws])
 
@@ -98,7 +98,7 @@ def example(text: Text, known, gumbel, keys, recycling: bool):
     distances = squares[-TOKENS:, None] + squares - 2 * x[-TOKENS:] @ x.T
     distances /= (distances * seen).sum(1, keepdims=True) / seen.sum(1, keepdims=True)
     top, (hinted, lengths) = np.zeros((TOKENS, len(known))), hints_along(text.tokens[:-1])
-    np.put_along_axis(top, np.searchsorted(known, text.top), text.top_chances * recycling, 1)
+    np.put_along_axis(top, np.searchsorted(known, text.top), text.top_probabilities * recycling, 1)
     match = (known == hinted[-TOKENS:, None]) * np.log1p(lengths[-TOKENS:, None])
     floats = (
         distances.clip(0, 2),
@@ -145,8 +145,8 @@ def judge(w, one) -> tuple[float, float, float]:
     """How often the first draft is right, how often any of four is, and tokens a trip."""
     odds, right = log_odds(w, one, slice(None))
     hits, survival, trips = odds[:, :-1].topk(4).indices == right[:, None], 1.0, 0
-    for chance in functional.pad(odds.softmax(1)[:, :-1], (0, 1))[torch.arange(TOKENS), right].tolist():
-        if (survival := survival * chance) < PRICE:
+    for probability in functional.pad(odds.softmax(1)[:, :-1], (0, 1))[torch.arange(TOKENS), right].tolist():
+        if (survival := survival * probability) < PRICE:
             survival, trips = 1.0, trips + 1
     return hits[:, 0].sum().item() / TOKENS, hits.sum().item() / TOKENS, TOKENS / max(trips, 1)
 

@@ -1,4 +1,4 @@
-"""How often is the served drafter right on a workload, do its chances say so, and how long does it take?
+"""How often is the served drafter right on a workload, does it say so, and how long does it take?
 
     python -m experiments.drafters.hit_rates WORKLOAD [--model PATH] [--drafter FILE] [--first-layers N]
 
@@ -85,12 +85,13 @@ def main(
         asking = straight(rows.sequences[at], rows.slots[at])
         choices = served.draft(asking, text[at], states[at], Hints(hinted[at], matched[at]), draws)
         right, copied = choices.tokens == text[at + 1, None], (hinted[at] == text[at + 1]) & (matched[at] > 0)
-        steps.append((right, choices.chances, copied, (time.perf_counter() - began_s) / requests))
+        steps.append((right, choices.probabilities, copied, (time.perf_counter() - began_s) / requests))
         missed = ~right[:, 0]
-    right, chances, copied, row_s = map(np.array, zip(*steps, strict=True))
+    right, probabilities, copied, row_s = map(np.array, zip(*steps, strict=True))
     print(f"{workload}: n-gram {copied.mean():.3f}; right by choice", right.mean((0, 1)).round(3), end="; ")
     print(
-        f"said {chances[..., 0].mean():.3f}; median request {np.median(right[..., 0].mean(0)):.3f}", end="; "
+        f"said {probabilities[..., 0].mean():.3f}; median request {np.median(right[..., 0].mean(0)):.3f}",
+        end="; ",
     )
     print(f"{np.median(row_s) * 1e6:.1f} us a row")
 

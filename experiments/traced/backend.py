@@ -80,8 +80,8 @@ class PlayedDrafter:
 
     def draft(self, *arguments):
         indices = [self._offsets[draw.sampling.seed] + draw.position for draw in arguments[-1]]
-        tokens, chances = (column.take(indices, axis=0, mode="clip") for column in self._choices)
-        return Candidates(tokens, chances)
+        tokens, probabilities = (column.take(indices, axis=0, mode="clip") for column in self._choices)
+        return Candidates(tokens, probabilities)
 
     def note(self, *_):
         pass

@@ -74,7 +74,7 @@ def _record(request: Request) -> dict[str, np.ndarray]:
     return {
         "text": text,
         "tokens": np.concatenate([each.tokens for each in drafts]),
-        "chances": np.concatenate([each.chances for each in drafts]),
+        "probabilities": np.concatenate([each.probabilities for each in drafts]),
     }
 
 
@@ -94,7 +94,7 @@ def read(path: Path) -> list[Trace]:
     file, traces = np.load(path), []
     for number, request in enumerate(msgspec.json.decode(file["requests"].tobytes(), type=list[Request])):
         text, split = file[f"{number}.text"].tolist(), -request.max_tokens
-        choices = Candidates(file[f"{number}.tokens"], file[f"{number}.chances"])
+        choices = Candidates(file[f"{number}.tokens"], file[f"{number}.probabilities"])
         traces.append(Trace(request, text[:split], text[split:], choices))
     return traces
 

@@ -24,7 +24,7 @@ def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
         tokens = np.tile(np.arange(CANDIDATES, dtype=np.int32), (len(trace.output), 1))
         tokens[:, 0] = text[split:] * (rng.random(len(tokens)) < rate)
         choices = Candidates(tokens, np.zeros(tokens.shape, np.float32))
-        choices.chances[:, 0] = rate
+        choices.probabilities[:, 0] = rate
         made.append(Trace(trace.request, text[:split].tolist(), text[split:].tolist(), choices))
     return made
 
@@ -32,7 +32,7 @@ def coin_flips(traces: list[Trace], rate: float) -> list[Trace]:
 def shifted(traces: list[Trace], change: float) -> list[Trace]:
     """Raise or lower the drafter's hit rate, by mending misses or spoiling hits at random.
 
-    Its chances move with it, so it stays as well calibrated as it was.
+    Its probabilities move with it, so it stays as well calibrated as it was.
     """
     rng, rate = np.random.default_rng(0), hit_rate(traces)
     if change > 0:
@@ -41,16 +41,16 @@ def shifted(traces: list[Trace], change: float) -> list[Trace]:
 
 
 def _mend(trace: Trace, share: float, rng: np.random.Generator) -> Candidates:
-    tokens, chances = trace.choices.tokens.copy(), trace.choices.chances * (1 - share)
+    tokens, probabilities = trace.choices.tokens.copy(), trace.choices.probabilities * (1 - share)
     mended, truth = rng.random(len(tokens)) < share, np.array(trace.output)
     tokens[mended] = np.where(tokens == truth[:, None], tokens[:, :1], tokens)[mended]
     tokens[mended, 0] = truth[mended]
-    chances[:, 0] += share
-    return Candidates(tokens, chances)
+    probabilities[:, 0] += share
+    return Candidates(tokens, probabilities)
 
 
 def _spoil(trace: Trace, share: float, rng: np.random.Generator) -> Candidates:
-    tokens, chances = trace.choices.tokens.copy(), trace.choices.chances.copy()
+    tokens, probabilities = trace.choices.tokens.copy(), trace.choices.probabilities.copy()
     tokens[rng.random(len(tokens)) < share, 0] = 0  # End-of-text, which is hardly ever right.
-    chances[:, 0] *= 1 - share
-    return Candidates(tokens, chances)
+    probabilities[:, 0] *= 1 - share
+    return Candidates(tokens, probabilities)

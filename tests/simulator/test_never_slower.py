@@ -63,6 +63,29 @@ def test_a_drafter_that_is_never_right_costs_under_3_percent_once_that_is_known(
     assert on[0] >= 0.97 * off[0]
 
 
+def test_a_drafter_that_has_been_rested_is_used_again_once_it_is_right():
+    answers = Answers(Random(0), 64, hit_rate=0, claim=0.5)
+    sim = Simulation(
+        profile=Profile(hops_ms=(40,) * 4, layer_step_ms=3, layer_row_us=1500),
+        after_loading=lambda layers, each: each._replace(drafter=None if layers.start else Drafter(answers)),
+        poison=False,
+    )
+
+    def seconds_for(seeds: range) -> float:
+        began_s = sim.clock.now_s
+        for job in (Job("", (1, 2, 3), 100, Sampling(seed, 2.0)) for seed in seeds):
+            answers.by_seed[job.sampling.seed] = (*job.prompt, *sim.unsplit(job))
+            sim.submit_job(job)
+        sim.finish()
+        return sim.clock.now_s - began_s
+
+    wrong_s = seconds_for(range(4))
+    vars(answers).update(vars(Answers(Random(0), 64, hit_rate=0.8)))
+    seconds_for(range(4, 8))
+
+    assert seconds_for(range(8, 12)) < wrong_s / 2
+
+
 def test_a_fixed_depth_does_not():
     fixed, off = (speeds(mode, 1, 1500, 8, 0) for mode in ("fixed:8", "off"))
     assert fixed[0] < 0.95 * off[0]

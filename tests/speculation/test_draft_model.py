@@ -86,11 +86,11 @@ def test_so_it_does_from_a_draft_model_that_keeps_little_of_the_past(kinds):
 
 
 def test_only_the_end_of_a_long_prompt_is_read_over_several_passes_and_once_only():
-    cache, text = sibling_cache(), list(range(3 * LEAD_IN_ROWS))
+    cache, text = sibling_cache(), [token % 4096 for token in range(3 * LEAD_IN_ROWS)]
 
-    passes = [cache.run([path_of(text)]) for _ in range(3)]
+    passes = [cache.run([path_of(text)]) for _ in range(LEAD_IN_ROWS // CATCH_UP_ROWS + 1)]
 
-    assert [each.rows for each in passes] == [CATCH_UP_ROWS, LEAD_IN_ROWS - CATCH_UP_ROWS, 0]
+    assert [each.rows for each in passes] == [CATCH_UP_ROWS] * (LEAD_IN_ROWS // CATCH_UP_ROWS) + [0]
     assert np.array_equal(
         passes[-1].states[0], last_state(sibling_layers(), [text[0], *text[1 - LEAD_IN_ROWS :]])
     )

@@ -42,10 +42,13 @@ def planted(*streams: SequenceInfo) -> Forest:
 
 def advise(forest: Forest, *rows: dict[int, float]) -> None:
     """As the drafter would, after each of the step's rows from the root on."""
-    tokens, chances = np.array([list(row) for row in rows]), np.array([list(row.values()) for row in rows])
+    tokens, probabilities = (
+        np.array([list(row) for row in rows]),
+        np.array([list(row.values()) for row in rows]),
+    )
     queries = forest.queries(TERMS, row_cost=-1.0)
     assert len(queries.records) == len(rows)
-    forest.take_candidates(queries, Candidates(tokens, chances))
+    forest.take_candidates(queries, Candidates(tokens, probabilities))
 
 
 def grown(forest: Forest, sequence: int = 0, **terms) -> Drafts:

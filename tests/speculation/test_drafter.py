@@ -1,4 +1,4 @@
-"""The drafter that serves: it is the one that was trained, keeps to its limit, and gives true chances."""
+"""The drafter that serves: it is the one that was trained, keeps to its limit, and is calibrated."""
 
 import subprocess
 import sys
@@ -16,7 +16,8 @@ from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
-from relay.backend.tensors import output_matrix
+from relay.backend.shortlist import Shortlist
+from relay.backend.tensors import output_gains, read_floats
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import (
@@ -27,9 +28,8 @@ from relay.speculation.drafters.distilled.file import (
     default_path,
     read_drafter,
 )
-from relay.speculation.drafters.distilled.training.calibration import Evaluator
 from relay.speculation.drafters.distilled.training.examples import plain_example
-from relay.speculation.drafters.distilled.training.network import Network, log_odds, normed
+from relay.speculation.drafters.distilled.training.network import Network, normed
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
@@ -85,10 +85,11 @@ class Bench:
             rows, self.tokens[positions], self.states[positions], hints, self.draws(positions)
         )
 
-    def expect(self, positions: Ints) -> tuple[np.ndarray]:
-        hints, draws = tuple(part[positions] for part in self.hints), self.draws(positions)
-        asked = self.rows(positions), self.tokens[positions], self.states[positions]
-        return (self.drafter.network.draft(*asked, hints, draws).expected,)
+    def expect(self, positions: Ints) -> tuple[np.ndarray, np.ndarray]:
+        hints = Hints(*(part[positions] for part in self.hints))
+        return self.drafter.predict(
+            self.rows(positions), self.tokens[positions], self.states[positions], hints
+        )
 
     def in_runs(self, run: int, ask: Callable[[Ints], tuple]) -> list[np.ndarray]:
         """Ask about each of the last `ROWS` rows, with the feedback catching up before each run."""
@@ -119,18 +120,20 @@ def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Candida
     )
     example.noted[skipped] = False
     weights = {name: torch.tensor(tensor) for name, tensor in file.tensors.items()}
-    network = Network(
-        model.config, file.label.shape, file.tokens, weights, torch.tensor(output_matrix(model))
-    )
-    expected, tokens, signals = Evaluator(model, network, file.tokens).top_k(
-        example, bench.draws(bench.all[-ROWS:])
-    )
-    odds = log_odds(weights, torch.tensor(expected), torch.tensor(signals))
-    chances, places = odds.softmax(1)[:, :-1].topk(CANDIDATES)
-    return expected, Candidates(np.take_along_axis(tokens, places.numpy(), 1), chances.numpy())
+    matrix = torch.tensor(read_floats(model, model.config.output_name))
+    network = Network(model.config, file.label.shape, file.tokens, weights, matrix)
+    expected, boosts = (part.numpy() for part in network(example))
+    shortlist, choices = Shortlist.of(model, model.config.vocabulary, file.tokens), []
+    for at in np.arange(ROWS).reshape(-1, run):
+        hinted, draws = example.hinted.numpy()[at], bench.draws(bench.all[-ROWS:][at])
+        shortlist.admit(hinted[example.match.numpy()[at] > 0])
+        choices.append(
+            shortlist.top_k(expected[at] * output_gains(model), hinted, boosts[at], draws, CANDIDATES)
+        )
+    return expected, Candidates(*map(np.concatenate, zip(*choices, strict=True)))
 
 
-def assert_served_as_trained(bench: Bench, agreement: float = 0.99, chance_error: float = 0.001) -> None:
+def assert_served_as_trained(bench: Bench, agreement: float = 0.99, probability_error: float = 0.001) -> None:
     """Serving drops negligible weights and rounds differently, which may swap two close drafts."""
     expected, choices = trained(bench, 8, skipped=slice(5, 20))
     bench.drafter.skip(bench.rows(bench.all[5:20]))
@@ -138,14 +141,14 @@ def assert_served_as_trained(bench: Bench, agreement: float = 0.99, chance_error
     assert np.abs(bench.in_runs(8, bench.expect)[0] - expected).mean() < 0.003 * np.abs(expected).mean()
 
     bench.note(bench.rows(bench.all[20:]), bench.tokens[20:])
-    tokens, chances = bench.in_runs(8, bench.draft)
+    tokens, probabilities = bench.in_runs(8, bench.draft)
     assert (tokens[:, 0] == choices.tokens[:, 0]).mean() > agreement
-    assert np.abs(chances - choices.chances).max(axis=1).mean() < chance_error
+    assert np.abs(probabilities - choices.probabilities).max(axis=1).mean() < probability_error
 
 
 def test_the_served_drafter_drafts_what_the_trained_one_does(bench: Bench) -> None:
     # The toy's readout rounds its input to eight bits, which makes much of the least difference.
-    assert_served_as_trained(bench, agreement=0.98, chance_error=0.006)
+    assert_served_as_trained(bench, agreement=0.98, probability_error=0.006)
 
 
 def random_drafter(model: Checkpoint, readout_tokens: int) -> DrafterFile:
@@ -165,13 +168,14 @@ def test_served_drafters_of_other_shapes_draft_what_the_trained_ones_do(tmp_path
 
 
 def test_a_token_outside_the_readout_is_drafted_when_it_is_hinted(bench: Bench) -> None:
-    trimmed = replace(SHIPPED, tokens=SHIPPED.tokens[:100])
-    whole, bench.drafter = bench.draft(bench.all[:-1]), DistilledDrafter(trimmed, bench.layers)
-    drafts, hinted = bench.draft(bench.all[:-1]).tokens[:, 0], bench.hints[0][:-1]
+    trimmed, hinted = replace(SHIPPED, tokens=SHIPPED.tokens[:100]), bench.hints[0][-ROWS:]
+    whole, bench.drafter = bench.in_runs(8, bench.draft)[0][:, 0], DistilledDrafter(trimmed, bench.layers)
+    bench.note(bench.rows(bench.all), bench.tokens)
+    drafts = bench.in_runs(8, bench.draft)[0][:, 0]
 
-    copied = (whole.tokens[:, 0] == hinted) & ~np.isin(hinted, trimmed.tokens)
+    copied = (whole == hinted) & ~np.isin(hinted, trimmed.tokens)
     assert copied.sum() > 20 and (drafts == hinted)[copied].mean() > 0.8
-    assert (np.isin(drafts, trimmed.tokens) | (drafts == hinted)).all()
+    assert np.isin(drafts, [*trimmed.tokens, *hinted]).all()
 
 
 def test_a_draft_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
@@ -189,7 +193,7 @@ def test_a_draft_on_a_branch_sees_only_its_own_path(bench: Bench) -> None:
 
     branched = bench.draft(path, branch)
     assert branched.tokens.tolist() == straight.tokens.tolist()
-    np.testing.assert_allclose(branched.chances, straight.chances, atol=1e-3)
+    np.testing.assert_allclose(branched.probabilities, straight.probabilities, atol=1e-3)
 
 
 def test_feedback_counts_once_however_often_it_arrives(bench: Bench) -> None:
@@ -198,8 +202,8 @@ def test_feedback_counts_once_however_often_it_arrives(bench: Bench) -> None:
     once = bench.draft(bench.all[200:])
     bench.absorb(bench.all[:200])
 
-    assert not np.array_equal(once.chances, never.chances[200:])
-    assert np.array_equal(once.chances, bench.draft(bench.all[200:]).chances)
+    assert not np.array_equal(once.probabilities, never.probabilities[200:])
+    assert np.array_equal(once.probabilities, bench.draft(bench.all[200:]).probabilities)
 
 
 def test_a_drafter_learns_from_its_own_errors(bench: Bench) -> None:
@@ -211,17 +215,17 @@ def test_a_drafter_learns_from_its_own_errors(bench: Bench) -> None:
     bench.absorb(bench.all[:300])
     naive = bench.draft(bench.all[300:-1])
 
-    def chance_given_to_the_truth(choices: Candidates) -> float:
-        return float((choices.chances * (choices.tokens == bench.tokens[301:, None])).sum())
+    def probability_given_to_the_truth(choices: Candidates) -> float:
+        return float((choices.probabilities * (choices.tokens == bench.tokens[301:, None])).sum())
 
-    assert chance_given_to_the_truth(wiser) > chance_given_to_the_truth(naive)
+    assert probability_given_to_the_truth(wiser) > probability_given_to_the_truth(naive)
 
 
-def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
+def test_broken_states_still_give_tokens_and_probabilities(bench: Bench) -> None:
     bench.states[:] = np.nan
-    tokens, chances = bench.draft(bench.all[:4])[:2]
+    tokens, probabilities = bench.draft(bench.all[:4])[:2]
     assert ((tokens >= 0) & (tokens < TOY.config.vocabulary)).all()
-    assert ((chances >= 0) & (chances <= 1)).all()
+    assert ((probabilities >= 0) & (probabilities <= 1)).all()
 
 
 @pytest.mark.parametrize(
@@ -233,18 +237,20 @@ def test_broken_states_still_give_tokens_and_chances(bench: Bench) -> None:
         (Sampling(seed=4, temperature=2), 0.65),
     ],
 )
-def test_drafts_are_right_as_often_as_their_chances_say(sampling: Sampling, least_hit_rate: float) -> None:
-    chances, right = [], []
+def test_drafts_are_right_as_often_as_their_probabilities_say(
+    sampling: Sampling, least_hit_rate: float
+) -> None:
+    probabilities, right = [], []
     for bench in (Bench(encode(prompt), sampling) for prompt in PROMPTS):
         choices = Candidates(*bench.in_runs(4, bench.draft))
-        chances.append(choices.chances[:-1])
+        probabilities.append(choices.probabilities[:-1])
         right.append(choices.tokens[:-1] == bench.tokens[1 - ROWS :, None])
-    chances, right = np.concatenate(chances), np.concatenate(right)
+    probabilities, right = np.concatenate(probabilities), np.concatenate(right)
 
     assert right[:, 0].mean() > least_hit_rate
-    np.testing.assert_allclose(chances.mean(axis=0), right.mean(axis=0), atol=0.04)
-    for half in np.array_split(chances[:, 0].argsort(), 2):
-        assert chances[half, 0].mean() == pytest.approx(right[half, 0].mean(), abs=0.06)
+    np.testing.assert_allclose(probabilities.mean(axis=0), right.mean(axis=0), atol=0.04)
+    for half in np.array_split(probabilities[:, 0].argsort(), 2):
+        assert probabilities[half, 0].mean() == pytest.approx(right[half, 0].mean(), abs=0.06)
 
 
 def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_runs(bench: Bench) -> None:
@@ -259,11 +265,11 @@ def test_the_shipped_drafter_keeps_to_the_weight_limit_and_owns_up_to_what_it_ru
 
 
 def test_a_row_gets_the_same_drafts_in_any_batch_and_on_any_thread(bench: Bench) -> None:
-    alone = np.concatenate([bench.draft(bench.all[at : at + 1]).chances for at in range(200, 270)])
+    alone = np.concatenate([bench.draft(bench.all[at : at + 1]).probabilities for at in range(200, 270)])
     before = threads()
     set_threads(3)
     try:
-        assert np.array_equal(bench.draft(bench.all[200:270]).chances, alone)
+        assert np.array_equal(bench.draft(bench.all[200:270]).probabilities, alone)
     finally:
         set_threads(before)
 

@@ -10,6 +10,8 @@ from huggingface_hub import constants
 from safetensors.numpy import load_file, save_file
 
 from relay.agent.preflight import find_draft_model
+from relay.backend.draft_network import load_network
+from relay.backend.footprint import DRAFTER_STATES
 from relay.backend.interface import Draw, Rows, Sampling
 from relay.backend.layers import LayerRange
 from relay.backend.reference import decode, whole_model
@@ -97,6 +99,48 @@ def test_a_head_that_would_be_misread_is_refused(name, tensor, tmp_path):
         open_draft_model(head, open_checkpoint(model))
 
 
+def test_a_head_with_fc_norm_norms_each_tap_by_itself(tmp_path):
+    (model, head), rng = write_pair("eagle3", tmp_path), np.random.default_rng(0)
+    gains, tapped = (
+        rng.random((3, 32), np.float32),
+        rng.standard_normal((5, 3, 32), np.float32) * [[1], [9], [99]],
+    )
+    tensors = load_file(head / "model.safetensors")
+    norms = {f"model.fc_norm.{tap}.weight": each for tap, each in enumerate(gains)}
+    save_file(tensors | norms, head / "model.safetensors")
+    fields = {"fc_norm": True, "eagle_aux_hidden_state_layer_ids": [2, 3, 5]}
+    (head / "config.json").write_text(json.dumps(json.loads((head / "config.json").read_text()) | fields))
+    served = open_checkpoint(model)
+
+    states = load_network(open_draft_model(head, served), served, 64).state_of(tapped.astype(np.float32))
+
+    normed = tapped / np.sqrt(np.square(tapped).mean(axis=2, keepdims=True)) * gains
+    np.testing.assert_allclose(states, normed.reshape(5, -1) @ tensors["fc.weight"].T, atol=1e-4)
+
+
+def test_a_pickled_head_is_refused_with_the_way_to_convert_it(tmp_path):
+    model, head = write_pair("eagle3", tmp_path)
+    (head / "model.safetensors").rename(head / "pytorch_model.bin")
+
+    with pytest.raises(CheckpointError, match=r"\A.*convert_hf_to_gguf.*\Z"):
+        open_draft_model(head, open_checkpoint(model))
+
+
+def test_a_head_keeps_a_bounded_number_of_states_however_many_streams_feed_it(tmp_path):
+    model, head = map(Path, write_pair("eagle3", tmp_path))
+    served = open_checkpoint(model)
+    drafter, positions = TrainedDrafter(open_draft_model(head, served), served, 4096), range(128)
+    texts, hints = [[1] * 129 for _ in range(DRAFTER_STATES // 128 + 1)], interface.Hints(NONE, NONE)
+    for text in texts:
+        drafter.absorb(interface.Feedback(NONE, NONE, np.ones((128, 3, 32), "f4"), [text] * 128, positions))
+
+    def drafts_after(text: list[int]) -> bool:
+        asked = hints._replace(get_paths=lambda: [interface.Path(text, ())])
+        return drafter.draft(None, NONE, None, asked, [Draw(GREEDY, 129)]).probabilities.any()
+
+    assert not drafts_after(texts[0]) and drafts_after(texts[1])
+
+
 def test_a_head_that_drafts_tokens_outside_the_vocabulary_is_passed_over(tmp_path):
     model, head = write_pair("eagle3", tmp_path)
     tensors = load_file(head / "model.safetensors")
@@ -109,10 +153,10 @@ def test_a_rare_token_can_be_drafted_once_it_has_been_seen_and_until_many_others
     vocabulary, rare = COMMON_TOKENS + 3 * RECENT_TOKENS, COMMON_TOKENS + RECENT_TOKENS
     matrix = np.zeros((vocabulary, 16), np.float32)
     matrix[7], matrix[rare] = 1, 2
-    shortlist = Shortlist("F32", matrix.view(np.uint8), vocabulary)
+    shortlist = Shortlist("F32", matrix.view(np.uint8), vocabulary, np.arange(rare, dtype=np.int32))
 
     def best() -> int:
-        return shortlist.top_k(np.ones((1, 16), np.float32), NONE, NONE, [Draw(GREEDY, 1)], 1).tokens[0, 0]
+        return shortlist.top_k(np.ones((1, 16), np.float32), NONE, NONE, [Draw(GREEDY, 1)], 1)[0][0, 0]
 
     assert best() == 7
     shortlist.admit(NONE + rare)

@@ -50,7 +50,7 @@ def test_a_like_state_finds_its_follower_though_the_tokens_differ():
 
     found = request.draft()
 
-    assert found.tokens[0, 0] == 108 and found.chances[0, 0] > 0.5 > found.chances[0, 1:].sum()
+    assert found.tokens[0, 0] == 108 and found.probabilities[0, 0] > 0.5 > found.probabilities[0, 1:].sum()
 
 
 def test_rows_on_other_branches_have_no_vote():
@@ -77,7 +77,7 @@ def test_another_drafters_memory_names_no_token_outside_the_vocabulary():
 
     found = request.draft()
 
-    assert not found.tokens.any() and not found.chances.any()
+    assert not found.tokens.any() and not found.probabilities.any()
 
 
 def streaming_s(*, retrieving: bool) -> float:

@@ -20,7 +20,7 @@ class Answers:
         """`claim` is the hit rate that it states, if that is not the true one."""
         self.by_seed: dict[int, Sequence[int]] = {}  # Prompt and output, by the sampling's seed.
         self._rng, self._vocabulary = rng, vocabulary
-        self._chances, self._claims = (
+        self._probabilities, self._claims = (
             [rate * (1 - rate) ** rank for rank in range(CANDIDATES)]
             for rate in (hit_rate, claim or hit_rate)
         )
@@ -35,7 +35,9 @@ class Answers:
         drafts = [
             (right + by) % self._vocabulary for by in self._rng.sample(range(1, self._vocabulary), CANDIDATES)
         ]
-        (rank,) = self._rng.choices(range(CANDIDATES + 1), [*self._chances, 1 - sum(self._chances)])
+        (rank,) = self._rng.choices(
+            range(CANDIDATES + 1), [*self._probabilities, 1 - sum(self._probabilities)]
+        )
         drafts.insert(rank, right)
         return drafts[:CANDIDATES]
 

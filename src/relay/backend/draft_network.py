@@ -90,7 +90,8 @@ class Eagle3Network(DraftNetwork):
         self._order = np.unique(draft.taps, return_inverse=True)[1]
 
     def state_of(self, tapped: Floats) -> Floats:
-        joined = tapped[:, self._order].reshape(len(tapped), -1)
+        taps = ((tapped[:, tap], names.TAP_NORM.format(place)) for place, tap in enumerate(self._order))
+        joined = np.hstack([self._norm(x, gains) if gains in self._gains else x for x, gains in taps])
         has_norm = names.FUSE_NORM in self._gains
         return self._project(self._fuse, self._norm(joined, names.FUSE_NORM) if has_norm else joined)
 
@@ -107,13 +108,13 @@ def load_network(draft: DraftModel, served: Checkpoint, capacity_slots: int) -> 
 
 
 def _shortlist(draft: DraftModel, served: Checkpoint) -> Shortlist:
-    own, vocabulary = draft.checkpoint, served.config.vocabulary
-    owner = own if own.config.output_name in own.tensors else served
-    name = owner.config.output_name
+    own, name, vocabulary = draft.checkpoint, draft.checkpoint.config.output_name, served.config.vocabulary
     if TOKEN_IDS not in own.tensors:
-        return Shortlist(owner.tensors[name].kind, Table(owner, name).rows, vocabulary)
+        return Shortlist.of(own if name in own.tensors else served, vocabulary)
     ids = np.frombuffer(own.read(TOKEN_IDS), np.int64)
     ids = ids + np.arange(len(ids)) * draft.ids_are_offsets
     if not ((ids >= 0) & (ids < vocabulary)).all():
         raise CheckpointError(f"{own.name} drafts tokens that {served.name} lacks")
-    return Shortlist(own.tensors[name].kind, read_rows(own, name), vocabulary, ids.astype(np.int32))
+    return Shortlist(
+        own.tensors[name].kind, read_rows(own, name), vocabulary, ids.astype(np.int32), is_fixed=True
+    )

@@ -18,6 +18,7 @@ MAX_FLOAT32_WIDTH = 128
 DENSE_ROWS, EXPERT_ROWS = 64, 32
 MAX_SEQUENCES = 4096
 COMMON_TOKENS, RECENT_TOKENS = 32768, 4096  # Of a drafter's `shortlist`.
+DRAFTER_STATES = 8192  # The most hidden states that a trained drafter keeps, for all its sequences.
 # An agent's next turn may rewrite this much of the end of its last, and then recomputes no more than 512 rows
 # that it had sent. Snapshots are a little closer than that, since a sequence's last page may go unsealed.
 REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480

@@ -78,10 +78,6 @@ class LayerRange:
         return Table(self.checkpoint, EMBEDDING, embedding_scale(self.checkpoint))
 
     @cached_property
-    def _output_table(self) -> Table:
-        return Table(self.checkpoint, self.checkpoint.config.output_name)
-
-    @cached_property
     def sampler(self) -> Sampler:
         return Sampler(self.checkpoint, self._processor)
 
@@ -101,10 +97,6 @@ class LayerRange:
 
     def embed(self, tokens: Ints) -> Floats:
         return self._embedding[tokens]
-
-    def output_rows(self, tokens: Ints) -> Floats:
-        """These tokens' rows of the LM head, for a drafter."""
-        return self._output_table[tokens]
 
     def encode_rows(self, states: Floats) -> bytes:
         return wire_rows.encode(states, self._number_bytes)

@@ -12,7 +12,7 @@ from relay.backend import weight_cache
 from relay.backend.formats import FORMATS, Bytes, to_floats, to_q8_0, widen
 from relay.backend.interface import Floats, Ints
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import EMBEDDING, OUTPUT_NORM
+from relay.model.config import OUTPUT_NORM
 from relay.model.stored import KINDS, Scales
 
 MAX_WIDENED_WEIGHTS = 2**20
@@ -91,15 +91,6 @@ def read_floats(checkpoint: Checkpoint, name: str) -> Floats:
         rates = [-float(Context(prec=30, traps=[]).exp(Decimal(each))) for each in floats.ravel().tolist()]
         floats = np.array(rates, np.float32)
     return (floats + np.float32(1) if tensor.less_one else floats).reshape(tensor.shape)
-
-
-def embedding(checkpoint: Checkpoint) -> Floats:
-    """The whole embedding in float32, for training. Serving uses a `Table`."""
-    return read_floats(checkpoint, EMBEDDING) * embedding_scale(checkpoint)
-
-
-def output_matrix(checkpoint: Checkpoint) -> Floats:
-    return read_floats(checkpoint, checkpoint.config.output_name)
 
 
 def output_gains(checkpoint: Checkpoint) -> Floats:

@@ -56,7 +56,6 @@ def distill(
     from relay.model.checkpoint import open_checkpoint
     from relay.speculation.drafters.distilled.file import default_path
     from relay.speculation.drafters.distilled.training import recipe
-    from relay.speculation.drafters.distilled.training.baseline import retrieval_hit_rate
     from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
     from relay.speculation.drafters.distilled.training.corpus import Prompts, read_corpus
     from relay.worker.warm import warm
@@ -78,8 +77,7 @@ def distill(
             if url
             else recipe.local_teachers(job, split)
         )
-        drafter = recipe.distill(job, teachers, prompts, report)
-        untrained = retrieval_hit_rate(checkpoint, job.folder)
+        drafter, untrained = recipe.distill(job, teachers, prompts, report)
     drafter.save(out)
     weights = shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")

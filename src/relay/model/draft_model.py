@@ -19,6 +19,7 @@ from relay.model.architectures.architecture import Fields
 from relay.model.architectures.llama import LLAMA
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, reading
 from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
+from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
 from relay.model.stored import TOKEN_IDS, Source
 
@@ -27,6 +28,7 @@ MIN_SHARED_VOCABULARY = 0.99
 MIN_ROUNDED_WEIGHTS = 2**20
 
 FUSE, FUSE_NORM, STATE_NORM = "fc.weight", "enc.output_norm.weight", "blk.0.attn_norm_2.weight"
+TAP_NORM = "fc_norm.{}.weight"
 MTP_FUSE, MTP_TOKEN_NORM, MTP_STATE_NORM = (
     f"blk.0.nextn.{role}.weight" for role in ("eh_proj", "enorm", "hnorm")
 )
@@ -149,11 +151,13 @@ def _head_in_folder(path: Path, served: Checkpoint) -> DraftModel | None:
 
 
 def _eagle3_in_folder(path: Path, served: Checkpoint, fields: Fields) -> DraftModel:
-    _require(any(path.glob("*.safetensors")), "it has no safetensors, so convert it with llama.cpp first")
+    if not any(path.glob("*.safetensors")):
+        raise CheckpointError(f"{path.name} has no safetensors. {CONVERT_A_HEAD}")
     fields = {**fields, **fields.get("transformer_layer_config", {})}
     config = replace(hugging_face.read_config({**fields, "model_type": "llama"}, ()), head="eagle3")
     listing = {
-        _EAGLE_LAYER.sub("model.layers.0.", name): x for name, x in hugging_face.list_folder(path).items()
+        _EAGLE_LAYER.sub("model.layers.0.", name.removeprefix("model.")): x
+        for name, x in hugging_face.list_folder(path).items()
     }
     known = {"t2d", *map(LLAMA.hugging_face_name, config.shapes)}
     others = {
@@ -175,6 +179,7 @@ def _eagle3(path: Path, served: Checkpoint, config: Config, tensors: Tensors, fi
     tapped, width = len(taps) * model.width, config.width
     needed: Shapes = {FUSE: (width, tapped), STATE_NORM: (width,), OUTPUT_NORM: (width,)}
     needed |= {FUSE_NORM: (tapped,)} if fields.get("norm_before_fc") else {}
+    needed |= {TAP_NORM.format(tap): (model.width,) for tap in range(len(taps)) if fields.get("fc_norm")}
     if ids := tensors.get(TOKEN_IDS):
         _require(ids.kind == "I64" and ids.shape[0] > 0, "its d2t is no list of tokens")
         needed |= {TOKEN_IDS: ids.shape[:1], OUTPUT: (ids.shape[0], width)}

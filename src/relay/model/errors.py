@@ -13,3 +13,9 @@ class CheckpointError(ValueError):
 
 def unsupported(what: str) -> CheckpointError:
     return CheckpointError(f"{what} is not supported: {SUPPORTED}")
+
+
+CONVERT_A_HEAD = (
+    "Relay never unpickles, so convert a head that is only a pytorch_model.bin with llama.cpp's "
+    "`convert_hf_to_gguf.py HEAD --target-model-dir MODEL`"
+)

@@ -8,7 +8,7 @@ from huggingface_hub import snapshot_download
 from huggingface_hub.errors import HfHubHTTPError, LocalEntryNotFoundError
 
 from relay.model.checkpoint import Checkpoint, open_checkpoint
-from relay.model.errors import CheckpointError
+from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 
 HUB_ID = re.compile(r"(?P<repository>\w[\w.-]*/\w[\w.-]*)(:(?P<quantization>[\w.-]+))?")
 FOLDER_FILES = ["*.json", "*.jinja", "model*.safetensors"]
@@ -41,6 +41,7 @@ def _fetch(repository: str, quantization: str | None, *, offline: bool) -> Path:
         if not any(folder.glob("model*.safetensors")):
             raise CheckpointError(
                 f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"
+                + ("" if "eagle" not in repository.lower() else f". {CONVERT_A_HEAD}")
             )
         return folder
     files = [file for file in folder.rglob("*.gguf") if _is_in(quantization, file.name)]

@@ -66,7 +66,7 @@ class ModelRunner:
             return None
         at, hints = _rows_of(queries, plan.windows), queries.hints._replace(get_paths=plan.get_paths)
         candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
-        assert len(candidates.tokens) == len(candidates.chances) == len(at), drafter.description
+        assert len(candidates.tokens) == len(candidates.probabilities) == len(at), drafter.description
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)
 
     def draft_ahead(self, queries: Queries, paths: list[Path]) -> Candidates:
@@ -113,7 +113,9 @@ def _rows_of(queries: Queries, windows: tuple[Window, ...]) -> Ints:
 
 
 def _within_vocabulary(candidates: Candidates, vocabulary: int) -> Candidates:
-    """A token that the model lacks, such as -1 for padding, gets no chance, and so is never sent."""
-    tokens, chances, extra_rows = candidates
+    """A token that the model lacks, such as -1 for padding, is given no probability, so is never sent."""
+    tokens, probabilities, extra_rows = candidates
     is_known = (tokens >= 0) & (tokens < vocabulary)
-    return candidates if is_known.all() else Candidates(tokens * is_known, chances * is_known, extra_rows)
+    return (
+        candidates if is_known.all() else Candidates(tokens * is_known, probabilities * is_known, extra_rows)
+    )

@@ -187,7 +187,7 @@ class TokenBudget:
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
         delay_s = max(row_s * self._held_share / (1 - load), self._delay_when_idle_s(now_s))
-        # Each stream commits a token a trip at least, which shows a surge a second before the measured rate does.
+        # Each stream commits at least a token a trip. That shows a surge before the measured rate does.
         tokens_per_s = max(self.tokens.per_s(now_s), self.streams / self.trip_s if self.trip_s else 0)
         price = _PRICE_SCALE * tokens_per_s * delay_s
         age_s = now_s - self._carrying_from_s

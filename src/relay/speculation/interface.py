@@ -33,7 +33,7 @@ class Candidates(NamedTuple):
     """For each row, up to `CANDIDATES` proposals for the next token, best first."""
 
     tokens: Ints  # Shape (rows, candidates).
-    chances: Floats  # That each is right. A low chance keeps a candidate from being sent.
+    probabilities: Floats  # That each is right. A low probability keeps a candidate from being sent.
     # Only for the testbed's modelled cost. A draft model that had to catch up on the text ran this many more
     # rows than it was asked about. Leave it at zero otherwise.
     extra_rows: int = 0

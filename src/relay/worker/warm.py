@@ -18,7 +18,6 @@ from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
 from relay.backend.kernels.forward import forward
 from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
-from relay.backend.shortlist import Shortlist
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
 from relay.processes import ProcessGroup
@@ -78,18 +77,5 @@ def _warm_distilled() -> None:
         _warm_drafter(partial(DistilledDrafter, file))
 
 
-def _warm_shortlist() -> None:
-    shortlist, zero = Shortlist("F32", np.zeros((1, 64), np.uint8), 1), np.zeros(1, np.int32)
-    shortlist.top_k(
-        np.zeros((1, 16), np.float32), zero, zero.astype(np.float32), [Draw(Sampling(seed=0), 1)], 1
-    )
-
-
 # They share few kernels.
-PARTS = (
-    probe.warm,
-    draft_trees.warm,
-    _warm_distilled,
-    _warm_shortlist,
-    partial(_warm_drafter, RetrievalDrafter),
-)
+PARTS = probe.warm, draft_trees.warm, _warm_distilled, partial(_warm_drafter, RetrievalDrafter)

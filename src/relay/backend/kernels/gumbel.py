@@ -44,9 +44,10 @@ GREEDY_BELOW = 1e-5  # A lower temperature means argmax, as in vLLM.
 LOGIT_LIMIT = 1e30
 BISECTIONS = 300  # Enough to separate any two floats.
 THREADED_LOGITS = 80_000
-CUT_OFF_MARGIN = (
-    1.0  # To a drafter, a token that `top_p` and its like rule out is this far below the drawn one.
-)
+# To a drafter, a token that `top_p` and its like rule out is this far below the drawn one...
+CUT_OFF_MARGIN = 1.5
+HOPELESS = 11.0  # ...and one this many temperatures below the likeliest is not worth its noise.
+DRAFT_ERROR = 0.7  # About how far out a drafter's logits are: journal/one-readout.md.
 
 
 @inline
@@ -197,43 +198,68 @@ def draw(logits: Floats, vocabulary: int, settings: Settings, tokens: Ints, thre
 
 
 @inner
+def _drop_hopeless(logits: Floats, count: int, ids: Ints, temperature: float, kept: Ints) -> int:
+    """Move the vectors that matter to the front, with their ids in `kept`. Returns their length."""
+    floor, length = _clean(logits, count) - HOPELESS * max(temperature, 1.0), 0
+    for at in range(0, len(logits), LANES):
+        logit = load(logits, at, LANES)
+        store(logits, length, logit)
+        store(kept, length, load(ids, at, LANES))
+        length += LANES * (not max_lanes(logit) < floor)  # A branch could not be predicted.
+    return length
+
+
+@inner
 def _rank_one(
-    scores: Floats, noisy: Floats, count: int, ids: Ints, setting: np.void, tokens: Ints, chances: Floats
+    scores: Floats, noisy: Floats, ids: Ints, setting: np.void, tokens: Ints, probabilities: Floats
 ) -> None:
-    """A drafter's logits are out by about one, so a softmax of its noisy scores is about its chances."""
-    place, is_greedy = (
-        _draw_one(scores, noisy, count, ids, setting),
-        not setting["temperature"] >= GREEDY_BELOW,
-    )
-    noisy, scale = (scores, 1.0) if is_greedy else (noisy, min(setting["temperature"], 10.0))
+    """A softmax of the noisy logits, in units of their error, gives each token's probability."""
+    place, scale = _draw_one(scores, noisy, len(scores), ids, setting), 1 / DRAFT_ERROR
+    if setting["temperature"] >= GREEDY_BELOW:
+        scale *= min(setting["temperature"], 10.0)
+    else:
+        noisy = scores
     drawn = noisy[place]
     for at in range(0, len(scores), LANES):
         behind = (load(noisy, at, LANES) - drawn) * scale
         store(scores, at, if_above(behind, 0.0, -CUT_OFF_MARGIN, behind))
     total = _mass_above(scores, -np.inf, 0.0)
     for rank in range(len(tokens)):
-        tokens[rank], chances[rank] = ids[place], np.exp(scores[place]) / total
+        tokens[rank], probabilities[rank] = ids[place], np.exp(scores[place]) / total
         scores[place] = -np.inf
         place = _best_above(scores, scores, -np.inf)
 
 
 @together
 def _rank_tasks(
-    logits: Floats, count: int, ids: Ints, settings: Settings, tokens: Ints, chances: Floats, tickets: Tickets
+    logits: Floats,
+    count: int,
+    ids: Ints,
+    settings: Settings,
+    tokens: Ints,
+    probabilities: Floats,
+    tickets: Tickets,
 ) -> None:
-    noisy, row = np.empty(logits.shape[1], np.float32), take_ticket(tickets)
+    noisy, kept, row = np.empty(len(ids), np.float32), np.empty_like(ids), take_ticket(tickets)
     while row < len(logits):
-        _rank_one(logits[row], noisy, count, ids, settings[row], tokens[row], chances[row])
+        length = _drop_hopeless(logits[row], count, ids, settings[row]["temperature"], kept)
+        _rank_one(logits[row, :length], noisy[:length], kept, settings[row], tokens[row], probabilities[row])
         row = take_ticket(tickets)
 
 
 @kernel
 def rank(
-    logits: Floats, count: int, ids: Ints, settings: Settings, tokens: Ints, chances: Floats, threads: int
+    logits: Floats,
+    count: int,
+    ids: Ints,
+    settings: Settings,
+    tokens: Ints,
+    probabilities: Floats,
+    threads: int,
 ) -> None:
     """For a drafter: the token that `draw` would give from the `count` of `ids`, and then the runners-up."""
-    arguments = logits, count, ids, settings, tokens, chances, np.zeros(1, np.int64)
-    _rank_tasks(min(threads, len(logits)), arguments)
+    arguments = logits, count, ids, settings, tokens, probabilities, np.zeros(1, np.int64)
+    _rank_tasks(min(threads, len(logits)) if logits.size >= THREADED_LOGITS else 1, arguments)
 
 
 @kernel

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from relay.backend.footprint import (
+    DRAFTER_STATES,
     end_bytes,
     layer_bytes,
     least_state_bytes,
@@ -74,8 +75,9 @@ def footprint_of(
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
     # From one layer to three, since a page's count of heads is rounded up to an odd number.
     layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
-    # Any stage may come to hold a tapped layer. The last layer's output is kept anyway.
-    tap_bytes = row_bytes(config) * bool(draft_model and set(draft_model.taps) - {config.layers - 1})
+    # Any stage may come to hold its share of the tapped layers. The last layer's output is kept anyway.
+    taps = set(draft_model.taps) - {config.layers - 1} if draft_model else set()
+    tap_bytes = row_bytes(config) * -(-len(taps) // stages)
     return Footprint(
         layer_bytes=tuple(
             layer_bytes(checkpoint, at) + least_state_bytes(config, at) for at in range(config.layers)
@@ -98,6 +100,8 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> End:
     config, tensors = draft.checkpoint.config, draft.checkpoint.tensors
     borrowed_bytes = 0 if config.output_name in tensors else end_bytes(served)[1]
     weight_bytes = sum(tensor.size_bytes for tensor in tensors.values()) + borrowed_bytes
+    weight_bytes += DRAFTER_STATES * 4 * config.width
+    weight_bytes += sum(least_state_bytes(config, layer) for layer in range(config.layers))
     return End(
         weight_bytes, slot_bytes(config, config.layers), DRAFT_RUNS * work_in_layers(config, served.config)
     )

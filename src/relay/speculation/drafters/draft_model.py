@@ -81,24 +81,25 @@ class TrainedDrafter(Drafter):
         states = self._network.state_of(feedback.states)
         for text, position, state in zip(feedback.texts, feedback.positions, states, strict=True):
             self._paths.absorb(text, position, state)
+        self._paths.evict()
 
     def draft(
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
         """Rows that the network has not caught up with yet keep prompt lookup's hint."""
         chosen = np.repeat(hints.tokens[:, None], CANDIDATES, axis=1)
-        chances = np.zeros(chosen.shape, np.float32)
-        chances[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
+        probabilities = np.zeros(chosen.shape, np.float32)
+        probabilities[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
         paths = hints.get_paths()
         reached, finals, rows_run = self._paths.run(paths)
         if reached:
             own = Hints(
                 hints.tokens[reached], hints.lengths[reached], lambda: [paths[row] for row in reached]
             )
-            chosen[reached], chances[reached] = self._read_out(
+            chosen[reached], probabilities[reached] = self._read_out(
                 np.array(finals), own, [draws[row] for row in reached]
             )
-        return Candidates(chosen, chances, extra_rows=rows_run - len(draws))
+        return Candidates(chosen, probabilities, extra_rows=rows_run - len(draws))
 
     def _read_out(self, states: Floats, hints: Hints, draws: Sequence[Draw]) -> tuple[Ints, Floats]:
         shortlist, hinted = self._network.shortlist, hints.tokens
@@ -107,17 +108,17 @@ class TrainedDrafter(Drafter):
         is_listed = shortlist.lists(hinted)
         strengths = np.log2(1 + hints.lengths * is_listed, dtype=np.float32)
         boosts = np.float32(self.boost.logits) * strengths
-        tokens, chances = shortlist.top_k(
+        tokens, probabilities = shortlist.top_k(
             self._network.for_readout(states), hinted, boosts, draws, CANDIDATES
         )
         firsts = (tokens[:, 0] == hinted).tolist()
         for path, *hint in zip(hints.get_paths(), hinted.tolist(), strengths.tolist(), firsts, strict=True):
             self.boost.expect(path, *hint)
         # A head cannot name a token outside its shortlist, so there the hint stands on its own match.
-        for row in np.flatnonzero(hints.lengths * (1 - is_listed)).tolist():
-            chance = hints.lengths[row] / (hints.lengths[row] + EVEN_MATCH)
-            chances[row] *= 1 - chance
-            tokens[row, -1], chances[row, -1] = hinted[row], chance
-            order = np.argsort(-chances[row])
-            tokens[row], chances[row] = tokens[row, order], chances[row, order]
-        return tokens, chances
+        for row in np.flatnonzero(hints.lengths * ~is_listed).tolist():
+            probability = hints.lengths[row] / (hints.lengths[row] + EVEN_MATCH)
+            probabilities[row] *= 1 - probability
+            tokens[row, -1], probabilities[row, -1] = hinted[row], probability
+            order = np.argsort(-probabilities[row])
+            tokens[row], probabilities[row] = tokens[row, order], probabilities[row, order]
+        return tokens, probabilities

@@ -15,19 +15,17 @@ from typing import NamedTuple
 import numpy as np
 
 from relay.backend.draft_network import DraftNetwork
+from relay.backend.footprint import DRAFTER_STATES
 from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.speculation.interface import Path
+from relay.speculation.windows import MAX_LEAD_IN_ROWS
 
 CATCH_UP_ROWS = 256  # The most committed rows in one pass, so that a new prompt holds up no step.
-LEAD_IN_ROWS = 512  # How much of a prompt a sibling reads, and the most true states that may wait for a head.
-MAX_SIBLING_ROWS = (
-    4096  # Past this a sibling starts again, since its attention would cost as much as a stage's.
-)
+LEAD_IN_ROWS = 2048  # How much of a prompt's end a sibling reads. See journal/heads.md.
+MAX_SIBLING_ROWS = 4096  # Past this it starts again, since its attention would cost as much as a stage's.
 MAX_TREE_SLOTS = 512  # Past half of this, a tree is dropped, and its live drafts are run again.
 MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long is taken to have ended.
-MAX_WAVES = (
-    8  # A head's row needs its parent's output, so a pass takes one *wave* for each level that it lacks.
-)
+MAX_WAVES = 8  # A head's row needs its parent's output, so a pass takes a *wave* for each level it lacks.
 # True states that come while drafts are still being accepted would cost a wave for each level of the live
 # tree. So they wait for a reject, unless that tree is this shallow, or there are this many.
 SHALLOW_DEPTH, MAX_WAITING_STATES = 2, 32
@@ -60,6 +58,10 @@ class _Branches:
     @property
     def most_pages(self) -> int:
         return (len(self.text) - self.start + MAX_TREE_SLOTS) // PAGE_SLOTS + 1
+
+    @property
+    def held_states(self) -> int:
+        return len(self.waiting) + len(self.states)
 
     def follow(self, tokens: Sequence[int]) -> list[int]:
         """The tree's slots along `tokens`, as far as it has them."""
@@ -94,16 +96,15 @@ class PathCache:
         held = self._find(text)
         if not held or held.start + held.in_place + len(held.waiting) != position + 1:
             held = self._open(text, position + 1)
-            self._evict()
-        held.waiting.append(state)
-        if len(held.waiting) > LEAD_IN_ROWS:
-            kept = held.waiting[LEAD_IN_ROWS // 2 :]
+        held.waiting.append(state.copy())  # A view would keep its whole batch.
+        if len(held.waiting) > 2 * MAX_LEAD_IN_ROWS:
+            kept = held.waiting[MAX_LEAD_IN_ROWS:]
             self._open(text, position + 2 - len(kept)).waiting = kept
 
     def run(self, paths: Sequence[Path]) -> Pass:
         self._passes, self._rows = self._passes + 1, {}
         depths = {self._find(path.text): len(path.drafts) for path in sorted(paths, key=_depth)}
-        self._evict()
+        self.evict()
         asked = (each for each in depths if each and self._sequences.get(id(each.text)) is each)
         ready = {each for each in sorted(asked, key=_lag) if self._catch_up(each, depths[each])}
         ends = {}
@@ -135,12 +136,14 @@ class PathCache:
         self._sequences[id(text)] = _Branches(text, handle, start, last_pass=self._passes)
         return self._sequences[id(text)]
 
-    def _evict(self) -> None:
+    def evict(self) -> None:
         pages = sum(branches.most_pages for branches in self._sequences.values())
+        states = sum(branches.held_states for branches in self._sequences.values())
         for name, branches in list(self._sequences.items()):
-            if pages <= self._layers.capacity_pages and self._passes - branches.last_pass < MAX_IDLE_PASSES:
+            fits = pages <= self._layers.capacity_pages and states <= DRAFTER_STATES
+            if fits and self._passes - branches.last_pass < MAX_IDLE_PASSES:
                 break
-            pages -= branches.most_pages
+            pages, states = pages - branches.most_pages, states - branches.held_states
             self._layers.close(self._sequences.pop(name).handle)
 
     def _catch_up(self, branches: _Branches, depth: int) -> bool:

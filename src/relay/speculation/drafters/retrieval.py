@@ -148,7 +148,7 @@ def _count_votes(ballot: _Ballot, voters: int, hint: int, matched: int) -> int:
 
 @inner
 def _choose(
-    ballot: _Ballot, used: int, hint: int, matched: int, draw: np.void, tokens: Ints, chances: Floats
+    ballot: _Ballot, used: int, hint: int, matched: int, draw: np.void, tokens: Ints, probabilities: Floats
 ) -> None:
     """A softmax over the tokens and "none of these". It leaves the table empty."""
     key, heat = noise_key(draw["seed"], draw["position"]), min(draw["temperature"] / _FULL_HEAT, 1.0)
@@ -163,9 +163,9 @@ def _choose(
         )
         odds = math.exp(score + (_MATCH * math.log1p(matched) if token == hint else 0))
         whole, ballot.votes[place] = whole + odds, 0
-        _insert(token, odds, tokens, chances)
+        _insert(token, odds, tokens, probabilities)
     for rank in range(len(tokens)):
-        chances[rank] /= whole
+        probabilities[rank] /= whole
 
 
 @inline
@@ -178,7 +178,13 @@ def _insert(token: int, odds: float, tokens: Ints, best: Floats) -> None:
 
 @together
 def _draft_tasks(
-    cache: Slots, words: int, vocabulary: int, asked: _Asked, tokens: Ints, chances: Floats, tickets: Tickets
+    cache: Slots,
+    words: int,
+    vocabulary: int,
+    asked: _Asked,
+    tokens: Ints,
+    probabilities: Floats,
+    tickets: Tickets,
 ) -> None:
     ints, floats = np.zeros((4, _PLACES), np.int32), np.zeros((2, _PLACES), np.float32)
     ballot, row = _Ballot(floats[0], ints[0], ints[1], ints[2], floats[1], ints[3]), take_ticket(tickets)
@@ -192,14 +198,21 @@ def _draft_tasks(
         _measure(cache, words, sequence, slot, first_page, ballot.distances)
         voters = _list_voters(cache, vocabulary, sequence, slot, first_page * PAGE_SLOTS, ballot)
         used = _count_votes(ballot, voters, hint, matched)
-        _choose(ballot, used, hint, matched, asked.draws[row], tokens[row], chances[row])
+        _choose(ballot, used, hint, matched, asked.draws[row], tokens[row], probabilities[row])
         row = take_ticket(tickets)
 
 
 @kernel
 def _draft(
-    cache: Slots, words: int, vocabulary: int, asked: _Asked, tokens: Ints, chances: Floats, threads: int
+    cache: Slots,
+    words: int,
+    vocabulary: int,
+    asked: _Asked,
+    tokens: Ints,
+    probabilities: Floats,
+    threads: int,
 ) -> None:
     _draft_tasks(
-        min(threads, len(tokens)), (cache, words, vocabulary, asked, tokens, chances, np.zeros(1, np.int64))
+        min(threads, len(tokens)),
+        (cache, words, vocabulary, asked, tokens, probabilities, np.zeros(1, np.int64)),
     )

@@ -6,6 +6,6 @@ verdicts on earlier rows move its root down.
 - `nodes` is one sequence's tree, and `forest` holds the trees of all sequences.
 - `budget` is where a step starts. It has `selection` send the best candidates of all trees, and `queries`
   pick the rows after which the drafter should propose more.
-- `acceptance` calibrates each candidate's chance of being accepted.
+- `acceptance` calibrates each candidate's probability of being accepted.
 - `grammar_guide` keeps a tree within a request's grammar.
 """

@@ -1,9 +1,9 @@
-"""Calibrates the chance that a draft token is accepted, from the verdicts so far.
+"""Calibrates the probability that a draft token is accepted, from the verdicts so far.
 
-Each chance is corrected twice: by how its like have fared on this ring, and then by how its source has fared
-in this request. N-gram matches are alike if they are as long. A drafter's stated chances, its *claims*, are
-alike if they are as deep in the tree, since a head grows worse with each level that it drafts from its own
-states.
+Each probability is corrected twice: by how its like have fared on this ring, and then by how its source has
+fared in this request. N-gram matches are alike if they are as long. A drafter's stated probabilities, its
+*claims*, are alike if they are as deep in the tree, since a head grows worse with each level that it drafts
+from its own states.
 """
 
 from bisect import bisect_right
@@ -16,7 +16,7 @@ from relay.backend.interface import Sampling
 from relay.backend.kernels.jit import inline
 from relay.speculation.prompt_lookup.ngram import EVEN_MATCH
 
-_MIN_CHANCE, _MAX_CHANCE = 1e-4, 0.9995
+_MIN_PROBABILITY, _MAX_PROBABILITY = 1e-4, 0.9995
 _MATCH_STEPS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128)  # Match lengths and depths, in buckets.
 _TEMPERATURE_STEPS = (0.1, 0.35, 0.7, 1.25)  # Temperatures, in buckets.
 _TRUST = 4.0  # The prior: a claim weighs as much as this many observed hits and misses.
@@ -49,10 +49,10 @@ class MatchTable:
 
 
 @inline
-def chance_of_match(acceptance: AcceptanceStats, length: int) -> float:
-    """The calibrated chance of the n-gram index's hint, after a match of this length."""
+def probability_of_match(acceptance: AcceptanceStats, length: int) -> float:
+    """The calibrated probability of the n-gram index's hint, after a match of this length."""
     on_ring = _correct(acceptance.by_length[_bucket_of(length)], _prior(length))
-    return max(_correct(acceptance.by_source[_MATCHES], on_ring), _MIN_CHANCE)
+    return max(_correct(acceptance.by_source[_MATCHES], on_ring), _MIN_PROBABILITY)
 
 
 @inline
@@ -63,8 +63,8 @@ def observe_match(acceptance: AcceptanceStats, length: int, hit: bool) -> None:
 
 
 @inline
-def chance_of_claim(acceptance: AcceptanceStats, depth: int, claim: float) -> float:
-    """The calibrated chance of the drafter's best candidate."""
+def probability_of_claim(acceptance: AcceptanceStats, depth: int, claim: float) -> float:
+    """The calibrated probability of the drafter's best candidate."""
     on_ring = _correct(acceptance.by_depth[0, _bucket_of(depth + 1)], claim)
     return _correct(acceptance.by_source[_DRAFTER], on_ring)
 
@@ -79,8 +79,8 @@ def observe_claim(acceptance: AcceptanceStats, depth: int, claim: float, hit: bo
 
 
 @inline
-def chance_of_second(acceptance: AcceptanceStats, depth: int, share: float) -> float:
-    """The calibrated chance of a runner-up if the best is wrong.
+def probability_of_second(acceptance: AcceptanceStats, depth: int, share: float) -> float:
+    """The calibrated probability of a runner-up if the best is wrong.
 
     It claims this `share` of what the best leaves.
     """
@@ -110,7 +110,7 @@ def _correct(seen: Counts, claim: float) -> float:
     """Scale the odds by observed over expected hits, and by expected over observed misses."""
     more_hits = (seen.hits + _TRUST) / (seen.expected_hits + _TRUST)
     scaled: float = claim * more_hits * (seen.expected_misses + _TRUST) / (seen.misses + _TRUST)
-    return min(scaled / (scaled + 1 - claim), _MAX_CHANCE)
+    return min(scaled / (scaled + 1 - claim), _MAX_PROBABILITY)
 
 
 @inline

@@ -169,7 +169,7 @@ class Forest:
     def take_candidates(self, queries: Queries, candidates: Candidates) -> None:
         """Store the drafter's answers to `queries`. No token may have been committed in between."""
         tokens = np.array(candidates.tokens, np.int32)
-        _take_candidates(self._trees, queries.records, tokens, _probabilities(candidates.chances))
+        _take_candidates(self._trees, queries.records, tokens, _probabilities(candidates.probabilities))
         if self._guides:
             for sequence, slot in zip(queries.sequences, queries.slots.tolist(), strict=True):
                 if guide := self._guides.get(sequence):
@@ -180,9 +180,9 @@ def _table(pairs: Sequence[tuple[int, int]]) -> Table:
     return np.array(pairs, np.int64).reshape(-1, 2)
 
 
-def _probabilities(chances: Floats) -> Floats:
+def _probabilities(probabilities: Floats) -> Floats:
     """A peer's broken states must not put a NaN in the candidates' order."""
-    return np.ascontiguousarray(np.fmin(np.fmax(chances, 0), 1), np.float32)
+    return np.ascontiguousarray(np.fmin(np.fmax(probabilities, 0), 1), np.float32)
 
 
 @kernel
@@ -249,10 +249,10 @@ def _fresh_drafts(trees: Trees) -> tuple[Table, Table]:
 
 
 @kernel
-def _take_candidates(trees: Trees, queries: Records, tokens: Ints, chances: Floats) -> None:
+def _take_candidates(trees: Trees, queries: Records, tokens: Ints, probabilities: Floats) -> None:
     for number, query in enumerate(queries):
         tree = trees[query.sequence]
-        take_candidates(tree, node_at(tree, query.slot), tokens[number], chances[number])
+        take_candidates(tree, node_at(tree, query.slot), tokens[number], probabilities[number])
 
 
 @kernel

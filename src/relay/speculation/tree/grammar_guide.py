@@ -1,8 +1,8 @@
 """Keeps one draft tree within its sequence's grammar, and drafts the tokens that the grammar forces.
 
-Forced tokens travel as drafts with a chance of one. Nothing here decides a token: the last stage applies the
-grammar itself. The compiled code that grows the tree knows no grammar, so the guide corrects the tree between
-calls: it rewrites each new node's candidates, and removes drafts that the grammar forbids.
+Forced tokens travel as drafts with a probability of one. Nothing here decides a token: the last stage applies
+the grammar itself. The compiled code that grows the tree knows no grammar, so the guide corrects the tree
+between calls: it rewrites each new node's candidates, and removes drafts that the grammar forbids.
 """
 
 from collections.abc import Sequence
@@ -14,7 +14,7 @@ from relay.speculation.interface import CANDIDATES
 from relay.speculation.tree.nodes import MAX_FORCED, TREE_SLOTS, Tree
 
 _FEW_TOKENS = 12  # If the grammar allows no more tokens than this, all of them become candidates.
-_LEAST_UNKNOWN = 0.05  # The least chance that is left for tokens which are not candidates.
+_LEAST_UNKNOWN = 0.05  # The least probability that is left for tokens which are not candidates.
 
 
 class GrammarGuide:
@@ -61,14 +61,16 @@ class GrammarGuide:
         """Rewrite the candidates after a row."""
         node, place = self._nodes[slot % TREE_SLOTS], self._places.get(slot)
         count = int(node["candidates"])
-        named = dict(zip(node["tokens"][:count].tolist(), node["chances"][:count].tolist(), strict=True))
+        named = dict(
+            zip(node["tokens"][:count].tolist(), node["probabilities"][:count].tolist(), strict=True)
+        )
         candidates = _within(place.state, named) if place else {}
         for token in place.state.end_tokens if place else ():
             candidates.pop(token, None)  # Nothing follows the end, so its row would be wasted.
         if candidates != named:
             node["candidates"], node["claim"], node["forced"] = len(candidates), 0, 0
             node["tokens"][: len(candidates)] = list(candidates)
-            node["chances"][: len(candidates)] = list(candidates.values())
+            node["probabilities"][: len(candidates)] = list(candidates.values())
         if place and (forced := place.state.forced[1 : 1 + MAX_FORCED]):
             node["forced"], node["forced_tokens"][: len(forced)] = len(forced), forced
 
@@ -81,10 +83,10 @@ class GrammarGuide:
 
 
 def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:
-    """The chances of the `named` tokens, given that the next token is one that the grammar allows."""
+    """The probabilities of the `named` tokens, given that the next token is one that the grammar allows."""
     if state.forced:
         return {state.forced[0]: 1.0}
-    allowed = {token: chance for token, chance in named.items() if state.allows(token)}
+    allowed = {token: probability for token, probability in named.items() if state.allows(token)}
     unknown = max(1 - sum(named.values()), _LEAST_UNKNOWN)
     if few := state.few(_FEW_TOKENS):
         others = [token for token in few if token not in allowed]

@@ -1,11 +1,11 @@
 """One sequence's draft tree. Each node is a row in flight, with the candidates for the token after it.
 
-The *root* is the row of the newest committed token. A node's *survival* is the chance that it will be
-accepted: the product of the chances on its path from the root. A node's life is `plant` or `grow` as it is
-sent, `take_candidates` if the drafter is run on it, and `commit` when its verdict comes.
+The *root* is the row of the newest committed token. A node's *survival* is the probability that it will be
+accepted: the product of the probabilities on its path from the root. A node's life is `plant` or `grow` as it
+is sent, `take_candidates` if the drafter is run on it, and `commit` when its verdict comes.
 
 What must always hold: while the tree has a root, the slots from `root` up to `stop` are exactly the rows that
-were sent to the stages, with the same tokens and parents. Only the chances may be wrong.
+were sent to the stages, with the same tokens and parents. Only the probabilities may be wrong.
 
 All of this is compiled by Numba: see journal/first-stage-cpu.md.
 """
@@ -30,18 +30,18 @@ from relay.speculation.prompt_lookup.ngram import (
 )
 from relay.speculation.tree.acceptance import (
     AcceptanceStats,
-    chance_of_claim,
-    chance_of_match,
-    chance_of_second,
     observe_claim,
     observe_match,
     observe_second,
+    probability_of_claim,
+    probability_of_match,
+    probability_of_second,
 )
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
 MAX_FORCED = 3
 _SPEED_SPAN_S = 2.0
-_MIN_DOUBT, _MIN_CHANCE = 0.01, 0.004
+_MIN_DOUBT, _MIN_PROBABILITY = 0.01, 0.004
 
 _NODE = np.dtype(
     [
@@ -53,14 +53,14 @@ _NODE = np.dtype(
         ("hint", "i4"),  # What the n-gram index says comes next...
         ("source", "i4"),  # ...from this place in its text...
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
-        ("claim", "f4"),  # The drafter's stated chance for its best candidate, or zero.
+        ("claim", "f4"),  # The drafter's stated probability for its best candidate, or zero.
         ("second_share", "f4"),  # The share of the rest that it gave its second.
         ("claim_depth", "i2"),  # The node's depth when the drafter was run on it.
         ("queried", "u1"),  # The drafter has been run on it.
         ("children", "i2"),
         ("candidates", "i2"),  # How many entries the next three fields hold.
         ("tokens", "i4", CANDIDATES),
-        ("chances", "f4", CANDIDATES),
+        ("probabilities", "f4", CANDIDATES),
         ("sent", "u1", CANDIDATES),  # Whether the candidate has become a child.
         ("forced", "i2"),  # How many tokens a grammar forces after the only candidate...
         ("forced_tokens", "i4", MAX_FORCED),  # ...which are these.
@@ -204,27 +204,32 @@ def _take_hint(tree: Tree, node: Node) -> None:
     node.claim = node.queried = node.children = node.candidates = node.forced = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched:
-        _add_candidate(node, node.hint, chance_of_match(tree.acceptance, node.matched))
+        _add_candidate(node, node.hint, probability_of_match(tree.acceptance, node.matched))
 
 
 @inner
 def _inherit_forced(parent: Node, node: Node) -> None:
     """The next forced token is the node's only candidate, so that several can leave in one step."""
-    node.tokens[0], node.chances[0], node.sent[0], node.candidates = parent.forced_tokens[0], 1, False, 1
+    node.tokens[0], node.probabilities[0], node.sent[0], node.candidates = (
+        parent.forced_tokens[0],
+        1,
+        False,
+        1,
+    )
     node.forced = parent.forced - 1
     for index in range(node.forced):
         node.forced_tokens[index] = parent.forced_tokens[index + 1]
 
 
 @inline
-def _add_candidate(node: Node, token: int, chance: float) -> None:
+def _add_candidate(node: Node, token: int, probability: float) -> None:
     for rank in range(node.candidates):
         if node.tokens[rank] == token:
-            node.chances[rank] += chance
+            node.probabilities[rank] += probability
             return
     if node.candidates < CANDIDATES:
         last = node.candidates
-        node.tokens[last], node.chances[last], node.sent[last] = token, chance, False
+        node.tokens[last], node.probabilities[last], node.sent[last] = token, probability, False
         node.candidates += 1
 
 
@@ -235,7 +240,7 @@ def _attach(parent: Node, node: Node) -> None:
     for rank in range(parent.candidates):
         if parent.tokens[rank] == node.token:
             parent.sent[rank] = True
-            node.survival = parent.survival * parent.chances[rank]
+            node.survival = parent.survival * parent.probabilities[rank]
 
 
 @inner
@@ -259,14 +264,14 @@ def likeliest(node: Node) -> int:
     """The index of the node's best candidate. It must have one."""
     best = 0
     for rank in range(node.candidates):
-        best = rank if node.chances[rank] > node.chances[best] else best
+        best = rank if node.probabilities[rank] > node.probabilities[best] else best
     return best
 
 
 @inline
 def doubt(node: Node) -> float:
-    """The chance that the likeliest next token is wrong."""
-    return float(1 - node.chances[likeliest(node)]) if node.candidates else 1.0
+    """The probability that the likeliest next token is wrong."""
+    return float(1 - node.probabilities[likeliest(node)]) if node.candidates else 1.0
 
 
 @inner
@@ -274,17 +279,19 @@ def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> Non
     """Replace the node's candidates with the drafter's. Passing on prompt lookup's hint is up to it."""
     node.claim, node.claim_depth, node.candidates, node.forced = claims[0], depth(tree, node), 0, 0
     best, rest = (
-        chance_of_claim(tree.acceptance, node.claim_depth, claims[0]),
-        max(1 - claims[0], _MIN_CHANCE),
+        probability_of_claim(tree.acceptance, node.claim_depth, claims[0]),
+        max(1 - claims[0], _MIN_PROBABILITY),
     )
     node.queried = True
     _add_candidate(node, tokens[0], best)
     for rank in range(1, len(tokens)):
-        if claims[rank] >= _MIN_CHANCE:
+        if claims[rank] >= _MIN_PROBABILITY:
             share = min(claims[rank] / rest, 1 - _MIN_DOUBT)
             node.second_share = share if node.candidates == 1 else node.second_share
             _add_candidate(
-                node, tokens[rank], (1 - best) * chance_of_second(tree.acceptance, node.claim_depth, share)
+                node,
+                tokens[rank],
+                (1 - best) * probability_of_second(tree.acceptance, node.claim_depth, share),
             )
 
 

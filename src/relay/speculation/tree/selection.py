@@ -1,6 +1,6 @@
 """Fills one step with draft tokens: candidates go best first, while their expected gain reaches the price.
 
-A candidate's *expected gain*, in tokens, is the chance that it and all its ancestors are accepted. It is
+A candidate's *expected gain*, in tokens, is the probability that it and all its ancestors are accepted. It is
 discounted if the candidate leaves long after its parent, because the parent's verdict will soon bring the
 same token for nothing. It is boosted for slow streams. When room is short, each draft that a tenant has
 placed lowers the priority of its next.
@@ -85,7 +85,7 @@ def grow_best_first(trees: Trees, terms: Terms) -> int:
 
 @kernel
 def grow_chains(trees: Trees, length: int, room: int, now_s: float) -> None:
-    """`--speculation fixed:N`: each tree is one chain of its likeliest tokens, whatever their chances."""
+    """`--speculation fixed:N`: each tree is one chain of its likeliest tokens, however unlikely."""
     for tree in trees.values():
         state = tree.state[0]
         while state.has_root and room > 0:
@@ -112,16 +112,16 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
         boost = _fairness_boost(speed(tree, terms.mean_speed, terms.now_s), terms)
         for slot in range(state.root, state.stop):
             node = node_at(tree, slot)
-            if node.survival * boost * _best_unsent_chance(node) >= terms.price:  # A cheap first test.
+            if node.survival * boost * _best_unsent_probability(node) >= terms.price:  # A cheap first test.
                 _offer_after(tree, sequence, slot, terms, heap)
     return heaps
 
 
 @inline
-def _best_unsent_chance(node: Node) -> float:
+def _best_unsent_probability(node: Node) -> float:
     best = 0.0
     for rank in range(node.candidates):
-        best = best if node.sent[rank] else max(best, node.chances[rank])
+        best = best if node.sent[rank] else max(best, node.probabilities[rank])
     return best
 
 
@@ -164,14 +164,14 @@ def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[
     gain = gain_after(tree, node, terms)
     unasked = terms.has_drafter and slot >= tree.state[0].fresh and not node.queried
     for rank in range(node.candidates):
-        chance = node.chances[rank]
+        probability = node.probabilities[rank]
         # An unsure n-gram candidate waits for the drafter's opinion. Waiting loses a step if the candidate is
         # right, and saves a row if it is wrong.
-        lost_by_waiting = node.survival * chance * terms.rules.haste
-        saved_by_waiting = terms.price * (1 - chance)
+        lost_by_waiting = node.survival * probability * terms.rules.haste
+        saved_by_waiting = terms.price * (1 - probability)
         should_wait = unasked and lost_by_waiting < saved_by_waiting
-        if gain * chance >= terms.price and not node.sent[rank] and not should_wait:
-            candidate: Any = -np.float64(gain * chance), sequence, slot, np.int64(node.tokens[rank])
+        if gain * probability >= terms.price and not node.sent[rank] and not should_wait:
+            candidate: Any = -np.float64(gain * probability), sequence, slot, np.int64(node.tokens[rank])
             heapq.heappush(heap, candidate)
 
 

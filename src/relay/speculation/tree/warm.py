@@ -23,8 +23,8 @@ def warm() -> None:
     queries = forest.queries(terms, row_cost=0.0)
     forest.drafts_down_to(queries)
     shape = len(queries.records), CANDIDATES
-    tokens, chances = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
-    forest.take_candidates(queries, Candidates(tokens, chances))
+    tokens, probabilities = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
+    forest.take_candidates(queries, Candidates(tokens, probabilities))
     forest.commit([(0, 0)], now_s=0.0)
     forest.uproot(0)
     forest.remove(0)

@@ -27,20 +27,32 @@ WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
 # parent.
 WINDOW = 256
 CORRECTION_WINDOW = 512  # In slots, give or take a page.
-KNOBS = 4  # The numbers that steer a row's residual correction.
+EPSILON = 1e-5
+# In radians a position. Each half of a head is rotated by itself, as two runs of this many columns.
+ROTARY_SPEEDS = 10_000.0 ** -np.linspace(0, 1, HEAD_WIDTH // 4, endpoint=False)
+
+# The *knobs*: numbers that the network outputs for each row, to steer its residual correction.
+KNOBS = 4
+GATE = 0  # The log-odds of how much of the correction to take.
+SHARPEN, MAX_LOG_SHARPNESS = 1, 4.0  # The logarithm of the score of a key that is just like its own.
+NOTHING = 2  # How alike a key must be to weigh as much as making no correction.
+RECENCY = 3  # A key's weight falls as its age to this power.
+
 # N-gram matches are classed by length. Each of these begins a class; class 0 is no match.
 MATCH_STARTS = (1, 2, 3, 4, 5, 6, 8, 12, 16, 24, 32)
-TOP_K = 6  # Tokens that calibration chooses between.
-SIGNALS, DOUBTS, CALIBRATION_WIDTH = 4 * TOP_K + 3, 8, 48
 
 Size = Annotated[int, Meta(ge=1, lt=2**24)]
 Tensors = dict[str, NDArray[np.float32]]
 
 
+def match_classes(lengths: NDArray[np.int32]) -> NDArray[np.int64]:
+    return np.searchsorted(MATCH_STARTS, lengths, "right")
+
+
 class Shape(Struct, frozen=True):
     first_layers: Size  # It was fitted to the output of this many layers, so the planner prefers them.
     mlps: Annotated[tuple[Size, ...], Meta(min_length=1)]  # The width of each block's MLP.
-    readout_tokens: Size  # It drafts only this many of the most frequent tokens, and the n-gram hint.
+    readout_tokens: Size  # It drafts only this many of the most frequent tokens, and recent n-gram hints.
     coded_tokens: Size  # This many have a narrow code of their own,
     code_width: Size
     wide_tokens: Size  # and this many a full row and a gate as well.
@@ -61,11 +73,6 @@ class Shape(Struct, frozen=True):
             **{f"correction.{name}_gain": (width,) for name in ("key", "draft", "error")},
             "correction.knobs": (KNOBS, width),
             "correction.knobs_bias": (KNOBS,),
-            "calibration.doubts": (DOUBTS, width),
-            "calibration.hidden": (CALIBRATION_WIDTH, SIGNALS + DOUBTS),
-            "calibration.hidden_bias": (CALIBRATION_WIDTH,),
-            "calibration.odds": (TOP_K + 2, CALIBRATION_WIDTH),
-            "calibration.odds_bias": (TOP_K + 2,),
         }
         for block, mlp in enumerate(self.mlps):
             shapes[f"block{block}.query"] = queries * HEAD_WIDTH, width
@@ -143,8 +150,8 @@ def read_drafter(checkpoint: Checkpoint, path: Path | None = None) -> DrafterFil
     try:
         with safe_open(path, "numpy") as file:
             label = msgspec.json.decode((file.metadata() or {})["relay"], type=Label)
-            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
-        tokens = tensors.pop("tokens").astype(np.int32)
+            tensors = {name: file.get_tensor(name) for name in label.shape.tensors(checkpoint.config)}
+            tokens = file.get_tensor("tokens").astype(np.int32)
     except (OSError, SafetensorError, KeyError, TypeError, msgspec.DecodeError) as error:
         raise CheckpointError(f"cannot read the drafter at {path}: {error!r}") from error
     if label.model != checkpoint.digest():

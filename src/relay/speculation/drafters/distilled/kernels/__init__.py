@@ -4,7 +4,6 @@
   in for the model's final hidden state, as in EAGLE.
 - `correction` adds to those the errors that the drafter made in similar places earlier in the request. It
   learns them from the last stage's feedback.
-- `readout` finds the top k tokens under the request's own noise, and `calibration` gives each its chance.
 - `parts` holds the matrices.
 - `memory` is the drafter's own KV cache, which lies in the stage's pages, and `scan` reads it.
 

@@ -13,8 +13,7 @@ from relay.backend.kernels.maths import largest
 from relay.backend.kernels.rowwise import add
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
-from relay.speculation.drafters.distilled.file import WINDOW
-from relay.speculation.drafters.distilled.kernels.constants import ROTARY_SPEEDS
+from relay.speculation.drafters.distilled.file import ROTARY_SPEEDS, WINDOW
 from relay.speculation.drafters.distilled.kernels.memory import HEAD_WORDS, Layout, read, write
 from relay.speculation.drafters.distilled.kernels.parts import GATE, NOTE, OUT, QUERY, Bank, normed, project
 from relay.speculation.drafters.distilled.kernels.scan import (

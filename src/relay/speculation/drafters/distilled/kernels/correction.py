@@ -28,8 +28,8 @@ from relay.backend.kernels.simd import (
 )
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
-from relay.speculation.drafters.distilled.file import CORRECTION_WINDOW
-from relay.speculation.drafters.distilled.kernels.constants import (
+from relay.speculation.drafters.distilled.file import (
+    CORRECTION_WINDOW,
     GATE,
     MAX_LOG_SHARPNESS,
     NOTHING,

@@ -14,15 +14,14 @@ from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.products import Matrices, multiply_plain
 from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
-from relay.speculation.drafters.distilled.file import DrafterFile
-from relay.speculation.drafters.distilled.kernels.constants import EPSILON
+from relay.speculation.drafters.distilled.file import EPSILON, DrafterFile
 
 ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept in eight bits, and is then twice as quick.
 
 # The matrices' numbers. The blocks' come last, each block's counted from its own first.
-NOTE, WIDEN, KNOBS, DOUBTS, HIDDEN, ODDS, BLOCKS = range(7)
+NOTE, WIDEN, KNOBS, BLOCKS = range(4)
 QUERY, GATE, OUT, UP, DOWN, BLOCK_MATRICES = range(6)
-_NAMES = "note widen correction.knobs calibration.doubts calibration.hidden calibration.odds"
+_NAMES = "note widen correction.knobs"
 _BLOCK_NAMES = "query gate out up down"
 
 
@@ -43,13 +42,13 @@ def load_bank(file: DrafterFile) -> tuple[Bank, list[Matrix]]:
     biases = [
         file.tensors.get(f"{name}_bias", np.zeros(len(each), np.float32)) for name, each in weights.items()
     ]
-    packed = [pack_dense(each, rounded=each.size >= ROUNDED_WEIGHTS) for each in weights.values()]
+    packed = list(map(_pack, weights.values()))
     firsts = np.cumsum([0, *map(len, biases)], dtype=np.int32)
     return Bank(firsts, np.concatenate(biases), np.concatenate([each.record for each in packed])), packed
 
 
-def pack_dense(weights: Floats, *, rounded: bool) -> Matrix:
-    if rounded and weights.shape[1] % BLOCK == 0:
+def _pack(weights: Floats) -> Matrix:
+    if weights.size >= ROUNDED_WEIGHTS and weights.shape[1] % BLOCK == 0:
         return Matrix.pack("Q8_0", to_q8_0(weights))
     return Matrix.pack("F32", weights.view(np.uint8))
 

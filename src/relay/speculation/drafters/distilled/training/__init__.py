@@ -2,5 +2,5 @@
 
 Start at `recipe`. `collecting` has a teacher (the `split` model, or a running `cluster`) continue prompts
 from the `corpus`, which gives `samples`. `training` fits the `network` to `examples` cut from those, by the
-`loss`. `calibration` then fits its chances. Only here is PyTorch imported.
+`loss`. `evaluation` then measures it. Only here is PyTorch imported.
 """

@@ -1,6 +1,6 @@
 """The loss: how often a drafter and the model draw the same token under the same noise.
 
-With chances `p` for the model and `q` for the drafter, both draw token `i` with chance
+With probabilities `p` for the model and `q` for the drafter, both draw token `i` with probability
 
     p[i] / sum over j of max(p[j], q[j] * p[i] / q[i])
 
@@ -22,7 +22,7 @@ TINY = np.float32(1e-20)
 
 @njit(cache=True, fastmath=True, error_model="numpy")
 def replace_by_gradient(drafted: Floats, true: Floats) -> Floats:
-    """Overwrite each row of chances in `drafted` with the gradient of its logits. Returns the agreements."""
+    """Overwrite each row of probabilities in `drafted` with its logits' gradient. Returns the agreements."""
     agreements, ratios = np.empty(len(true), np.float32), np.empty(true.shape[1], np.float32)
     bins = ratios.view(np.uint32)
     for row in range(len(true)):

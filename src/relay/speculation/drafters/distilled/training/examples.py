@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from relay.speculation.drafters.distilled.file import MATCH_STARTS, WINDOW
+from relay.speculation.drafters.distilled.file import MATCH_STARTS, WINDOW, match_classes
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample
 from relay.speculation.prompt_lookup.ngram import hints_along
 
@@ -36,7 +36,6 @@ class Example(NamedTuple):
     lags: Tensor  # How many rows before this one still await their feedback.
     hinted: Tensor
     match: Tensor  # The class of the hint's match.
-    position: int  # Of the first of the `ROWS`.
     temperature: float
 
 
@@ -53,8 +52,7 @@ def plain_example(sample: Sample, lags: Tensor, earlier: int = 0) -> Example:
         known=torch.ones(ROWS, dtype=torch.bool),
         lags=lags,
         hinted=torch.tensor(hinted).long(),
-        match=torch.from_numpy(np.searchsorted(MATCH_STARTS, lengths, "right")),
-        position=len(tokens) - ROWS,
+        match=torch.from_numpy(match_classes(lengths)),
         temperature=sample.temperature,
     )
 
@@ -66,8 +64,8 @@ def random_lags(rng: np.random.Generator, hit_rate: float) -> Tensor:
     return torch.from_numpy(np.minimum(rows - last_miss, MAX_LAG))
 
 
-def random_example(sample: Sample, rng: np.random.Generator, earlier_share: float = EARLIER_SHARE) -> Example:
-    earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < earlier_share else 0
+def random_example(sample: Sample, rng: np.random.Generator) -> Example:
+    earlier = int(rng.integers(len(sample.final.levels) - ROWS + 1)) if rng.random() < EARLIER_SHARE else 0
     example = plain_example(sample, random_lags(rng, rng.choice(HIT_RATES)), earlier)
     example.known.copy_(torch.from_numpy(rng.random(ROWS) < rng.choice(KNOWN_SHARES)))
     if rng.random() < SKIPPED_SHARE:

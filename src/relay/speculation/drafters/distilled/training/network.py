@@ -13,19 +13,16 @@ from torch.nn import functional
 from relay.backend.drafter_slots import HEAD_WIDTH, attention_heads, correction_key_width
 from relay.backend.interface import Ints
 from relay.model.config import Config
-from relay.speculation.drafters.distilled.file import TOP_K, WINDOW, Shape
-from relay.speculation.drafters.distilled.kernels.constants import (
+from relay.speculation.drafters.distilled.file import (
     EPSILON,
     GATE,
-    MARGIN,
     MAX_LOG_SHARPNESS,
-    NONE,
     NOTHING,
     RECENCY,
     ROTARY_SPEEDS,
     SHARPEN,
-    SHARPNESS,
-    UNIT,
+    WINDOW,
+    Shape,
 )
 from relay.speculation.drafters.distilled.training.examples import Example
 from relay.speculation.drafters.distilled.training.samples import ROWS
@@ -35,8 +32,7 @@ MASKED = -1e4
 # How each tensor starts, by the last part of its name: filled with a number, or at random on a scale.
 FILLS = {"input_scale": 1, "state_gain": 1, "final_scale": 1, "output_gain": 1, "token_gain": 0.2}
 FILLS |= {"key_gain": 1, "draft_gain": 1, "error_gain": 0.6}
-SCALES = {"widen": 0.7, "note": 0.7, "query": 0.7, "up": 0.7, "hidden": 0.7, "odds": 0.5, "code": 0.5}
-SCALES |= {"gate": 0.1, "knobs": 0.1, "doubts": 0.1}
+SCALES = {"widen": 0.7, "note": 0.7, "query": 0.7, "up": 0.7, "code": 0.5, "gate": 0.1, "knobs": 0.1}
 KNOBS_AT_FIRST = {GATE: 0.0, SHARPEN: 2.8, NOTHING: 0.45, RECENCY: 0.55}
 
 Weights = dict[str, Tensor]
@@ -135,16 +131,6 @@ class Network:
             scores = torch.addcmul(scores, knobs[rows, RECENCY, None], log_ages[rows, : rows.stop], value=-1)
             found.append(torch.cat([scores, nothing[rows]], 1).softmax(1)[:, :-1] @ errors[: rows.stop])
         return torch.cat(found) * (2 * knobs[:, GATE, None].sigmoid()) * w["correction.error_gain"]
-
-
-def log_odds(w: Weights, states: Tensor, signals: Tensor) -> Tensor:
-    """Calibration: for each token on the top k, and then for none of them."""
-    inputs = torch.cat([signals, functional.linear(states, w["calibration.doubts"])], 1)
-    hidden = functional.linear(inputs, w["calibration.hidden"], w["calibration.hidden_bias"]).relu()
-    odds = functional.linear(hidden, w["calibration.odds"], w["calibration.odds_bias"])
-    sharpness = UNIT * odds[:, SHARPNESS:].clamp(max=MAX_LOG_SHARPNESS).exp()
-    listed = odds[:, :TOP_K] + signals[:, MARGIN : MARGIN + TOP_K] * sharpness
-    return torch.cat([listed, odds[:, NONE, None]], 1)
 
 
 def _rotated(x: Tensor, start: int) -> Tensor:

@@ -1,4 +1,4 @@
-"""The recipe: how large a drafter is, and how the time is spent on samples, training and calibration."""
+"""The recipe: how large a drafter is, and how the time is spent on samples and on training."""
 
 import time
 from collections.abc import Callable, Sequence
@@ -16,7 +16,6 @@ from relay.backend.tensors import Table, output_gains
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, Config
 from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, DrafterFile, Label, Shape
-from relay.speculation.drafters.distilled.training.calibration import Evaluator, calibrate, gather_trials
 from relay.speculation.drafters.distilled.training.collecting import (
     BATCH_TIME_SHARE,
     LONGEST_SAMPLE,
@@ -24,13 +23,13 @@ from relay.speculation.drafters.distilled.training.collecting import (
     Teacher,
 )
 from relay.speculation.drafters.distilled.training.corpus import Prompts
+from relay.speculation.drafters.distilled.training.evaluation import hit_rates
 from relay.speculation.drafters.distilled.training.network import Weights, initial_weights
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, studied_and_held_out
 from relay.speculation.drafters.distilled.training.split import SplitModel
 from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
 COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
-CALIBRATING_S = 10.0
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
@@ -102,26 +101,26 @@ def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
     ]
 
 
-def distill(job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report) -> DrafterFile:
-    config = job.checkpoint.config
-    wanted = ROWS_A_WEIGHT * job.shape.weights(config) // ROWS
-    collection = Collection(prompts, config.context, job.folder, wanted, job.collecting_s)
+def distill(
+    job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report
+) -> tuple[DrafterFile, float]:
+    """A drafter trained from random weights, and the hit rate that retrieval has on the same text."""
+    model, shape, evaluating_s = job.checkpoint, job.shape, EVALUATING_SHARE * job.seconds
+    wanted = ROWS_A_WEIGHT * shape.weights(model.config) // ROWS
+    collection = Collection(prompts, model.config.context, job.folder, wanted, job.collecting_s)
     collection.run(teachers, lambda: report(f"sampling the model: {collection.tokens:,} tokens"))
-    return fit(job, lambda news: report(f"{news}, from {collection.tokens:,} tokens"))
-
-
-def fit(job: Job, report: Report) -> DrafterFile:
-    """Train from random weights on the samples in the job's folder, and calibrate."""
-    checkpoint, (studied, held_out) = job.checkpoint, studied_and_held_out(job.folder)
-    spec = _course(checkpoint, job.shape, studied)
-    seconds = job.end_s - time.monotonic() - EVALUATING_SHARE * job.seconds - CALIBRATING_S
-    weights = train(spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}"))
-    report("calibrating")
-    evaluator = Evaluator(checkpoint, spec.network(weights), spec.tokens)
-    trials = gather_trials(evaluator, held_out, checkpoint.config.width, EVALUATING_SHARE * job.seconds)
-    torch.set_num_threads(1)
-    label = Label(checkpoint.digest(), job.shape, calibrate(weights, trials), job.seconds / 60)
-    return DrafterFile(label, spec.tokens, {name: x.detach().numpy() for name, x in weights.items()})
+    studied, held_out = studied_and_held_out(job.folder)
+    spec, source = _course(model, shape, studied), f"from {collection.tokens:,} tokens"
+    seconds = job.end_s - time.monotonic() - evaluating_s
+    weights = train(
+        spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}, {source}")
+    )
+    label, tensors = (
+        Label(model.digest(), shape, 0, job.seconds / 60),
+        {n: x.detach().numpy() for n, x in weights.items()},
+    )
+    trained, untrained = hit_rates(model, DrafterFile(label, spec.tokens, tensors), held_out, evaluating_s)
+    return DrafterFile(replace(label, hit_rate=trained), spec.tokens, tensors), untrained
 
 
 def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> TrainingSpec:

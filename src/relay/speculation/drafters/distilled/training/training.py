@@ -29,8 +29,7 @@ MOMENTUM, DECAY = 0.95, 0.02  # Muon's.
 COOLING_SHARE = 0.9  # Of the time, over which the rates fall.
 WARM_UP_STEPS, LAST_RATE_SHARE = 50, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
-# The states' scales are measured, not learned. Calibration is fitted afterwards.
-FROZEN = ("input_scale", "final_scale", "calibration.")
+FROZEN = ("input_scale", "final_scale")  # These are measured.
 WEIGHTS_AN_EXAMPLE = 3_000_000  # A worker takes more examples at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 PATIENCE_S = 1.0
@@ -112,7 +111,7 @@ def _take_gradient(shared: _Shared, gradient: Tensor) -> None:
 
 def _trainable(weights: Weights, gradients: Weights) -> Weights:
     """Those of `weights` that are, now gathering their gradients in `gradients`."""
-    trainable = {name: tensor for name, tensor in weights.items() if not name.startswith(FROZEN)}
+    trainable = {name: tensor for name, tensor in weights.items() if name not in FROZEN}
     for name, tensor in trainable.items():
         tensor.requires_grad_().grad = gradients[name]
     return trainable

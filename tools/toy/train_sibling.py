@@ -15,7 +15,7 @@ import numpy as np
 import train_toy
 from tokenizers import Tokenizer
 
-TOY = Path(__file__).parent
+TOY = Path(__file__).parents[2] / "src/relay/model/toy"
 SHAPE = {
     "hidden_size": 64, "intermediate_size": 128, "num_hidden_layers": 2,
     "num_attention_heads": 2, "num_key_value_heads": 1,
