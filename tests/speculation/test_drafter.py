@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from numba import njit
 from safetensors.numpy import load_file
 
 from relay.backend.feedback import decode_feedback, decode_taps, encode_feedback, encode_taps
@@ -33,6 +34,8 @@ from relay.speculation.drafters.distilled.training.network import Network, norme
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
+from relay.speculation.tree import acceptance
+from relay.speculation.tree.acceptance import MatchTable
 from tools.random_model import write_random_checkpoint
 
 TOY = open_checkpoint()
@@ -228,6 +231,23 @@ def test_broken_states_still_give_tokens_and_probabilities(bench: Bench) -> None
     assert ((probabilities >= 0) & (probabilities <= 1)).all()
 
 
+@njit
+def as_the_ring_calibrates(
+    stats: acceptance.AcceptanceStats, claims: np.ndarray, right: np.ndarray
+) -> np.ndarray:
+    """Each row's, from the outcomes of the rows before it."""
+    out = np.empty_like(claims)
+    for row in range(len(claims)):
+        out[row, 0] = acceptance.probability_of_claim(stats, 0, claims[row, 0])
+        shares = np.minimum(claims[row] / max(1 - claims[row, 0], 0.004), 0.99)
+        for rank in range(1, CANDIDATES):
+            out[row, rank] = (1 - out[row, 0]) * acceptance.probability_of_second(stats, 0, shares[rank])
+        acceptance.observe_claim(stats, 0, claims[row, 0], right[row, 0])
+        if not right[row, 0]:
+            acceptance.observe_second(stats, 0, shares[1], right[row, 1])
+    return out
+
+
 @pytest.mark.parametrize(
     ("sampling", "least_hit_rate"),
     [
@@ -240,11 +260,11 @@ def test_broken_states_still_give_tokens_and_probabilities(bench: Bench) -> None
 def test_drafts_are_right_as_often_as_their_probabilities_say(
     sampling: Sampling, least_hit_rate: float
 ) -> None:
-    probabilities, right = [], []
+    probabilities, right, table = [], [], MatchTable()
     for bench in (Bench(encode(prompt), sampling) for prompt in PROMPTS):
-        choices = Candidates(*bench.in_runs(4, bench.draft))
-        probabilities.append(choices.probabilities[:-1])
-        right.append(choices.tokens[:-1] == bench.tokens[1 - ROWS :, None])
+        tokens, claims = (part[:-1] for part in bench.in_runs(4, bench.draft))
+        right.append(tokens == bench.tokens[1 - ROWS :, None])
+        probabilities.append(as_the_ring_calibrates(table.for_request(sampling), claims, right[-1]))
     probabilities, right = np.concatenate(probabilities), np.concatenate(right)
 
     assert right[:, 0].mean() > least_hit_rate

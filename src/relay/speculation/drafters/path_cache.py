@@ -21,7 +21,7 @@ from relay.speculation.interface import Path
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
 
 CATCH_UP_ROWS = 256  # The most committed rows in one pass, so that a new prompt holds up no step.
-LEAD_IN_ROWS = 2048  # How much of a prompt's end a sibling reads. See journal/heads.md.
+LEAD_IN_ROWS = 1024  # How much of a prompt's end a sibling reads. See journal/heads.md.
 MAX_SIBLING_ROWS = 4096  # Past this it starts again, since its attention would cost as much as a stage's.
 MAX_TREE_SLOTS = 512  # Past half of this, a tree is dropped, and its live drafts are run again.
 MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long is taken to have ended.

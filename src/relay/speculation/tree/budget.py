@@ -8,7 +8,7 @@ the drafter is run on fewer rows, and finally not at all.
 
 import math
 from collections.abc import Callable, Container, Mapping
-from typing import NamedTuple, Protocol, cast
+from typing import NamedTuple, Protocol
 
 from relay.speculation.interface import Candidates
 from relay.speculation.tree.forest import Drafts, Forest
@@ -53,7 +53,7 @@ class DraftPlan(NamedTuple):
     drafts: Mapping[int, Drafts] = {}
     queries: Queries | None = None
     noting: bool = False  # The drafter is to note the step's rows.
-    tapped: Container[int] = ()  # The sequences whose feedback the drafter wants.
+    tapped: Container[int | None] = ()  # The sequences whose feedback the drafter wants.
 
 
 class DraftPolicy(Protocol):
@@ -101,7 +101,8 @@ class DraftBudget:
             terms = terms._replace(room=forest.grow_best_first(terms))
             if may_query and self._hit_rate >= _GOOD_HIT_RATE and conditions.draft_ahead:
                 self._grow_deeper(forest, terms, conditions)
-        drafts, queries, tapped = forest.drafts(), None, cast(Container[int], ())
+        drafts, queries = forest.drafts(), None
+        tapped: Container[int | None] = ()
         if may_query:
             queries = None if is_resting else self._queries(forest, terms, conditions.fixed_rows)
             queries = queries or self._probe(forest, terms)
