@@ -172,7 +172,8 @@ def _slice_rows(weights: Weights, count: int, threads: int) -> int:
     if (
         threads == 1
         or weights.feed_forward.router.used
-        or weights.mixers.max() != ATTENTION
+        or len(weights.delta_net.gains)
+        or weights.mixers[0] == LATENT
         or layer_bytes > CACHED_LAYER_BYTES
         or count < threads * tile_rows
     ):
