@@ -259,6 +259,18 @@ def test_with_nobody_else_left_an_earlier_suspect_is_tried_again():
         assert cluster.workers()[1] == replacement
 
 
+def test_a_machine_that_keeps_restarting_holds_up_no_repair_for_long():
+    cluster = Cluster(1)
+    cluster.join("per1")
+    cluster.decide()
+    del cluster.members["per0"]
+    cluster.accuse(2)
+    for _ in range(7):
+        cluster.join("mel0")
+        cluster.decide(after_s=1)
+    assert cluster.workers()[2] == "per1"
+
+
 def test_a_restarted_worker_takes_its_own_stage_in_a_new_generation():
     cluster = Cluster(1)
     cluster.join("per0")

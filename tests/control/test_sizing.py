@@ -66,6 +66,10 @@ def test_drafting_never_costs_a_full_ring_more_than_a_twentieth():
     assert counts(default_split(model(80, **drafting))) == [17, 21, 21, 21]
 
 
+def test_a_small_models_first_stage_has_fewer_layers_since_it_also_schedules():
+    assert counts(default_split(model(30, scheduling_layers=2.5, last=End(work_in_layers=2)))) == [6, 9, 9, 6]
+
+
 def test_timings_move_no_layer():
     timed = [msgspec.structs.replace(w, layer_cost=Cost(0, n + 1)) for n, w in enumerate(workers(9, 9, 9, 9))]
 

@@ -56,3 +56,8 @@ def test_counters_never_fall_when_a_generation_ends():
         seen.append(totals.by_ring("vllm:spec_decode_num_accepted_tokens")[0])
 
     assert seen == [5, 9, 9, 9, 13, 33]
+
+
+def test_a_worker_that_the_gateway_does_not_hear_is_not_healthy_though_etcd_still_lists_it():
+    nodes = list_nodes(View(MEMBERS, {0: PLAN, 1: OTHER}), unheard={LAST, SPARE})
+    assert [node.name for node in nodes if node.health == "suspected"] == ["t", "s"]

@@ -310,3 +310,19 @@ def test_a_plan_that_no_planner_would_make_is_refused(flaw):
 
     with pytest.raises(ProtocolError, match="the plan's"):
         sim.run_for(1)
+
+
+def test_a_first_stage_that_its_first_load_silences_keeps_its_place():
+    """Loading may hold the interpreter, from before the worker could say that it had begun."""
+    silenced = []
+
+    def silence(layers, loaded):
+        if layers.start == 0 and not silenced:
+            clock = Simulation._latest.clock
+            silenced.append(clock.current.name)
+            clock.current.pause()
+            clock.after(3.5, clock.current.resume)
+        return loaded
+
+    sim = Simulation(after_loading=silence)
+    assert [sim.stage(0)] == silenced and sim.plans[0].generation == 1

@@ -150,6 +150,17 @@ def test_a_limping_stage_loses_its_streams_and_then_its_place(stage, limp):
     assert others < {spec.worker for plan in sim.plans.values() for spec in plan.stages}
 
 
+@pytest.mark.parametrize("after_s", [0, 0.025, 0.05, 0.075])
+def test_a_stage_that_pauses_in_step_with_the_heartbeats_is_replaced(after_s):
+    sim = busy_twins(max_tokens=100)
+    process = sim.workers[name := sim.stage(2)].process
+    for step in range(120):
+        sim.clock.after(after_s + 0.1 * step, process.pause)
+        sim.clock.after(after_s + 0.1 * step + 0.075, process.resume)
+    sim.run_until(lambda: sim.stage(2) != name, limit_s=12)
+    assert_exact_and_freed(sim)
+
+
 def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
     sim = Simulation(speculation=SpeculationConfig("off"))
     sim.submit(range(1, 40), max_tokens=60)

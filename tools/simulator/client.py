@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import closing
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.interface import StreamError
 from relay.placement.record import Reason
 from relay.ring.messages import Job
@@ -25,6 +26,7 @@ class Stream:
         self.resumes, self.retry_after_s = 0, 0.0
         self._retries = retries
         self.cancelled = self.is_out_of_room = False
+        self.room_slots = 0  # In the largest ring that etcd had shown its gateway, as it ran out of room.
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
@@ -63,3 +65,6 @@ class Stream:
             self.failures.append((self._clock.now_s, error.reason))
             self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries
             self.is_out_of_room = error.reason is Reason.TOO_LARGE
+        if self.is_out_of_room:
+            plans = (plan for plan in gateway.view.plans.values() if plan.stages)
+            self.room_slots = PAGE_SLOTS * max(plan.capacity_pages for plan in plans)

@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import Reason
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
@@ -242,9 +241,8 @@ class RandomRun:
         self._say(fault(self.sim))
 
     def _check_streams(self, healed_s: float) -> None:
-        least_slots = PAGE_SLOTS * min(status.capacity_pages for status in self.sim.statuses)
         for number, (stream, expected) in enumerate(self._expected.items()):
-            could_fill = len(stream.job.prompt) + len(stream.tokens) >= least_slots
+            could_fill = len(stream.job.prompt) + len(stream.tokens) >= stream.room_slots
             is_cut = stream.cancelled or (stream.is_out_of_room and self._is_scarce and could_fill)
             if stream.tokens != (expected[: len(stream.tokens)] if is_cut else expected):
                 raise SimulationError(f"stream {number} got {stream.tokens}, not {expected}")

@@ -50,7 +50,7 @@ class Member(Struct, frozen=True):
     suspicions: Annotated[tuple[Suspicion, ...], Meta(max_length=MAX_STAGES)] = ()
     draining: bool = False
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
-    loading: bool = False  # It has been fetching or loading layers for a while.
+    loading: bool = False  # It has no layers yet, or is fetching or loading others.
     version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
 
     def __post_init__(self) -> None:

@@ -17,17 +17,17 @@ from relay.gateway.api.routes import ROUTES, Api
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.browsers import BrowserGate
 from relay.gateway.errors import ApiError
-from relay.gateway.interface import Cluster
 from relay.gateway.keys import ApiKeys, KeyGate
 from relay.gateway.monitoring.request_metrics import RequestMetrics, watch_loop
 from relay.gateway.monitoring.ring_metrics import RingMetrics
 from relay.gateway.monitoring.routes import monitoring_router
+from relay.gateway.rings import Rings
 
 
 def build_app(
     model: ServedModel,
     preprocessor: Preprocessor,
-    cluster: Cluster,
+    cluster: Rings,
     keys: ApiKeys | None,
     allowed_origins: Sequence[str],
     *,

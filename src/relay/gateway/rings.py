@@ -4,7 +4,7 @@ import asyncio
 import os
 import secrets
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -59,7 +59,7 @@ class GatewaySettings:
     emulated: str | None = None
 
 
-class Reader:
+class Stream:
     """One client's place in its record. However slowly it reads, it holds up nobody else."""
 
     def __init__(self, rings: "Rings", record: Record) -> None:
@@ -76,6 +76,7 @@ class Reader:
         return self._record.cached_tokens
 
     async def read(self, wait_s: float) -> Progress:
+        """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read."""
         record = self._record
         if self._read == len(record.tokens) and not record.failure:
             self.news.clear()
@@ -95,12 +96,11 @@ class Reader:
         return progress
 
     def close(self) -> None:
+        """Free the request on every stage. Must be called, however the stream ends."""
         self._rings.release(self._record)
 
 
 class Rings:
-    """Implements `Cluster`."""
-
     def __init__(
         self,
         host: Host,
@@ -115,8 +115,8 @@ class Rings:
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
-        self._readers: dict[Record, Reader] = {}
-        self._unwoken: OrderedDict[Reader, None] = OrderedDict()
+        self._readers: dict[Record, Stream] = {}
+        self._unwoken: OrderedDict[Stream, None] = OrderedDict()
         self._is_waking = False
         self._no_readers = asyncio.Event()
         self._no_readers.set()
@@ -140,7 +140,8 @@ class Rings:
         try:
             async with asyncio.TaskGroup() as group:
                 candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe)
-                chores = (self.membership.run(), run_planner(self.membership, candidacy), self._tick())
+                planning = run_planner(self.membership, candidacy)
+                chores = (self.membership.run(), planning, self._tick(), self._ping())
                 tasks = [group.create_task(chore) for chore in chores]
                 yield
                 for task in tasks:
@@ -174,6 +175,10 @@ class Rings:
         return {number: ring.state for number, ring in self._placer.monitor.rings.items()}
 
     @property
+    def unheard(self) -> Container[Peer]:
+        return self._placer.monitor.observe().unheard_s
+
+    @property
     def queued(self) -> int:
         return sum(map(len, self._placer.admission.queues.values()))
 
@@ -187,11 +192,12 @@ class Rings:
             placer.recoveries, counts["hedge"], counts["move"], placer.placements.disagreements
         )
 
-    async def start(self, job: Job, committed: Sequence[int]) -> Reader:
+    async def start(self, job: Job, committed: Sequence[int]) -> Stream:
+        """Returns once the job is on a ring or queued, to go on after `committed`. Raises StreamError."""
         if self.membership.member.draining:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
         record, effects = self._placer.start(job, committed, self._now_s())
-        reader = self._readers[record] = Reader(self, record)
+        reader = self._readers[record] = Stream(self, record)
         self._no_readers.clear()
         try:
             self._perform(effects)
@@ -225,8 +231,7 @@ class Rings:
         monitor, straggling = self._placer.monitor, list[int]()
         while True:
             self._links.heartbeat(self._host.now_s())
-            for worker in monitor.tick(now_s := self._now_s()):
-                self._links.send(worker, wire.Ping(now_s))
+            monitor.tick(now_s := self._now_s())
             self._perform(self._placer.tick(now_s))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)
@@ -234,6 +239,12 @@ class Rings:
                 log.warning("stages", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
             await asyncio.sleep(HEARTBEAT_S)
+
+    async def _ping(self) -> None:
+        while True:
+            for worker in self._placer.monitor.contacts:
+                self._links.send(worker, wire.Ping(self._now_s()))
+            await asyncio.sleep(self._placer.timing.ping_s)
 
     def _on_view(self, view: View) -> None:
         self._placer.monitor.watch(view, now_s := self._now_s())

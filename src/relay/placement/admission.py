@@ -16,7 +16,7 @@ from relay.placement.timing import HEARTBEAT_S
 LONG_PROMPTS = 16
 _GOES_ON = 3
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
-_MEMORY_S = 5.0
+_MEMORY_S, _MEMORY_REQUESTS = 5.0, 20  # A queue's speed is measured over the longer of these.
 _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to move at its rings' full speed.
 
 
@@ -30,6 +30,10 @@ class FairQueue:
 
     def __len__(self) -> int:
         return len(self._all)
+
+    @property
+    def mean_s(self) -> float:
+        return self._work_s / max(len(self), 1)
 
     def add(self, record: Record, work_s: float, *, is_back: bool = False) -> None:
         """One that `is_back` from a full ring stays ahead of its tenant's others."""
@@ -74,8 +78,8 @@ class FairQueue:
         """
         turns = len(self._tenants.get(tenant, ())) + sent[tenant] + 1
         tenants = len(self._tenants) + sum(name not in self._tenants for name in sent)
-        mean_s = self._work_s / len(self)
-        return min(turns * tenants * mean_s, self._work_s + sent.total() * mean_s + _GOES_ON * self.lasted_s)
+        burst_s = (len(self) + sent.total()) * self.mean_s
+        return min(turns * tenants * self.mean_s, burst_s + _GOES_ON * self.lasted_s)
 
 
 class Admission:
@@ -95,20 +99,15 @@ class Admission:
     def on_start(self, record: Record, work_s: float) -> None:
         """`work_s` is spread over all the rings."""
         if record.lane == "short" and self.queues["short"]:
-            self._forget(work_s)
             self._started_s += work_s
 
     def tick(self, is_serving: bool) -> None:
         for queue in self.queues.values():
             queue.lasted_s = queue.lasted_s + HEARTBEAT_S if queue else 0
-        if self.queues["short"] and is_serving:
-            self._waited_s += HEARTBEAT_S
-        else:
-            self._forget(HEARTBEAT_S)
-
-    def _forget(self, seconds: float) -> None:
-        kept = math.exp(-seconds / _MEMORY_S)
-        self._waited_s, self._started_s = kept * self._waited_s, kept * self._started_s
+        short = self.queues["short"]
+        kept = math.exp(-HEARTBEAT_S / max(_MEMORY_S, _MEMORY_REQUESTS * short.mean_s))
+        self._waited_s = kept * self._waited_s + (HEARTBEAT_S if short and is_serving else 0)
+        self._started_s *= kept
 
 
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:

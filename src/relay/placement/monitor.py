@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from relay.control.plan import Peer, Plan, Suspicion, View
 from relay.placement.pings import Contact, lateness_s
 from relay.placement.ring import Ring
-from relay.placement.states import POLICIES, Seen, State
+from relay.placement.states import POLICIES, Policy, Seen, State
 from relay.placement.timing import Timing
 
 
@@ -20,8 +20,11 @@ class Observation:
     deaf: Set[Peer] = frozenset()  # ...and those of them that still send.
     stragglers: Set[Peer] = frozenset()
 
+    def policy(self, plan: Plan) -> Policy:
+        return POLICIES[self.states.get(plan.generation, State.DOWN)]
+
     def is_answering(self, plan: Plan) -> bool:
-        return POLICIES[self.states.get(plan.generation, State.DOWN)].is_blameless
+        return self.policy(plan).is_blameless
 
 
 class Monitor:
@@ -55,15 +58,14 @@ class Monitor:
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
         self.by_first_stage = {ring.first_stage: ring for ring in by_age}
 
-    def tick(self, now_s: float) -> list[Peer]:
-        """Call at every heartbeat. Returns the workers to ping."""
+    def tick(self, now_s: float) -> None:
+        """Call at every heartbeat."""
         self._now_s, late_s = now_s, lateness_s(self.contacts.items())
         for ring in self.rings.values():
             ring.look(now_s)
             if self.contacts[ring.first_stage].silent_s(now_s) > self._timing.confirm_s:
                 ring.see(Seen.SILENCE)  # However long its steps are.
             self._judge(ring, [late_s.get(spec.worker, 0) for spec in ring.plan.stages])
-        return [worker for worker, contact in self.contacts.items() if contact.should_ping(now_s)]
 
     def _judge(self, ring: Ring, late_s: list[float]) -> None:
         """With a twin, moving the streams is an experiment: if load made a stage slow, that ends."""

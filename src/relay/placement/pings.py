@@ -15,7 +15,7 @@ class Contact:
     def __init__(self, timing: Timing, now_s: float) -> None:
         self._timing = timing
         self._heard_s = self._echoed_s = now_s + timing.first_contact_s
-        self._pinged_s = self._timed_s = -math.inf
+        self._timed_s = -math.inf
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
         self._least_s = math.inf
 
@@ -46,12 +46,6 @@ class Contact:
         if self._timed_s <= sent_s <= now_s:  # One at a time, so that an outage makes only one late.
             self._timed_s, self._least_s = now_s, min(self._least_s, now_s - sent_s)
             self._round_trips_s.append(now_s - sent_s)
-
-    def should_ping(self, now_s: float) -> bool:
-        """If so, the caller does."""
-        if is_due := now_s - self._pinged_s >= self._timing.ping_s:
-            self._pinged_s = now_s
-        return is_due
 
 
 def lateness_s(contacts: Iterable[tuple[Peer, Contact]]) -> dict[Peer, float]:

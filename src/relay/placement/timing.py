@@ -16,7 +16,7 @@ class Timing:
     stall_s: float = ServingOptions.stall_s  # A stream that no ring serves for this long ends with an error.
     max_queue_s: float = ServingOptions.max_queue_s
 
-    ping_s: float = 0.23  # Out of step with anything that happens once a second.
+    ping_s: float = 0.23  # Out of step with heartbeats, and with anything that happens once a second.
     min_timeout_s: float = 0.35  # No token is overdue sooner.
     retry_s: float = 0.5  # Before a stream that a ring has turned away asks again.
     straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.

@@ -21,7 +21,7 @@ from relay.speculation.row_weight import row_weight
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
 _WAITING_STEPS = 10  # Steps grow so as to clear the waiting queue in this many.
-_MIN_STEP_S = 0.01  # A step's rows may always take this long.
+_MIN_STEP_S, _MIN_LONG_STEP_S = 0.01, 0.025  # A step's rows may always take this long, in those two cases.
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
 _MAX_EFFICIENT_S = 1.0  # No step is made longer than this just to fill a batch.
 _EVENNESS = 1.4  # A step may carry this many times its even share of the streams.
@@ -73,6 +73,7 @@ class TokenBudget:
         self.streams = 0  # Those past their prompts.
         self.needed_rows = Rate(_RATE_SPAN_S)  # Those sent that were not drafts.
         self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
+        self._most_step_s = 2 * self.step_s  # As yet it is what a whole step of one row took.
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
         self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)  # Serials, and when they left.
@@ -95,7 +96,13 @@ class TokenBudget:
 
     @property
     def longest_step_s(self) -> float:
-        return (1 + _MAX_STEP_RATIO) * self.step_s + self._min_step_rows * self.row_s
+        return self.step_s + self._longest_rows_s + self._min_step_rows * self.row_s
+
+    @property
+    def _longest_rows_s(self) -> float:
+        """Prompts' rows are the cheapest, and fill the largest steps, so a fit may overstate `step_s`."""
+        grown_s = _MAX_STEP_RATIO * min(self.step_s, self._most_step_s)
+        return max(grown_s, _STEP_RATIO * self.step_s, _MIN_LONG_STEP_S)
 
     @property
     def _min_step_rows(self) -> int:
@@ -130,9 +137,8 @@ class TokenBudget:
 
     def step_rows(self, waiting_rows: int) -> int:
         """The most rows in one step, when this many committed rows are waiting."""
-        step_s = max(self.step_s, _MIN_STEP_S / _STEP_RATIO)
         wanted_s = waiting_rows * self.row_s / _WAITING_STEPS
-        budget_s = min(max(wanted_s, _STEP_RATIO * step_s), _MAX_STEP_RATIO * step_s)
+        budget_s = min(max(wanted_s, _STEP_RATIO * self.step_s, _MIN_STEP_S), self._longest_rows_s)
         return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
 
     def chunk_rows(self, work_rows: float, weight: float) -> int:

@@ -47,7 +47,7 @@ from relay.worker.warm import warm
 from relay.worker.watchdog import LOADING_LIMIT_S, MIN_HANG_S, UnfitError
 
 DRAIN_LIMIT_S = 600.0
-_LONG_LOAD_S = 1.0
+_BEATS_TO_BE_HEARD = 4
 _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
 # How often the GIL changes hands between the event loop and the engine.
 _SWITCH_INTERVAL_S = 0.0005
@@ -164,13 +164,7 @@ class Worker:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
         log.info("joined", site=me.site, address=me.address)
         surveying = partial(survey, self.membership, self._dispatcher.on_workers, self._survey_is_outdated)
-        chores: tuple[Chore, ...] = (
-            self.engine.run,
-            self.membership.run,
-            self._heartbeat,
-            surveying,
-            self._report_loading,
-        )
+        chores: tuple[Chore, ...] = (self.engine.run, self.membership.run, self._heartbeat, surveying)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(chore()) for chore in (*chores, *more_chores)]
             await stopping.wait()
@@ -191,8 +185,11 @@ class Worker:
             await asyncio.sleep(HEARTBEAT_S)
 
     async def _heartbeat(self) -> None:
-        non_finite_steps = 0
+        non_finite_steps, beats_loaded = 0, 0
         while True:
+            # Loading may silence it, so it says so beforehand, and until its peers have heard it again.
+            beats_loaded = beats_loaded + 1 if self.runner.loaded else 0
+            self.membership.publish(loading=beats_loaded < _BEATS_TO_BE_HEARD)
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.heartbeat(self._host.now_s())
@@ -202,13 +199,6 @@ class Worker:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
             await asyncio.sleep(HEARTBEAT_S)
-
-    async def _report_loading(self) -> None:
-        """Publish `loading` only for a long load, so that a quick failover costs etcd no extra write."""
-        while True:
-            task = self.engine.task
-            await asyncio.sleep(_LONG_LOAD_S)
-            self.membership.publish(loading=task is not None and task.is_loading and task == self.engine.task)
 
     def _on_view(self, view: View) -> None:
         self._dispatcher.on_view(view, self._host.now_s())

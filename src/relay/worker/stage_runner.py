@@ -83,9 +83,9 @@ class StageRunner:
         if shard and not (self._shard and self._shard.serves(shard)):
             self._leave()
             self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
+            self._constraints.prepare(shard.layers)
             self.loaded, self._shard = self._load(*shard), shard
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
-            self._constraints.prepare(shard.layers)
             return_freed_memory()
 
     def assign(self, assignment: Assignment | None, now_s: float) -> None:

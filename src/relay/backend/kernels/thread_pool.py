@@ -29,7 +29,8 @@ Tickets = NDArray[np.int64]  # One counter, from which threads take the numbers 
 
 MAX_THREADS = 64
 CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many runs of indices.
-SPINS = 200_000  # About 50 microseconds. A step posts several jobs in a row, and most end sooner than that.
+# About 250 microseconds: longer than any wait within a step, and far shorter than a time slice.
+SPINS = 1_000_000
 
 # Slots of the board that the threads share. The last three are the first of one for each thread.
 TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS = range(6)

@@ -16,12 +16,14 @@ from relay.model.checkpoint import Checkpoint, Config
 from relay.model.draft_model import DraftModel
 
 PROCESS_BYTES = 400 * 10**6
-DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter, the draft trees and scheduling.
+DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter and the draft trees.
 DRAFT_RUNS = (
     1.5  # Of a trained drafter, for each row of a stage: it runs accepted rows again, and in small passes.
 )
 # A prompt's rows and skipped drafts never meet the output matrix, and it has no attention to pay for.
 OUTPUT_SHARE = 0.25
+# Scheduling a row takes one core as long as eight take to multiply it by this many (journal/busy-ring.md).
+SCHEDULING_WEIGHTS = 9 * 10**6
 # Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
 MIN_WEIGHED_LAYER_WEIGHTS = 10**6
 
@@ -41,6 +43,7 @@ class Footprint(NamedTuple):
     process_bytes: int = 0  # The interpreter, the kernels and a step's scratch space.
     first: End = End()  # The embedding and the drafter.
     last: End = End()  # The output matrix.
+    scheduling_layers: float = 0  # The first stage's work even when it does not draft.
 
     def fixed_bytes(self, layers: range) -> int:
         """All but the KV cache."""
@@ -52,7 +55,8 @@ class Footprint(NamedTuple):
         return len(layers) * self.layer_slot_bytes + self.stage_slot_bytes + ends
 
     def work_in_layers(self, layers: range) -> float:
-        return len(layers) + sum(end.work_in_layers for end in self._ends(layers))
+        ends = sum(end.work_in_layers for end in self._ends(layers))
+        return len(layers) + ends + self.scheduling_layers * (0 in layers)
 
     def without_drafting(self) -> "Footprint":
         return self._replace(first=self.first._replace(work_in_layers=0))
@@ -71,7 +75,7 @@ def footprint_of(
     if speculating and stages > 1:
         drafting = _draft_model(draft_model, checkpoint) if draft_model else _distilled(checkpoint, stages)
         first = drafting._replace(weight_bytes=embedding_bytes + drafting.weight_bytes)
-    if config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
+    if is_tiny := config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
     # From one layer to three, since a page's count of heads is rounded up to an odd number.
     layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
@@ -87,6 +91,7 @@ def footprint_of(
         process_bytes=PROCESS_BYTES,
         first=first,
         last=last,
+        scheduling_layers=0 if is_tiny else SCHEDULING_WEIGHTS / multiplied_weights(config),
     )
 
 

@@ -160,6 +160,7 @@ class Liveness:
         )
         # Indexing a large vocabulary holds the interpreter, and so stops its heartbeats.
         is_loading = (member := self.member(suspect)) is not None and member.loading
+        is_loading &= not self.seen.policy(plan).is_up
         grace_s = self._timing.lease_s if is_loading else self._grace_s(plan, is_surrounded)
         if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= grace_s:
             self._believed_s[accusation] = self._now_s

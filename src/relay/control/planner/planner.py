@@ -8,7 +8,7 @@ from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over
 from relay.control.planner.liveness import Liveness
-from relay.control.planner.repair import is_broken, merge, repair
+from relay.control.planner.repair import is_broken, is_restarting, merge, repair
 from relay.control.planner.settings import Settings
 from relay.control.planner.spares import introduce_spares
 from relay.control.planner.twins import form_twins, introduce_twins
@@ -20,7 +20,8 @@ class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._audit, self._liveness = PlanAudit(settings.layers), Liveness(settings.timing)
-        self._beyond_repair = Stopwatch[int]()  # This and the next are keyed by generation.
+        self._beyond_repair = Stopwatch[int]()  # This and the next two are keyed by generation.
+        self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
 
     def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
@@ -45,11 +46,15 @@ class Planner:
         return [ring for ring, group in zip(decision.rings, groups, strict=True) if group in kept]
 
     def _repair(self, decision: Decision, now_s: float) -> None:
-        wanted = self._wanted(decision)
-        for ring in wanted:
+        broken = [decision.plans[ring] for ring in self._wanted(decision) if is_broken(decision, ring)]
+        # A late machine has its stage's pages, so it is waited for, but only for so long.
+        self._restarting.observe((p.generation for p in broken if is_restarting(decision, p.ring)), now_s)
+        waited_s, limit_s = self._restarting.seconds, self.settings.timing.lease_s
+        broken = [plan for plan in broken if waited_s.get(plan.generation, limit_s) >= limit_s]
+        for plan in broken:
             if not decision.is_full:
-                repair(decision, ring)
-        broken = [decision.plans[ring] for ring in wanted if is_broken(decision, ring)]
+                repair(decision, plan.ring)
+        broken = [plan for plan in broken if is_broken(decision, plan.ring)]
         self._beyond_repair.observe((plan.generation for plan in broken), now_s)
         # A dissolved ring's caches are gone, so its silent stage gets a while to come back.
         overdue = self._beyond_repair.past(self.settings.timing.confirm_s)

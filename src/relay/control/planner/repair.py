@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from relay.control.plan import Member, Plan, StageSpec
 from relay.control.planner.decision import Decision
-from relay.control.planner.forming import AWAIT_SITES_S
 from relay.control.planner.sizing import affordable_pages, can_hold, spec_for
 
 
@@ -18,11 +17,6 @@ def repair(decision: Decision, ring: int) -> None:
     """Make the ring whole if that can be done. If not, leave it as it is: a paused stage may come back."""
     old = decision.plans[ring]
     if not is_broken(decision, ring) or (plan := _mended(decision, old, decision.unassigned())) is None:
-        return
-    if _is_restarting(decision, old):  # Then a late machine's stage waits for it, since it has the pages.
-        pairs = zip(old.stages, plan.stages, strict=True)
-        if all(new.worker.name in (was.worker.name, was.spare and was.spare.name) for was, new in pairs):
-            decision.put(plan)
         return
     decision.put(plan)
     for stage, spec in enumerate(plan.stages):
@@ -79,11 +73,17 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
     return plan
 
 
-def _is_restarting(decision: Decision, plan: Plan) -> bool:
-    """Whether one of its own machines has only just come back, so that others may be about to."""
-    names = {spec.worker.name for spec in plan.stages}
-    back = (member.peer for member in decision.unassigned() if member.peer.name in names)
-    return any(decision.liveness.present_for_s(peer) < AWAIT_SITES_S for peer in back)
+def is_restarting(decision: Decision, ring: int) -> bool:
+    """Whether its own machines are coming back, and a repair now would give a late one's stage away."""
+    old, free = decision.plans[ring], decision.unassigned()
+    is_one_back = any(spec.worker.name == member.peer.name for spec in old.stages for member in free)
+    if not (is_one_back and (plan := _mended(decision, old, free))):
+        return False
+    return any(
+        new.worker.name not in (was.worker.name, was.spare and was.spare.name)
+        or not decision.liveness.member(new.worker)
+        for was, new in zip(old.stages, plan.stages, strict=True)
+    )
 
 
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:

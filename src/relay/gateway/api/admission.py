@@ -7,7 +7,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.errors import ApiError, context_exceeded
-from relay.gateway.interface import Cluster
+from relay.gateway.rings import Rings
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
@@ -15,7 +15,7 @@ MAX_OPEN_PROMPT_TOKENS = 2**21
 
 
 class AdmissionControl:
-    def __init__(self, cluster: Cluster, most_context: int) -> None:
+    def __init__(self, cluster: Rings, most_context: int) -> None:
         self._most_context = most_context
         self.unsent_bytes = Ledger()
         self.cluster = cluster

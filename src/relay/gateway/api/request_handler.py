@@ -21,8 +21,9 @@ from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
 from relay.gateway.api.writers import KEEP_ALIVE_S, EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
-from relay.gateway.interface import Progress, Stream, StreamError
+from relay.gateway.interface import Progress, StreamError
 from relay.gateway.monitoring.request_metrics import ChoiceTimer, RequestMetrics
+from relay.gateway.rings import Stream
 from relay.placement.record import Reason
 
 log = structlog.get_logger()

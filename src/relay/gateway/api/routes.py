@@ -18,8 +18,8 @@ from relay.gateway.api.replies import Json, Reply
 from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.gateway.rings import Rings
 
 
 class Route(NamedTuple):
@@ -53,7 +53,7 @@ def open_preprocessor(model: ServedModel) -> Preprocessor:
 
 class Api:
     def __init__(
-        self, model: ServedModel, preprocessor: Preprocessor, cluster: Cluster, metrics: RequestMetrics
+        self, model: ServedModel, preprocessor: Preprocessor, cluster: Rings, metrics: RequestMetrics
     ) -> None:
         self._model, self._preprocessor, self._metrics = model, preprocessor, metrics
         self._admissions = AdmissionControl(cluster, model.context)

@@ -1,13 +1,14 @@
 """Each link's loss, repairs and round trip: the rings' links, and this gateway's to each first stage."""
 
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
 from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from relay.gateway.interface import Cluster
+if TYPE_CHECKING:
+    from relay.gateway.rings import Rings
 
 Figures = dict[str, Any]  # A `LinkReport`, with every field named.
 GATEWAY = "this gateway"
@@ -32,7 +33,7 @@ class Link(Struct, frozen=True):
     figures: Figures
 
 
-def list_links(cluster: Cluster) -> Iterator[Link]:
+def list_links(cluster: "Rings") -> Iterator[Link]:
     """With `--tcp-only` there are none to list: the kernel keeps its counts to itself."""
     for ring, plan in sorted(cluster.view.plans.items()):
         if not (workers := [spec.worker for spec in plan.stages]):
@@ -46,7 +47,7 @@ def list_links(cluster: Cluster) -> Iterator[Link]:
                 yield Link(ring, source.name, target.name, asdict(load.link))
 
 
-def link_metrics(cluster: Cluster, model_name: str) -> Iterator[Metric]:
+def link_metrics(cluster: "Rings", model_name: str) -> Iterator[Metric]:
     links = list(list_links(cluster))
     for kind, name, field, meaning in _METRICS:
         family = kind(f"relay:link_{name}", meaning, labels=["model_name", "ring", "source", "target"])

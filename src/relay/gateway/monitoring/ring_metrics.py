@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterator, Mapping
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from relay.gateway.interface import Cluster
 from relay.gateway.monitoring.links import link_metrics
+from relay.gateway.rings import Rings
 from relay.placement.states import POLICIES
 from relay.ring.messages import Load, RingStatus
 
@@ -107,7 +107,7 @@ class RingTotals:
 
 
 class RingMetrics(Collector):
-    def __init__(self, cluster: Cluster, model_name: str) -> None:
+    def __init__(self, cluster: Rings, model_name: str) -> None:
         self._cluster = cluster
         self._model_name = model_name
         self._totals = RingTotals()

@@ -9,17 +9,15 @@ from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
 from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.interface import Cluster
 from relay.gateway.keys import OPERATOR
 from relay.gateway.live_page import live_page
 from relay.gateway.monitoring.status import describe, list_nodes
+from relay.gateway.rings import Rings
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tcp import is_own
 
 
-def monitoring_router(
-    cluster: Cluster, model: str, fingerprint: str, registry: CollectorRegistry
-) -> APIRouter:
+def monitoring_router(cluster: Rings, model: str, fingerprint: str, registry: CollectorRegistry) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
     router = APIRouter()
 
@@ -50,7 +48,7 @@ def monitoring_router(
     return router
 
 
-def _kill_router(cluster: Cluster) -> APIRouter:
+def _kill_router(cluster: Rings) -> APIRouter:
     """The live page's button to kill a stage. Only a gateway of `relay up` has it."""
     router = APIRouter()
 

@@ -1,16 +1,18 @@
 """The document behind `/status`, `relay status` and the live page: every node's role, every ring's state."""
 
-from collections.abc import Iterator
-from typing import Any, Literal
+from collections.abc import Container
+from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from relay.control.plan import Member, Peer, Plan, View
-from relay.gateway.interface import Cluster
+from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.gateway.monitoring.links import Link, list_links
 from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus
+
+if TYPE_CHECKING:  # `relay status` reads this document too, and should not wait for the planner's imports.
+    from relay.gateway.rings import Rings
 
 # `lost`: a plan still names it, but its lease has gone.
 Role = Literal["gateway", "stage", "spare", "lost"]
@@ -54,10 +56,10 @@ class Status(Struct, frozen=True):
     queued: int = 0  # Requests that wait at this gateway to begin.
 
 
-def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
+def describe(cluster: "Rings", model_name: str, fingerprint: str) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]
     rings = [_ring(plan, cluster.rings.get(plan.ring), cluster.states.get(plan.ring)) for plan in plans]
-    recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view)
+    recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view, cluster.unheard)
     links = list(list_links(cluster))
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
     status = replace(status, queued=cluster.queued)
@@ -66,56 +68,38 @@ def describe(cluster: Cluster, model_name: str, fingerprint: str) -> Status:
     return status
 
 
-def list_nodes(view: View) -> list[Node]:
-    """Gateways, then each ring in order, then spares."""
-    assigned = [node for _, plan in sorted(view.plans.items()) for node in _assigned(plan, view)]
-    taken = {node.name for node in assigned if node.role != "lost"}
-    others = [_unassigned(member) for name, member in sorted(view.members.items()) if name not in taken]
-    gateways = [node for node in others if node.role == "gateway"]
-    return [*gateways, *assigned, *(node for node in others if node.role == "spare")]
+def list_nodes(view: View, unheard: Container[Peer] = ()) -> list[Node]:
+    """Gateways, then each ring in order, then spares. While etcd is down, only `unheard` shows a death."""
+    suspicions = {suspicion for member in view.members.values() for suspicion in member.suspicions}
+    # By peer, since a process that has restarted under the same name is not the one that a plan means.
+    nodes = {each.peer: _node(each, each.peer in unheard) for _, each in sorted(view.members.items())}
+    assigned = []
+    for _, plan in sorted(view.plans.items()):
+        for stage, spec in enumerate(plan.stages):
+            peer = spec.worker
+            if node := nodes.pop(peer, None):
+                is_suspected = Suspicion(plan.generation, peer) in suspicions
+                node = replace(node, role="stage", health="suspected" if is_suspected else node.health)
+            node = node or Node(peer.name, "lost", peer.site, peer.address, "lost")
+            assigned.append(
+                replace(node, ring=plan.ring, stage=stage, layers=(spec.first_layer, spec.stop_layer))
+            )
+    gateways = [node for node in nodes.values() if node.role == "gateway"]
+    return [*gateways, *assigned, *(node for node in nodes.values() if node.role == "spare")]
 
 
-def _assigned(plan: Plan, view: View) -> Iterator[Node]:
-    suspects = {
-        suspicion.suspect
-        for member in view.members.values()
-        for suspicion in member.suspicions
-        if suspicion.generation == plan.generation
-    }
-    for stage, spec in enumerate(plan.stages):
-        member = _living(spec.worker, view)
-        node = _node(member, "stage") if member else _lost(spec.worker)
-        health = "suspected" if member and spec.worker in suspects else node.health
-        layers = spec.first_layer, spec.stop_layer
-        yield replace(node, ring=plan.ring, stage=stage, layers=layers, health=health)
-
-
-def _living(peer: Peer, view: View) -> Member | None:
-    """A process restarted under the same name is not the one that the plan means."""
-    member = view.members.get(peer.name)
-    return member if member is not None and member.peer == peer else None
-
-
-def _unassigned(member: Member) -> Node:
-    return _node(member, "gateway" if member.role == "gateway" else "spare")
-
-
-def _node(member: Member, role: Role) -> Node:
-    peer = member.peer
+def _node(member: Member, is_unheard: bool) -> Node:
+    peer, is_gateway = member.peer, member.role == "gateway"
     return Node(
         name=peer.name,
-        role=role,
+        role="gateway" if is_gateway else "spare",
         site=peer.site,
         address=peer.address,
-        health="draining" if member.draining else "healthy",
+        health="suspected" if is_unheard else "draining" if member.draining else "healthy",
         pid=member.pid,
-        url=peer.address if role == "gateway" else None,
+        url=peer.address if is_gateway else None,
         round_trips_ms=member.round_trips_ms,
     )
-
-
-def _lost(peer: Peer) -> Node:
-    return Node(name=peer.name, role="lost", site=peer.site, address=peer.address, health="lost")
 
 
 def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> Ring:
