@@ -20,7 +20,7 @@ import uvloop
 
 from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.clock import precise_loop
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile
 from relay.transport import tcp
@@ -41,11 +41,16 @@ def emulate(topology: Topology, loop_factory: LoopFactory, ready: Event) -> None
 
 
 @contextmanager
-def emulator(loop_factory: LoopFactory, mbit_s: float, links: int) -> Iterator[tuple[list[Host], int]]:
+def emulator(
+    loop_factory: LoopFactory, mbit_s: float, links: int
+) -> Iterator[tuple[list[EmulatedHost], int]]:
     """A ring of `links` cities with one host each, and the emulator's pid."""
     profile = Profile(hops_ms=(DELAY_MS,) * max(2, links), link_mbit_s=mbit_s)
     with closing(Ports()) as ports:
-        hosts = [Host(site, site, f"{LOOPBACK}:{ports.reserve()}", ports.reserve()) for site in profile.sites]
+        hosts = [
+            EmulatedHost(site, site, f"{LOOPBACK}:{ports.reserve()}", ports.reserve())
+            for site in profile.sites
+        ]
         ready = multiprocessing.Event()
         arguments = (Topology(profile, tuple(hosts)), loop_factory, ready)
         process = multiprocessing.Process(target=emulate, args=arguments)
@@ -59,7 +64,9 @@ def emulator(loop_factory: LoopFactory, mbit_s: float, links: int) -> Iterator[t
             process.join()
 
 
-async def trips(source: Host, target: Host, size_bytes: int, every_s: float) -> list[tuple[float, float]]:
+async def trips(
+    source: EmulatedHost, target: EmulatedHost, size_bytes: int, every_s: float
+) -> list[tuple[float, float]]:
     """When each message was sent and when it had all arrived."""
     assert target.address is not None
     accepted = asyncio.Queue()
@@ -92,7 +99,7 @@ async def trips(source: Host, target: Host, size_bytes: int, every_s: float) -> 
 
 
 def measure(label: str, loop: str, mbit_s: float, links: int, size_bytes: int, every_s: float) -> None:
-    async def run(hosts: list[Host]) -> list[list[tuple[float, float]]]:
+    async def run(hosts: list[EmulatedHost]) -> list[list[tuple[float, float]]]:
         pairs = list(zip(hosts, [*hosts[1:], hosts[0]], strict=True))[:links]
         return await asyncio.gather(*(trips(*pair, size_bytes, every_s) for pair in pairs))
 

@@ -22,7 +22,7 @@ from relay.control.plan import Member, Peer
 from relay.control.planner import Planner, Settings
 from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import CITIES, load_profile
 from relay.transport.certificates import issue
@@ -33,9 +33,9 @@ NODES = {"gateway": "sydney", "head": "sydney", "tail": "brisbane"}
 
 
 async def measure(etcd: Etcd, credentials: Credentials, ports: Ports, fault: str) -> list[float]:
-    hosts = [Host(name, site, None, ports.reserve()) for name, site in NODES.items()]
+    hosts = [EmulatedHost(name, site, None, ports.reserve()) for name, site in NODES.items()]
     servers = [
-        Host(m.name, site, f"{LOOPBACK}:{m.client_port}", None)
+        EmulatedHost(m.name, site, f"{LOOPBACK}:{m.client_port}", None)
         for m, site in zip(etcd.members, CITIES, strict=False)
     ]
     await Proxy(Network(Topology(load_profile("harbourline"), (*hosts, *servers)))).listen()

@@ -9,8 +9,8 @@ import random
 from functools import cache
 
 from relay.testbed.traffic.schemas import draw_schema
-from relay.testbed.traffic.synthetic import Source
-from relay.testbed.traffic.workload import Agent, Request
+from relay.testbed.traffic.synthetic import Corpus
+from relay.testbed.traffic.workload import AgentPreamble, Request
 
 LARGE_TENANT, LARGE_SHARE = "large", 0.25
 TENANTS_A_CLIENT = 20
@@ -22,7 +22,7 @@ TOOLS_PREAMBLE_TOKENS = 100  # What the gateway writes around them.
 RAMP_S = 40
 
 
-class _Source(Source):
+class _Source(Corpus):
     def code(self, tokens: int) -> str:
         """About once in 100,000 draws a file ends on the very token, and then nothing more is wanted."""
         return super().code(tokens) if tokens else ""
@@ -35,31 +35,31 @@ class Mix:
         self._openings = cache(self._draw_openings)
 
     def request(self, number: int) -> Request:
-        source, chance = self._source, self._source.chance
+        source, rng = self._source, self._source.rng
         own_tenant = f"t{self._client}.{source.zipf(range(TENANTS_A_CLIENT))}"
-        tenant = LARGE_TENANT if chance.random() < LARGE_SHARE else own_tenant
-        (kind,) = chance.choices(list(KINDS), list(KINDS.values()))
+        tenant = LARGE_TENANT if rng.random() < LARGE_SHARE else own_tenant
+        (kind,) = rng.choices(list(KINDS), list(KINDS.values()))
         header, agent = self._openings(tenant)
         # Excerpts overlap. A first line of its own keeps each out of the others' cached pages.
-        prompt = f"# {chance.getrandbits(32):x}\n"
+        prompt = f"# {rng.getrandbits(32):x}\n"
         prompt += source.code(AGENTS_OWN_TOKENS).rstrip() if kind == "agent" else source.excerpt()
         return Request(
             id=f"mix{self._client}-{number}-{kind}",
-            at=chance.uniform(0, RAMP_S),
+            at=rng.uniform(0, RAMP_S),
             tenant=tenant,
             prompt=header + prompt if kind == "shared" else prompt,
-            max_tokens=chance.randint(400, 600),
-            temperature=chance.choice((0.9, 0.95, 1.0)),
-            top_p=chance.choice((0.95, 1.0)),
-            seed=chance.getrandbits(63),
+            max_tokens=rng.randint(400, 600),
+            temperature=rng.choice((0.9, 0.95, 1.0)),
+            top_p=rng.choice((0.95, 1.0)),
+            seed=rng.getrandbits(63),
             agent=agent if kind == "agent" else None,
         )
 
-    def _draw_openings(self, tenant: str) -> tuple[str, Agent]:
+    def _draw_openings(self, tenant: str) -> tuple[str, AgentPreamble]:
         """They follow from the tenant's name, so every client has the same."""
         source = _Source(random.Random(f"mix-{self._seed}-{tenant}"))
-        schemas = (draw_schema(source.chance.getrandbits(31)) for _ in range(TOOLS))
+        schemas = (draw_schema(source.rng.getrandbits(31)) for _ in range(TOOLS))
         functions = ({"name": f"tool_{n}", "parameters": schema} for n, schema in enumerate(schemas))
         tools = json.dumps([{"type": "function", "function": function} for function in functions])
         system_tokens = SHARED_TOKENS["agent"] - source.count(tools) - TOOLS_PREAMBLE_TOKENS
-        return source.code(SHARED_TOKENS["shared"]), Agent(source.code(max(system_tokens, 0)), tools)
+        return source.code(SHARED_TOKENS["shared"]), AgentPreamble(source.code(max(system_tokens, 0)), tools)

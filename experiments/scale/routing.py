@@ -22,12 +22,12 @@ STALE_REQUESTS_A_RING = 2
 
 
 def jobs(rings: int) -> Iterator[tuple[str, Job]]:
-    chance = random.Random(0)
+    rng = random.Random(0)
     for number in range(1, LAPS * rings * STREAMS_A_RING):
-        (rank,) = chance.choices(range(TENANTS_A_CLIENT), [1 / (1 + n) for n in range(TENANTS_A_CLIENT)])
-        tenant = "large" if chance.random() < LARGE_SHARE else f"{chance.randrange(rings)}.{rank}"
-        (kind,) = chance.choices(list(KINDS), list(KINDS.values()))
-        own = AGENTS_OWN_TOKENS if kind == "agent" else min(round(chance.lognormvariate(6.1, 0.65)), 3000)
+        (rank,) = rng.choices(range(TENANTS_A_CLIENT), [1 / (1 + n) for n in range(TENANTS_A_CLIENT)])
+        tenant = "large" if rng.random() < LARGE_SHARE else f"{rng.randrange(rings)}.{rank}"
+        (kind,) = rng.choices(list(KINDS), list(KINDS.values()))
+        own = AGENTS_OWN_TOKENS if kind == "agent" else min(round(rng.lognormvariate(6.1, 0.65)), 3000)
         prompt = (SHARED_TOKENS[kind],) * SHARED_TOKENS[kind] + (10_000 + number,) * own
         yield kind, Job(tenant, prompt, 1, Sampling(number))
 

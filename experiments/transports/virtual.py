@@ -17,7 +17,7 @@ from experiments.traced.sweep import shipped_shares
 from relay.ring.interface import Forward
 from relay.ring.messages import Batch
 from relay.speculation.config import SpeculationConfig
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.profile import load_profile
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
@@ -62,7 +62,7 @@ class PacketRing(Ring):
     def __init__(self, traces, profile, *arguments) -> None:
         super().__init__(traces, profile, *arguments)
         sites = profile.sites
-        network = Network(Topology(profile, tuple(Host(site, site, None, None) for site in sites)))
+        network = Network(Topology(profile, tuple(EmulatedHost(site, site, None, None) for site in sites)))
         self.senders, self._flying = [], [deque() for _ in sites]
         for index, path in enumerate(zip(sites, [*sites[1:], sites[0]], strict=True)):
             offer = Offer.draw()

@@ -10,7 +10,7 @@ import pytest
 
 from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.clock import precise_loop
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile
 from relay.transport import tcp
@@ -42,10 +42,10 @@ class Bench:
         self.address = f"{LOOPBACK}:{self.ports.reserve()}"
         self.down_address = f"{LOOPBACK}:{self.ports.reserve()}"
         hosts = (
-            Host("caller", "sydney", None, self.ports.reserve()),
-            Host("witness", "sydney", None, self.ports.reserve()),
-            Host("callee", "melbourne", self.address, None),
-            Host("down", "melbourne", self.down_address, None),
+            EmulatedHost("caller", "sydney", None, self.ports.reserve()),
+            EmulatedHost("witness", "sydney", None, self.ports.reserve()),
+            EmulatedHost("callee", "melbourne", self.address, None),
+            EmulatedHost("down", "melbourne", self.down_address, None),
         )
         self.network = Network(Topology(PROFILE, hosts))
         self.proxy = stack.enter_context(closing(Proxy(self.network)))

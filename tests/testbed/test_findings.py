@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from relay.gateway.monitoring.status import Node, Ring, Status
+from relay.gateway.monitoring.status import Node, RingSummary, Status
 from relay.testbed.traffic.promises import Expected, Judge, Promise
 from relay.testbed.traffic.record import Exchange, Record
 from relay.testbed.traffic.workload import Request
@@ -19,7 +19,7 @@ REQUEST = Request("w-0-code", 0, "t", "prompt", 2, 1.0, 1.0, 7)
 def status(*used_pages: int, reserved_pages: int = 0) -> Status:
     nodes = [Node(f"w{stage}", "stage", "perth", "", "healthy", 0, stage) for stage in range(2)]
     report = {"loads": [{"used_pages": pages} for pages in used_pages], "reserved_pages": reserved_pages}
-    return Status("toy", True, 0, nodes, [Ring(0, 1, "serving", report)])
+    return Status("toy", True, 0, nodes, [RingSummary(0, 1, "serving", report)])
 
 
 @pytest.mark.parametrize(

@@ -5,12 +5,14 @@ from pathlib import Path
 import pytest
 
 from relay.errors import UserError
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.profile import Profile, load_profile
 
 
 def network(profile: Profile) -> Network:
-    hosts = (Host(f"{site}-{number}", site, None, None) for site in profile.sites for number in (1, 2))
+    hosts = (
+        EmulatedHost(f"{site}-{number}", site, None, None) for site in profile.sites for number in (1, 2)
+    )
     return Network(Topology(profile, tuple(hosts)))
 
 

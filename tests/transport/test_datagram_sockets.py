@@ -10,7 +10,7 @@ from random import Random
 import pytest
 
 from relay.processes import LOOPBACK, Ports
-from relay.testbed.emulator.network import Host, Network, Topology
+from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile
 from relay.transport.connection import Connection, Dialer, listen
@@ -63,7 +63,10 @@ async def echoing(
         stack.enter_context(closing(await listen(host, port, credentials, Connection.send, lambda _: None)))
         address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         if profile:
-            hosts = Host("near", "sydney", None, proxy_port), Host("far", "melbourne", address, None)
+            hosts = (
+                EmulatedHost("near", "sydney", None, proxy_port),
+                EmulatedHost("far", "melbourne", address, None),
+            )
             await stack.enter_context(closing(Proxy(Network(Topology(profile, hosts))))).listen()
         dialer = Dialer(
             address,

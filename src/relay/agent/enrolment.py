@@ -25,7 +25,7 @@ from relay.transport import certificates
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials, trusting
 
-PATIENCE_S = 60.0  # For a gateway that may be starting at the same moment.
+ADMISSION_TIMEOUT_S = 60.0  # For a gateway that may be starting at the same moment.
 RETRY_S = 0.5
 TIMEOUT_S = 10.0  # The gateway calls back, and tells the other gateways, before it answers.
 
@@ -50,13 +50,13 @@ def enrol(
 ) -> Identity:
     """We must be listening at `address`. Raises UserError."""
     key = _own_key(folder)
-    authority, reached = _patiently(lambda: _find_cluster(token), terminal)
+    authority, reached = _retrying(lambda: _find_cluster(token), terminal)
     join_request = JoinRequest(
         certificates.signing_request(key), str(token), gateway, site, own_site(), address, PROTOCOL_VERSION
     )
     with closing(Registrars(trusting(authority), TIMEOUT_S)) as registrars:
         addresses = [reached, *token.addresses]
-        response = _patiently(
+        response = _retrying(
             lambda: registrars.ask_any(addresses, "enrol", JoinResponse, join_request), terminal
         )
     certificates.write_key(folder.worker.key, key)
@@ -126,8 +126,8 @@ def _find_cluster(token: Token) -> tuple[bytes, str]:
     )
 
 
-def _patiently(call: Callable[[], Result], terminal: Terminal) -> Result:
-    deadline_s = time.monotonic() + PATIENCE_S
+def _retrying(call: Callable[[], Result], terminal: Terminal) -> Result:
+    deadline_s = time.monotonic() + ADMISSION_TIMEOUT_S
     terminal.wait("Asking the cluster to admit this machine")
     while True:
         try:

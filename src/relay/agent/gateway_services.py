@@ -15,7 +15,7 @@ from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.gossip import Gossiper
-from relay.agent.machine import Api, Machine
+from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
@@ -41,10 +41,15 @@ SETTLE_S = 0.5
 
 
 class GatewayServices:
-    """Implements the registrar's `Host`."""
+    """Implements the registrar's `RegistrarOwner`."""
 
     def __init__(
-        self, machine: Machine, api: Api, model_files: ModelFiles, terminal: Terminal, group: ProcessGroup
+        self,
+        machine: Machine,
+        api: HttpApi,
+        model_files: ModelFiles,
+        terminal: Terminal,
+        group: ProcessGroup,
     ) -> None:
         self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name

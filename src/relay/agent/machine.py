@@ -14,7 +14,7 @@ from relay.transport.tls import Credentials
 
 
 @dataclass(frozen=True, slots=True)
-class Api:
+class HttpApi:
     options: ApiOptions
     port: int
     keys_to_share: Path | None = None  # With the other gateways, in place of those in the state folder.
@@ -30,7 +30,7 @@ class Machine:
     listeners: Listeners
     worker_port: int
     compute: ComputeOptions | None  # None if it runs no worker.
-    api: Api | None  # A gateway's machine has one.
+    api: HttpApi | None  # A gateway's machine has one.
 
     @property
     def nodes_credentials(self) -> list[Credentials]:
@@ -49,7 +49,7 @@ class Machine:
         )
         return [*RELAY, "worker", *own, *arguments(compute), *self._common(replica)]
 
-    def gateway_command(self, replica: Replica, api: Api) -> list[str]:
+    def gateway_command(self, replica: Replica, api: HttpApi) -> list[str]:
         layout = replica.spec.layout
         own = flags(
             name=self.identity.name + GATEWAY_SUFFIX,

@@ -14,7 +14,7 @@ from relay.gateway.keys import own_headers
 
 EVERY_S = 0.25
 TIMEOUT_S = 5.0
-PATIENCE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
+GRACE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
 STARTING = "the gateway is starting"
 
 
@@ -32,7 +32,7 @@ class Readiness:
         ) as http:
             while True:
                 problem = await self._ask_gateway(http)
-                if problem and time.monotonic() - began_s > PATIENCE_S and not await connection.has_quorum():
+                if problem and time.monotonic() - began_s > GRACE_S and not await connection.has_quorum():
                     problem = self._why_no_quorum()
                 self.problem = problem
                 await asyncio.sleep(EVERY_S)

@@ -38,7 +38,7 @@ IDLE_CONNECTION_S = 75.0
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
-class Host(Protocol):
+class RegistrarOwner(Protocol):
     """The agent whose registrar this is."""
 
     @property
@@ -50,7 +50,7 @@ class Host(Protocol):
 class Registrar:
     def __init__(
         self,
-        host: Host,
+        host: RegistrarOwner,
         folder: StateFolder,
         gossiper: Gossiper,
         connection: EtcdConnection,

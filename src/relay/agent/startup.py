@@ -15,7 +15,7 @@ from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
-from relay.agent.machine import Api, Machine
+from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_files
 from relay.agent.network import Listeners, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
@@ -66,7 +66,7 @@ def serve(
             for path in (etcd_credentials.authority, etcd_credentials.certificate, etcd_credentials.key):
                 write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
         _introduce(identity, listeners, folder, terminal)
-        own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), layout.port, api.api_keys)
+        own_api = HttpApi(ensure_keys(api, folder.api_keys, terminal.say), layout.port, api.api_keys)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
@@ -102,7 +102,7 @@ def join(
         own_api = None
         if identity.is_gateway:
             port = port or listeners.claim(spec.layout.port, api.host)
-            own_api = Api(ensure_keys(api, folder.api_keys, terminal.say), port)
+            own_api = HttpApi(ensure_keys(api, folder.api_keys, terminal.say), port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
         yield Agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal, group)
 

@@ -1,5 +1,6 @@
 """`relay fault`: break a cluster that `relay up` started on this machine."""
 
+from collections.abc import Callable
 from typing import Annotated
 
 import typer
@@ -20,40 +21,14 @@ def nodes(url: Url = DEFAULT_URL) -> None:
         typer.echo(f"{node.name:<19} {node.kind:<10}{node.site:<12}{node.pid or 'down':<9}{node.url or ''}")
 
 
-@fault.command()
-def kill(names: Names, url: Url = DEFAULT_URL) -> None:
-    """SIGKILL a node. It comes back by itself, a worker as a spare."""
-    FaultClient(url).kill(*names)
+def _add_command(act: Callable[..., None]) -> None:
+    @fault.command(act.__name__, help=act.__doc__)
+    def command(names: Names, url: Url = DEFAULT_URL) -> None:
+        act(FaultClient(url), *names)
 
 
-@fault.command()
-def stop(names: Names, url: Url = DEFAULT_URL) -> None:
-    """SIGKILL a node, and keep it down until `resume`."""
-    FaultClient(url).stop(*names)
-
-
-@fault.command()
-def drain(names: Names, url: Url = DEFAULT_URL) -> None:
-    """SIGTERM a node, so that it hands over its work. It then comes back."""
-    FaultClient(url).drain(*names)
-
-
-@fault.command()
-def pause(names: Names, url: Url = DEFAULT_URL) -> None:
-    """Freeze a node until `resume`."""
-    FaultClient(url).pause(*names)
-
-
-@fault.command()
-def resume(names: Names, url: Url = DEFAULT_URL) -> None:
-    """Wake a paused node, or start a stopped one."""
-    FaultClient(url).resume(*names)
-
-
-@fault.command()
-def wipe(names: Names, url: Url = DEFAULT_URL) -> None:
-    """Kill an etcd member and erase its disk. It rejoins as a new member."""
-    FaultClient(url).wipe(*names)
+for action in ("kill", "stop", "drain", "pause", "resume", "wipe", "reset"):
+    _add_command(getattr(FaultClient, action))
 
 
 @fault.command()
@@ -76,12 +51,6 @@ def impair(
 ) -> None:
     """Delay or lose the datagrams that a node sends, until `heal`. What goes by TCP is left alone."""
     FaultClient(url).impair(name, delay_ms=delay_ms, loss_percent=loss_percent)
-
-
-@fault.command()
-def reset(names: Names, url: Url = DEFAULT_URL) -> None:
-    """Break a node's connections, as a blip would. It may reconnect at once."""
-    FaultClient(url).reset(*names)
 
 
 @fault.command()

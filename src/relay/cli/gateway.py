@@ -39,25 +39,12 @@ def gateway(
     from relay.gateway.rings import GatewaySettings
     from relay.gateway.server import open_listener, serve
     from relay.model.checkpoint import open_checkpoint
-    from relay.placement.timing import Timing
     from relay.transport.tls import Credentials
 
     logs.configure(name)
     keys = ApiKeys(api.api_keys, port) if api.api_keys else None
-    settings = GatewaySettings(
-        name=name,
-        site=site,
-        address=advertise or api.url(port, socket.gethostname()),
-        stages=stages,
-        rings=rings,
-        standby=serving.standby,
-        sites=tuple(filter(None, sites.split(","))),
-        drafter=serving.drafter,
-        draft_model=serving.draft_model,
-        speculating=serving.speculation != "off",
-        timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
-        emulated=emulated,
-    )
+    address, order = advertise or api.url(port, socket.gethostname()), tuple(options.listed(sites))
+    settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated)
     with open_listener(
         api.host, port, beyond_loopback=keys is not None or api.allow_unauthenticated
     ) as listener:

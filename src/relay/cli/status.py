@@ -10,7 +10,7 @@ from relay.errors import UserError
 if TYPE_CHECKING:
     from rich.table import Table
 
-    from relay.gateway.monitoring.status import Node, Ring, Status
+    from relay.gateway.monitoring.status import Node, RingSummary, Status
 
 TIMEOUT_S = 10.0
 PIPE_COLUMNS = 200  # A pipe has no edge to wrap at.
@@ -87,7 +87,7 @@ def _ring_table(cluster: "Status") -> "Table":
     return table
 
 
-def _ring_figures(ring: "Ring") -> list[str]:
+def _ring_figures(ring: "RingSummary") -> list[str]:
     if (report := ring.report) is None:
         return []
     tally = report["tally"]

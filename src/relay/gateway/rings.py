@@ -7,7 +7,6 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 
 import structlog
 
@@ -26,6 +25,7 @@ from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError
 from relay.model.checkpoint import Checkpoint
 from relay.model.draft_model import usable_draft_model
+from relay.options import ServingOptions
 from relay.placement.placements import Effect, Send
 from relay.placement.placer import Placer
 from relay.placement.record import Reason, Record
@@ -50,12 +50,8 @@ class GatewaySettings:
     address: str  # The URL at which clients reach this gateway.
     stages: int
     rings: int | None
-    standby: bool
     sites: tuple[str, ...]
-    timing: Timing
-    drafter: Path | None = None
-    draft_model: Path | None = None
-    speculating: bool = True
+    serving: ServingOptions
     emulated: str | None = None
 
 
@@ -124,14 +120,9 @@ class Rings:
     @classmethod
     def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
         peer = Peer(settings.name, secrets.randbits(63), settings.site, settings.address)
-        return cls(
-            host,
-            Member(peer, "gateway", os.getpid(), fingerprint),
-            Placer(settings.timing),
-            _planner_settings(settings, checkpoint, workers_share(fingerprint)),
-            checkpoint.config.vocabulary,
-            settings.emulated,
-        )
+        me, vocabulary = Member(peer, "gateway", os.getpid(), fingerprint), checkpoint.config.vocabulary
+        planning = _planner_settings(settings, checkpoint, workers_share(fingerprint))
+        return cls(host, me, Placer(planning.timing), planning, vocabulary, settings.emulated)
 
     @asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
@@ -289,24 +280,20 @@ class Rings:
 
 
 def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> Settings:
-    config = checkpoint.config
+    config, serving = checkpoint.config, settings.serving
     if settings.stages > config.layers:
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
-    speculating = settings.speculating
-    draft_model = (
-        None if settings.drafter else usable_draft_model(settings.draft_model, checkpoint, log.warning)
-    )
+    speculating = serving.speculation != "off"
+    draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.warning)
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,
         stages=settings.stages,
         rings=settings.rings,
-        standby=settings.standby,
+        standby=serving.standby,
         sites=settings.sites,
-        timing=settings.timing,
+        timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
         context_pages=pages_for(config.context),
-        footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft_model),
-        first_stage_layers=fitted_layers(checkpoint, settings.drafter)
-        if speculating and not draft_model
-        else None,
+        footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft),
+        first_stage_layers=fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None,
     )

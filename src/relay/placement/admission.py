@@ -82,7 +82,7 @@ class FairQueue:
         return min(turns * tenants * self.mean_s, burst_s + _GOES_ON * self.lasted_s)
 
 
-class Admission:
+class Queues:
     def __init__(self) -> None:
         self.queues: dict[Lane, FairQueue] = {"short": FairQueue(), "long": FairQueue()}
         self._waited_s = self._started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.

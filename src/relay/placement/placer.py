@@ -12,7 +12,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from relay.control.plan import Peer, Plan
-from relay.placement.admission import Admission, can_start, unread_tenants
+from relay.placement.admission import Queues, can_start, unread_tenants
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
@@ -22,8 +22,7 @@ from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
 from relay.placement.states import POLICIES, Purpose, Seen, State
 from relay.placement.timing import Timing
-from relay.ring import messages
-from relay.ring.messages import Commits, Job, Queued, RingStatus
+from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
@@ -34,7 +33,7 @@ FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INV
 class Placer:
     def __init__(self, timing: Timing) -> None:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
-        self.admission = Admission()
+        self.admission = Queues()
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
@@ -156,7 +155,7 @@ class Placer:
         return guilty
 
     def receive(
-        self, worker: Peer, message: Commits | messages.Admission | Queued | RingStatus, now_s: float
+        self, worker: Peer, message: Commits | Admission | Queued | RingStatus, now_s: float
     ) -> list[Effect]:
         """A ring is believed only about its own placements."""
         if (ring := self.monitor.by_first_stage.get(worker)) is None:
@@ -165,7 +164,7 @@ class Placer:
         match message:
             case Commits():
                 effects = self._on_commits(ring, message, now_s)
-            case messages.Admission() if placement := ring.placements.get(message.ticket):
+            case Admission() if placement := ring.placements.get(message.ticket):
                 return self._on_admission(placement, message, now_s)
             case Queued():
                 for placement in filter(None, map(ring.placements.get, message.tickets)):
@@ -187,7 +186,7 @@ class Placer:
                     self.close(placement.record)
         return effects
 
-    def _on_admission(self, placement: Placement, answer: messages.Admission, now_s: float) -> list[Effect]:
+    def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
         if answer.outcome == "admitted":
             self.admissions[placement.purpose if record.last else "start"] += 1

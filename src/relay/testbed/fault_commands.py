@@ -45,7 +45,7 @@ class NodeState(Struct, frozen=True):
     pid: int | None  # None while it is down.
 
 
-class Reply(Struct, frozen=True):
+class FaultReply(Struct, frozen=True):
     error: str | None = None
     nodes: tuple[NodeState, ...] = ()
 
@@ -60,7 +60,7 @@ def socket_path(name: str | int) -> Path:
     return folder / f"{name}.sock"
 
 
-def send(path: Path, command: Command) -> Reply:
+def send(path: Path, command: Command) -> FaultReply:
     """Returns once the command has taken effect. Raises OSError if nobody answers."""
     with socket.socket(socket.AF_UNIX) as sock:
         sock.settimeout(REPLY_TIMEOUT_S)
@@ -70,10 +70,10 @@ def send(path: Path, command: Command) -> Reply:
             line = replies.readline(MAX_LINE_BYTES)
     if not line:
         raise ConnectionError(f"{path} closed without a reply")
-    return msgspec.json.decode(line, type=Reply)
+    return msgspec.json.decode(line, type=FaultReply)
 
 
-def to_line(message: Command | Reply) -> bytes:
+def to_line(message: Command | FaultReply) -> bytes:
     return msgspec.json.encode(message) + b"\n"
 
 
@@ -88,22 +88,23 @@ class FaultClient:
         return self._command(Command("nodes")).nodes
 
     def kill(self, *names: str) -> None:
-        """SIGKILL. The node comes back by itself, a worker as a spare."""
+        """SIGKILL a node. It comes back by itself, a worker as a spare."""
         self._command(Command("kill", names))
 
     def stop(self, *names: str) -> None:
-        """SIGKILL, and the node stays down until `resume`."""
+        """SIGKILL a node, and keep it down until `resume`."""
         self._command(Command("stop", names))
 
     def drain(self, *names: str) -> None:
-        """SIGTERM. The node comes back once it has left."""
+        """SIGTERM a node, so that it hands over its work. It then comes back."""
         self._command(Command("drain", names))
 
     def pause(self, *names: str) -> None:
+        """Freeze a node until `resume`."""
         self._command(Command("pause", names))
 
     def resume(self, *names: str) -> None:
-        """Undo `pause` or `stop`."""
+        """Wake a paused node, or start a stopped one."""
         self._command(Command("resume", names))
 
     def wipe(self, *names: str) -> None:
@@ -126,7 +127,7 @@ class FaultClient:
         """End every cut; or, given names, those of one node or between two."""
         self._command(Command("heal", names))
 
-    def _command(self, command: Command) -> Reply:
+    def _command(self, command: Command) -> FaultReply:
         try:
             reply = send(self._path, command)
         except OSError:

@@ -24,7 +24,7 @@ _METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
 )
 
 
-class Link(Struct, frozen=True):
+class LinkSummary(Struct, frozen=True):
     """One direction."""
 
     ring: int
@@ -33,18 +33,18 @@ class Link(Struct, frozen=True):
     figures: Figures
 
 
-def list_links(cluster: "Rings") -> Iterator[Link]:
+def list_links(cluster: "Rings") -> Iterator[LinkSummary]:
     """With `--tcp-only` there are none to list: the kernel keeps its counts to itself."""
     for ring, plan in sorted(cluster.view.plans.items()):
         if not (workers := [spec.worker for spec in plan.stages]):
             continue
         if own := cluster.link_to(workers[0]):
-            yield Link(ring, GATEWAY, workers[0].name, asdict(own))
+            yield LinkSummary(ring, GATEWAY, workers[0].name, asdict(own))
         status = cluster.rings.get(ring)
         loads = status.loads if status and status.generation == plan.generation else ()
         for source, target, load in zip(workers, [*workers[1:], workers[0]], loads, strict=False):
             if load.link:
-                yield Link(ring, source.name, target.name, asdict(load.link))
+                yield LinkSummary(ring, source.name, target.name, asdict(load.link))
 
 
 def link_metrics(cluster: "Rings", model_name: str) -> Iterator[Metric]:

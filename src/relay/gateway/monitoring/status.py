@@ -7,7 +7,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.gateway.monitoring.links import Link, list_links
+from relay.gateway.monitoring.links import LinkSummary, list_links
 from relay.placement.states import POLICIES, State
 from relay.ring.messages import RingStatus
 
@@ -16,6 +16,7 @@ if TYPE_CHECKING:  # `relay status` reads this document too, and should not wait
 
 # `lost`: a plan still names it, but its lease has gone.
 Role = Literal["gateway", "stage", "spare", "lost"]
+Shown = Literal["serving", "draining", "down"]
 Health = Literal["healthy", "draining", "suspected", "lost"]
 
 
@@ -33,10 +34,10 @@ class Node(Struct, frozen=True):
     round_trips_ms: dict[str, float] = {}
 
 
-class Ring(Struct, frozen=True):
+class RingSummary(Struct, frozen=True):
     ring: int
     generation: int
-    state: Literal["serving", "draining", "down"]
+    state: Shown
     # Its first stage's `RingStatus` with every field named, once that stage has spoken.
     report: dict[str, Any] | None
     twin: int | None = None  # The ring that mirrors it.
@@ -47,8 +48,8 @@ class Status(Struct, frozen=True):
     ready: bool
     recoveries: int
     nodes: list[Node]
-    rings: list[Ring]
-    links: list[Link] = []
+    rings: list[RingSummary]
+    links: list[LinkSummary] = []
     emulated: str | None = None  # What is not real about the cluster.
     fingerprint: str = ""  # See `relay.control.fingerprint`.
     problem: str | None = None  # Why it is not ready, and what to do.
@@ -102,9 +103,9 @@ def _node(member: Member, is_unheard: bool) -> Node:
     )
 
 
-def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> Ring:
+def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> RingSummary:
     if report is None or state is None or report.generation != plan.generation:
-        return Ring(plan.ring, plan.generation, "down", None, plan.twin)
+        return RingSummary(plan.ring, plan.generation, "down", None, plan.twin)
     figures = asdict(report) | {
         "loads": [
             asdict(load) | {"cost": asdict(load.cost), "link": load.link and asdict(load.link)}
@@ -113,6 +114,5 @@ def _ring(plan: Plan, report: RingStatus | None, state: State | None) -> Ring:
         "prompts": [asdict(prompt) for prompt in report.prompts],
     }
     del figures["ring"], figures["generation"]
-    if not POLICIES[state].is_up:
-        return Ring(plan.ring, plan.generation, "down", figures, plan.twin)
-    return Ring(plan.ring, plan.generation, "draining" if plan.draining else "serving", figures, plan.twin)
+    shown: Shown = "down" if not POLICIES[state].is_up else "draining" if plan.draining else "serving"
+    return RingSummary(plan.ring, plan.generation, shown, figures, plan.twin)

@@ -9,7 +9,7 @@ from relay.client import Client, RelayError
 from relay.errors import UserError
 from relay.testbed.cluster import probes
 
-PATIENCE_S = 10.0
+TIMEOUT_S = 10.0
 PROMPT = """\
     def __lt__(self, other):
         if not isinstance(other, Version):
@@ -26,7 +26,7 @@ REQUEST = {"max_tokens": 48, "temperature": 0.7, "seed": 1, "ignore_eos": True}
 
 
 def show(console: Console, url: str, api_keys: Path | None) -> None:
-    with Client(url, probes.first_key(api_keys), patience_s=PATIENCE_S, trust_env=False) as client:
+    with Client(url, probes.first_key(api_keys), patience_s=TIMEOUT_S, trust_env=False) as client:
         off_tokens, off_rate = _complete(console, client, "off")
         on_tokens, on_rate = _complete(console, client, "on")
     verdict = "The same tokens" if on_tokens == off_tokens else "[red]DIFFERENT tokens[/red]"

@@ -19,8 +19,8 @@ from relay.testbed.fault_commands import (
     MAX_LINE_BYTES,
     Action,
     Command,
+    FaultReply,
     NodeState,
-    Reply,
     send,
     socket_path,
     to_line,
@@ -62,7 +62,7 @@ class FaultServer:
         self._services = services
         self._emulator_socket = emulator_socket
 
-    def execute(self, command: Command) -> Reply:
+    def execute(self, command: Command) -> FaultReply:
         try:
             self._check(command)
             if command.action in ("cut", "impair", "heal", "reset"):
@@ -71,10 +71,10 @@ class FaultServer:
                 for name in command.names:
                     self._act(command.action, self._services[name])
         except UserError as error:
-            return Reply(error=str(error))
+            return FaultReply(error=str(error))
         except OSError:
-            return Reply(error="the link emulator is not running yet; try again in a moment")
-        return Reply(nodes=tuple(service.state for service in list(self._services.values())))
+            return FaultReply(error="the link emulator is not running yet; try again in a moment")
+        return FaultReply(nodes=tuple(service.state for service in list(self._services.values())))
 
     def _check(self, command: Command) -> None:
         for name in command.names:

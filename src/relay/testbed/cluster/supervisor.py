@@ -53,7 +53,7 @@ from relay.testbed.cluster import probes
 from relay.testbed.cluster.fault_server import FaultServer, Service, serving
 from relay.testbed.cluster.layout import Places, Role, roles
 from relay.testbed.cluster.options import Options
-from relay.testbed.emulator.network import Host, Topology
+from relay.testbed.emulator.network import EmulatedHost, Topology
 from relay.testbed.fault_commands import Kind, NodeState, socket_path
 from relay.testbed.profile import Profile, load_profile
 from relay.transport import certificates
@@ -95,7 +95,7 @@ class Supervisor:
         self._warming = self._group.spawn(
             [sys.executable, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT
         )
-        self._hosts: list[Host] = []
+        self._hosts: list[EmulatedHost] = []
         self._agents: list[tuple[Agent, threading.Thread]] = []
         self._failures: list[Exception] = []  # Of agents that have given up.
 
@@ -216,13 +216,13 @@ class Supervisor:
             if kind == "etcd" and agent.services:  # Nodes reach it through the registrar.
                 url, host = (
                     agent.services.etcd_url,
-                    Host(name, role.site, machine.folder.gateway.gateways()[0], None),
+                    EmulatedHost(name, role.site, machine.folder.gateway.gateways()[0], None),
                 )
             else:
                 child.is_held = True
                 child.arguments = flags(proxy=None if self.options.wan else f"{LOOPBACK}:{proxy_port}")
                 address = machine.address(machine.worker_port) if kind == "worker" else None
-                host = Host(name, role.site, address, proxy_port)
+                host = EmulatedHost(name, role.site, address, proxy_port)
             if kind == "gateway" and machine.api:
                 url = self._url(machine.api.port)
                 child.arguments += flags(emulated=self._profile.summary)

@@ -13,7 +13,7 @@ import msgspec
 from relay.testbed.emulator.clock import precise_loop
 from relay.testbed.emulator.network import Impairment, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
-from relay.testbed.fault_commands import Command, Reply, to_line
+from relay.testbed.fault_commands import Command, FaultReply, to_line
 
 
 async def _serve(topology: Topology, control_path: str) -> None:
@@ -40,7 +40,7 @@ async def _execute(
         case "reset":
             for name in command.names:
                 proxy.reset(name)
-    writer.write(to_line(Reply()))
+    writer.write(to_line(FaultReply()))
     writer.close()
 
 

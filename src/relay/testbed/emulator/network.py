@@ -15,7 +15,7 @@ MIN_WINDOW_BYTES = 1 << 20
 BUFFER_S = 0.05  # A packet that would wait longer for its line is dropped, as by a full router.
 
 
-class Host(Struct, frozen=True):
+class EmulatedHost(Struct, frozen=True):
     name: str
     site: str
     address: str | None  # Where it listens, if others may dial it.
@@ -24,7 +24,7 @@ class Host(Struct, frozen=True):
 
 class Topology(Struct, frozen=True):
     profile: Profile
-    hosts: tuple[Host, ...]
+    hosts: tuple[EmulatedHost, ...]
     seed: int = 0
 
 

@@ -18,7 +18,7 @@ MAX_BOOKED_S = 0.010
 _READ_BUFFER = memoryview(bytearray(MAX_CHUNK_BYTES))  # Shared: each read is copied out at once.
 
 
-class Chunk(NamedTuple):
+class Segment(NamedTuple):
     arrival_s: float
     data: bytes  # Empty for the close.
 
@@ -34,7 +34,7 @@ class Pipe:
         self._line = line
         self._is_cut = is_cut
         self._loop = asyncio.get_running_loop()
-        self._chunks: deque[Chunk] = deque()
+        self._chunks: deque[Segment] = deque()
         self._flight_bytes = 0
         self._delivery: asyncio.TimerHandle | None = None
         self._line_wait: asyncio.TimerHandle | None = None
@@ -44,7 +44,7 @@ class Pipe:
     def carry(self, data: bytes) -> None:
         now_s = self._loop.time()
         self._chunks.append(
-            Chunk(self._line.book(len(data), now_s) + self._line.resending_s(len(data)), data)
+            Segment(self._line.book(len(data), now_s) + self._line.resending_s(len(data)), data)
         )
         self._flight_bytes += len(data)
         if self._line.free_s > now_s + MAX_BOOKED_S and self._line_wait is None:
@@ -61,7 +61,7 @@ class Pipe:
         if self._held_by_cut and not self._is_cut():
             self._held_by_cut = False
             now_s = self._loop.time()
-            self._chunks = deque(Chunk(self._line.book(len(data), now_s), data) for _, data in self._chunks)
+            self._chunks = deque(Segment(self._line.book(len(data), now_s), data) for _, data in self._chunks)
             self._advance()
 
     def _advance(self) -> None:
@@ -99,7 +99,7 @@ class Pipe:
         self._advance()
 
 
-class End(asyncio.BufferedProtocol):
+class Socket(asyncio.BufferedProtocol):
     """A node's socket: what it writes goes into `outward`, and `inward` writes to it."""
 
     def __init__(self, outward: Pipe, inward: Pipe, on_lost: Callable[[], None]) -> None:

@@ -13,7 +13,7 @@ from typing import cast
 from relay.processes import LOOPBACK
 from relay.testbed.emulator.datagrams import DatagramRelay
 from relay.testbed.emulator.network import Network
-from relay.testbed.emulator.pipe import End, Pipe
+from relay.testbed.emulator.pipe import Pipe, Socket
 from relay.transport import tcp, udp
 
 MAX_REQUEST_BYTES = 4096
@@ -29,7 +29,7 @@ class Tunnel:
     pipes: list[Pipe] = field(default_factory=list)
 
 
-class Caller(asyncio.Protocol):
+class Dialler(asyncio.Protocol):
     """A connection from a node, until its tunnel is open. Hanging up cancels the attempt."""
 
     _transport: asyncio.Transport
@@ -68,7 +68,7 @@ class Proxy:
         loop = asyncio.get_running_loop()
         for host in self._network.hosts.values():
             if host.proxy_port is not None:
-                caller = partial(Caller, self, host.name)
+                caller = partial(Dialler, self, host.name)
                 self._servers.append(await loop.create_server(caller, LOOPBACK, host.proxy_port))
 
     def close(self) -> None:
@@ -99,7 +99,7 @@ class Proxy:
         await self._cross(source, target)
         await self._cross(target, source)
         try:
-            _, far = await asyncio.get_running_loop().create_connection(Callee, *tcp.split_address(address))
+            _, far = await asyncio.get_running_loop().create_connection(Dialled, *tcp.split_address(address))
         except OSError:
             _refuse(near, b"502 Bad Gateway")
             return
@@ -125,7 +125,7 @@ class Proxy:
             transport = tunnel.transports[near]
             sock = transport.get_extra_info("socket")
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-            transport.set_protocol(End(tunnel.pipes[near], tunnel.pipes[far], partial(self._lost, tunnel)))
+            transport.set_protocol(Socket(tunnel.pipes[near], tunnel.pipes[far], partial(self._lost, tunnel)))
             transport.resume_reading()
         self._tunnels.add(tunnel)
 
@@ -136,7 +136,7 @@ class Proxy:
                 tunnel.datagrams.socket.close()
 
 
-class Callee(asyncio.Protocol):
+class Dialled(asyncio.Protocol):
     """A connection to a node. It is not read until its tunnel is open, so nothing is missed."""
 
     transport: asyncio.Transport

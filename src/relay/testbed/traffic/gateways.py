@@ -41,10 +41,10 @@ class Gateways:
     def headers(self) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.api_key}"} if self.api_key else {}
 
-    def in_turn(self, first: int, chance: Random) -> list[str]:
+    def in_turn(self, first: int, rng: Random) -> list[str]:
         """Each stream has its own order of the others, so a lost gateway's streams spread over them all."""
         others = [*self.urls[:first], *self.urls[first + 1 :]]
-        return [self.urls[first], *chance.sample(others, len(others))]
+        return [self.urls[first], *rng.sample(others, len(others))]
 
     def model(self) -> str:
         for url in self.urls:

@@ -155,15 +155,13 @@ def _run_share(share: _Share, gateways: Gateways, model: str, ready: Barrier) ->
 
 
 async def _run_clients(share: _Share, gateways: Gateways, model: str, out: BinaryIO) -> None:
-    load, chance = share.load, random.Random(share.load.seed)
+    load, rng = share.load, random.Random(share.load.seed)
     turns, spread = itertools.count(load.seed), random.Random(load.seed)
 
     async def send(request: Request) -> None:
         urls = gateways.in_turn(next(turns) % len(gateways.urls), spread)
-        leaves = chance.random() < load.hang_up_share
-        record = await client.complete(
-            request, urls, chance.randrange(request.max_tokens) if leaves else None
-        )
+        leaves = rng.random() < load.hang_up_share
+        record = await client.complete(request, urls, rng.randrange(request.max_tokens) if leaves else None)
         out.write(msgspec.json.encode(record) + b"\n")
 
     async def send_on_time(request: Request) -> None:

@@ -18,7 +18,7 @@ from relay.errors import UserError
 _Line = TypeVar("_Line")
 
 
-class Agent(Struct, frozen=True):
+class AgentPreamble(Struct, frozen=True):
     """What a coding agent sends before each of its user's messages."""
 
     system: str
@@ -39,7 +39,7 @@ class Request(Struct, frozen=True, omit_defaults=True):
     top_p: float
     seed: int
     schema: str | None = None  # JSON. The output must follow it.
-    agent: Agent | None = None  # With one, the request is a chat and `prompt` is the user's message.
+    agent: AgentPreamble | None = None  # With one, the request is a chat and `prompt` is the user's message.
 
     @property
     def sampling(self) -> Sampling:

@@ -25,7 +25,7 @@ _REFRESH_S = 0.02
 _LAST_ADDRESS_BYTE = 19  # Of an IPv4 header. It numbers the city, from one.
 
 
-class Conditions(NamedTuple):
+class LineConditions(NamedTuple):
     """Of one direction. The names are a profile's."""
 
     delay_ms: float
@@ -35,29 +35,29 @@ class Conditions(NamedTuple):
     loss_burst: float
 
 
-class Table:
+class LineTable:
     """The conditions between each two cities, in a file that every process maps, so any may change them."""
 
     def __init__(self, path: Path, cities: int) -> None:
         self._cities = cities
         with path.open("a+b") as file:
-            file.truncate(8 * len(Conditions._fields) * cities**2)
+            file.truncate(8 * len(LineConditions._fields) * cities**2)
             self._values = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
 
-    def get(self, source: int, target: int) -> Conditions:
+    def get(self, source: int, target: int) -> LineConditions:
         start = self._start(source, target)
-        return Conditions(*self._values[start : start + len(Conditions._fields)])
+        return LineConditions(*self._values[start : start + len(LineConditions._fields)])
 
     def set(self, sources: Sequence[int], targets: Sequence[int], **changes: float) -> None:
         for source, target, name in itertools.product(sources, targets, changes):
-            self._values[self._start(source, target) + Conditions._fields.index(name)] = changes[name]
+            self._values[self._start(source, target) + LineConditions._fields.index(name)] = changes[name]
 
     def _start(self, source: int, target: int) -> int:
-        return (source * self._cities + target) * len(Conditions._fields)
+        return (source * self._cities + target) * len(LineConditions._fields)
 
 
 class Carrier:
-    def __init__(self, table: Table, source: int, devices: list[int]) -> None:
+    def __init__(self, table: LineTable, source: int, devices: list[int]) -> None:
         self._table, self._source, self._devices = table, source, devices
         self._lines = [Line(0, 0, 1, Random()) for _ in devices]
         self._flying: list[deque[tuple[float, bytes]]] = [deque() for _ in devices]
@@ -101,4 +101,4 @@ class Carrier:
 
 if __name__ == "__main__":
     path, source, *devices = sys.argv[1:]
-    Carrier(Table(Path(path), len(devices)), int(source), list(map(int, devices))).run()
+    Carrier(LineTable(Path(path), len(devices)), int(source), list(map(int, devices))).run()

@@ -22,17 +22,17 @@ from relay.testbed.cluster.layout import Places
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.profile import Profile, load_profile
-from relay.testbed.wan.carrier import Conditions, Table
+from relay.testbed.wan.carrier import LineConditions, LineTable
 
 _TUNSETIFF, _TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
 class Wan:
-    def __init__(self, places: Places, table: Table) -> None:
+    def __init__(self, places: Places, table: LineTable) -> None:
         self.places, self._table = places, table
 
     def set(self, source: str | None = None, target: str | None = None, **changes: float) -> None:
-        """Change fields of `Conditions`, from one city to another. None is every city."""
+        """Change fields of `LineConditions`, from one city to another. None is every city."""
         sites = self.places.sites
         sources, targets = ([sites.index(end)] if end else range(len(sites)) for end in (source, target))
         self._table.set(sources, targets, **changes)
@@ -47,8 +47,8 @@ def running_wan(profile: Profile) -> Iterator[Wan]:
         raise UserError("a network of real packets needs root, and iproute2's `ip`")
     with ExitStack() as stack:
         path = stack.enter_context(temporary_folder("-wan")) / "conditions"
-        wan = Wan(Places(profile.sites, f"relay{secrets.token_hex(3)}"), Table(path, len(profile.sites)))
-        alike = {name: getattr(profile, name) for name in Conditions._fields if name != "delay_ms"}
+        wan = Wan(Places(profile.sites, f"relay{secrets.token_hex(3)}"), LineTable(path, len(profile.sites)))
+        alike = {name: getattr(profile, name) for name in LineConditions._fields if name != "delay_ms"}
         for source, target in itertools.product(profile.sites, repeat=2):
             wan.set(source, target, delay_ms=profile.delay_ms(source, target), **alike)
         devices = [_open_city(wan, site, stack) for site in profile.sites]
