@@ -70,6 +70,18 @@ def test_a_lost_stage_costs_under_a_second_even_without_etcd(stage, fault):
     assert_unnoticed(sim, longest_gap_s=0.8)
 
 
+def test_a_stream_whose_hedge_was_a_false_alarm_is_hedged_again_when_its_stage_dies():
+    sim = busy_twins()
+    process = sim.workers[name := sim.stage(2)].process
+    process.pause()
+    sim.run_until(lambda: gateway(sim).admissions["hedge"])
+    process.resume()
+    sim.run_for(0.5)
+    assert placed(sim)[0]
+    sim.crash(name)
+    assert_unnoticed(sim, longest_gap_s=0.8)
+
+
 @pytest.mark.parametrize("hop", range(4))
 def test_a_link_that_flaps_between_two_cities_replaces_nothing(hop):
     sim = busy_twins()

@@ -92,7 +92,8 @@ class Placements:
         if leader is second:
             return self.withdraw(first)
         if second.purpose == "hedge" and not first.ring.is_being_left:
-            return self.withdraw(second)  # A false alarm.
+            record.hedged_at = None  # A false alarm.
+            return self.withdraw(second)
         if not second.has_answered or record.length >= second.ring.slots:
             return []
         # The second has shown that its ring has the pages, but it will always be a trip behind. Starting it

@@ -58,7 +58,7 @@ class Record:
     placements: list[Placement] = field(default_factory=list)  # The older first.
     last: Ring | None = None  # Where it last ran. None until it has begun.
     retry_s: float = 0  # It is not placed again before this.
-    hedged_at: int | None = None  # How many tokens it had when it was last hedged.
+    hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
     @property
