@@ -26,7 +26,7 @@ KINDS = ["attention", "hybrid", "windowed"]
 def cluster(kinds: str = "attention", **settings) -> Simulation:
     profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=ROW_S * 1e6)
     usual = {"profile": profile, "speculation": SpeculationConfig("off"), "spares": 0}
-    return Simulation(checkpoint=tiny_checkpoint(kinds=kinds), **usual | settings)
+    return Simulation(**usual | {"checkpoint": tiny_checkpoint(kinds=kinds)} | settings)
 
 
 def after_a_turn(kinds: str = "attention", **settings) -> Simulation:
@@ -141,6 +141,21 @@ def test_a_lost_stage_is_not_computed_again(spares, kinds, stage):
     assert_exact_and_freed(sim)
     assert all(not each.failures and each.arrivals_s[-1] > lost_s for each in streams)
     assert max(rows_computed(sim)) < len(PROMPT)  # Of three prompts, and with what they still had to write.
+
+
+def test_a_restarted_stage_loads_the_next_streams_pages_while_the_last_one_resumes():
+    sim, text = cluster(checkpoint=tiny_checkpoint(context=4096)), PROMPT * 5
+    streams = [sim.submit((first, *text), 1000) for first in range(3)]
+    sim.run_until(lambda: all(stream.tokens for stream in streams))
+    sim.run_for(5)
+
+    sim.crash(name := sim.stage(2))
+    sim.restart(name)
+    sim.disks[name].request_s = 1
+
+    sim.run_until(
+        lambda: any(len(load.loading) == 3 for each in sim.statuses for load in each.loads), limit_s=30
+    )
 
 
 @pytest.mark.parametrize("ring", [0, 1])

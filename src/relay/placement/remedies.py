@@ -60,7 +60,8 @@ def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ri
     twin = next((ring for ring in rings if home and ring.number == home.plan.twin), None)
     if twin and twin.can_owe_more(record.lane):
         return twin, record.lane
-    if home and home in rings and home.can_owe_more(record.lane):
+    # A long text may prove to be stored. So there is always room for two: one loads while the other resumes.
+    if home and home in rings and (home.can_owe_more(record.lane) or len(home.owed_s[record.lane]) < 2):
         return home, record.lane
     # While its own ring is being mended, others help only with what they can spare.
     is_mending = home in rings or (home and home.state is State.STALLED)
