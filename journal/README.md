@@ -81,6 +81,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   and not 0.741. More evidence gave nothing.
 - [Distilling a model that needs splitting](distilling.md). Distil through the split model, on one machine or as a
   client of a running cluster.
+- [One readout and one calibration](one-readout.md). The distilled drafter's calibration network gained nothing over a
+  softmax that the ring corrects, so it is read out as a head is.
 - [Drafting with the heads that models ship with](heads.md). MTP, EAGLE-3 and siblings run on the ordinary layers, and
   only accepted rows' states come back to them.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while

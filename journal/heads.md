@@ -26,11 +26,19 @@ The first window does not ask for earlier rows, so the first token never waits f
 context for a trip, and then starts again with 256. The first stage's own tap never travels. `ring/feedback.py` is all of it,
 and the distilled drafter's feedback now goes the same way. Retrieval, which never read its feedback, is no longer sent any.
 
-**A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and the last 512 for a sibling. Reading
-12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. **This costs
-a trained drafter hits, and the planted figures cannot show it,** since a planted one reads only two tokens. SmolLM2 drafting for
-itself after a prompt of 2,000 tokens was right 0.77 to 0.88 of the time in three trials, where with the whole prompt it is always
-right. Reading further back while the ring is idle would mend that, and is not built.
+**A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and the last 1,024 for a sibling. Reading
+12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. A planted
+drafter reads two tokens, so it cannot show what this costs. Trained siblings can. These are hit rates after six prompts of
+4,000 tokens of code, at temperature 0.8 (`python -m experiments.drafters.lead_in MODEL SIBLING`):
+
+| tokens read | 256 | 512 | **1,024** | 2,048 | all |
+|---|---|---|---|---|---|
+| SmolLM2, as its own sibling | 0.82 | 0.88 | 0.92 | 0.93 | 1 |
+| the toy's sibling, trained mostly on short texts | 0.43 | 0.43 | 0.43 | 0.40 | 0.31 |
+
+The first line overstates the loss, since a real sibling uses a distant token less well than its model does. We had chosen 512, and
+moved to 1,024, after which doubling gains 0.01 or loses. For heads the only evidence is [the distilled drafter](cheaper-drafter.md),
+which has one layer too: windows of 128, 256 and 1,024 gave it 0.727, 0.727 and 0.728.
 
 **True states wait for a reject.** Using one as it arrives means running the live tree again, a level at a time. Most trees
 are rejected within their first trip, so that is done only when the tree is shallow, or 32 states are waiting.
@@ -64,9 +72,33 @@ A step that carries a prompt never drafts ahead. We left the price alone, on one
 
 A drafter's stated chances were corrected within each request. They are now also corrected across the ring, by depth, since a
 head grows worse with each level. The runners-up have their own counts: they used to get whatever the first choice was found
-not to deserve, so a head that was always wrong made its second choice look good. And a drafter whose hit rate is under 0.25
-never drafts ahead, is run only at far lower prices, and is asked for no states meanwhile. Our first rule let it draft ahead, and
-lowered the price only in proportion. A head that was always wrong then gave 0.91, 0.94 and 1.00 of off at 1, 8 and 32 streams.
+not to deserve, so a head that was always wrong made its second choice look good.
+
+**A drafter that cannot repay a pass rests, and is tried on one row of one stream now and then.** Those trials take 0.5% of the
+first stage's time, and only that stream is asked for states. There were two rules before this:
+
+| rule | a head that is always wrong, over off, at 1, 8 and 32 streams |
+|---|---|
+| lower the price at which it runs, in proportion to its hit rate | 0.91, 0.94, 1.00 |
+| by the square, and let its record fade over 20 s | 0.99, 0.946, 0.97 |
+
+A record that fades with time forgives a head in every pause. It then reads every stream's text again, and drafts ahead for a trip or
+two. The record now fades only with new drafts. In virtual time, at an 8B's costs, a drafter that is right one time in ten went
+from 0.95 of off to 0.98 at 32 streams, and one that is always wrong gives 1.00, 1.00 and 0.97 to 0.98.
+
+**Noting is priced.** A drafter that *notes* each row did so at any price below 0.9. One whose noting took a quarter of its stage
+gave 0.89 of off in the simulator. Noting is now free to go on while it takes under 3.5% of the ring, as every real drafter's does.
+Beyond that, the drafts' profit at the measured hit rate must pay for it. That case is now 0.96 for the median stream and 0.97 in total.
+
+- Holding *every* pass to that profit lost 4 to 8% at a hit rate of 0.75, and up to 30% at 0.3. A draft's computed gain leaves out the
+  trip that an averted reject saves.
+- Pricing was not enough. The price rests on the ring's tokens a second, which takes a second to rise, and the run takes two. It now
+  counts at least one token a trip for each stream.
+- A long prompt's chunks were never noted, so retrieval lost any prompt that took a stage over a quarter of a second: about 150
+  tokens, for an 8B. They are noted now.
+
+**The first token.** Drafts overtake a long prompt's chunks at every stage, but the price counted only chunks that had yet to leave. It
+now counts those in flight too, and no head reads back while there are any.
 
 ## The split
 
@@ -107,6 +139,4 @@ in virtual time `steady` is 14.95 tokens a second against 5.31 with speculation 
 retrieval now runs on every row that is worth a branch. For the toy with retrieval, in virtual time, the median stream made 9.97
 tokens a second with them and without at 12 streams, and 7.84 against 7.88 at 300.
 
-The distilled drafter is not on the heads' path. Its hit rate comes from reading the first stage's output for the very row that
-it drafts after, and from [correcting itself](residual-correction.md) within a request, and a head does neither. We did not train
-one of a head's shape to compare. It is gathered in `speculation/drafters/distilled/`.
+The distilled drafter shares the heads' feedback, readout and calibration, and [keeps its own network](one-readout.md).
