@@ -78,19 +78,16 @@ class LaterStage(ABC):
         self._load_meter.observe_step(
             ran, began_s if merged is self._chunk else merged.arrived_s, began_s, now_s
         )
-        windows = [window for _, window, _ in merged.admitted]
-        prompt_rows = sum([min(len(w.tokens), max(w.committed_slots - 1 - w.start, 0)) for w in windows])
-        self._load_meter.observe_drafts(ran, merged.rows - prompt_rows, prompt_rows, now_s - began_s)
         held = (
             self._chunk.serial if self._chunk and self._cache.is_paused else self._batches.first_long_serial
         )
         cleared = max(batch.cleared for batch in merged.batches)
         cleared = cleared if held is None else min(cleared, max(held - 1, 0))
-        return [Forward(self._message(merged, ran, cleared, now_s))]
+        return [Forward(self._message(merged, ran, cleared, began_s, now_s))]
 
     @abstractmethod
     def _message(
-        self, merged: MergedBatches, ran: StepOutput, cleared: int, now_s: float
+        self, merged: MergedBatches, ran: StepOutput, cleared: int, began_s: float, now_s: float
     ) -> Batch | Verdicts: ...
 
     def follow_up(self) -> Step:
@@ -101,7 +98,9 @@ class LaterStage(ABC):
 
 
 class MiddleStage(LaterStage):
-    def _message(self, merged: MergedBatches, ran: StepOutput, cleared: int, now_s: float) -> Batch:
+    def _message(
+        self, merged: MergedBatches, ran: StepOutput, cleared: int, began_s: float, now_s: float
+    ) -> Batch:
         last = merged.batches[-1]
         return Batch(
             self._generation,
@@ -152,9 +151,15 @@ class LastStage(LaterStage):
         offsets = [offset for _, window, _ in chunk.admitted for offset in self._verifier.select(window)]
         self._verification = self._verifier.verify(ran.outputs[offsets])
 
-    def _message(self, merged: MergedBatches, ran: StepOutput, cleared: int, now_s: float) -> Verdicts:
+    def _message(
+        self, merged: MergedBatches, ran: StepOutput, cleared: int, began_s: float, now_s: float
+    ) -> Verdicts:
         found = self._verification
         assert found
+        prompt_rows = sum(
+            [min(len(w.tokens), max(w.committed_slots - 1 - w.start, 0)) for _, w, _ in merged.admitted]
+        )
+        self._load_meter.observe_drafts(merged.rows - prompt_rows, prompt_rows, now_s - began_s)
         loads = (*merged.batches[-1].loads, self._load_meter.load(self._cache, now_s))
         latest = max(merged.batches, key=lambda batch: batch.serial)
         return answer(latest, found, tuple(merged.gaps), loads, cleared, feed_back(self._cache, found.tapped))

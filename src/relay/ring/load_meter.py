@@ -40,14 +40,10 @@ class LoadMeter:
             done = self._work
             self._work = Work(done.steps + 1, done.rows + rows, done.seconds + now_s - began_s)
 
-    def observe_drafts(self, ran: StepOutput, rows: int, prompt_rows: int, seconds: float) -> None:
-        """Learn the cost of a draft. `rows` counts decode and draft rows, skipped or not.
-
-        It may be far above a prompt's row's, if it meets the output matrix or reads experts of its own.
-        """
+    def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
+        """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not."""
         if rows > prompt_rows:
-            other_s = prompt_rows * self._steps.cost.row_s + _far_slots(ran) * self._context.far_slot_s
-            self._drafts.observe(rows, max(seconds - other_s, 0))
+            self._drafts.observe(rows, max(seconds - prompt_rows * self._steps.cost.row_s, 0))
 
     def _learn_cost(self, rows: int, far_slots: int, seconds: float) -> None:
         if far_slots > rows * _FAR_SLOTS_A_ROW:

@@ -98,7 +98,7 @@ class Load(Struct, frozen=True, array_like=True):
     skipped_rows: Id = 0  # Rows that descend from a wrong draft, and were not run.
     non_finite_steps: Id = 0  # In which this stage's own arithmetic gave a NaN or an infinity.
     link: LinkReport | None = None  # The one that leaves this stage.
-    # The mean cost of a draft row. The last stage skips some, and runs the LM head on the rest.
+    # The mean cost of a draft row on the last stage, which skips some and runs the LM head on the rest.
     draft_row_s: Seconds = 0
     owes_pages: bool = False  # This stage has KV cache pages that it has yet to copy to its twin.
     work: Work = Work()

@@ -191,7 +191,7 @@ class TokenBudget:
         - For each second of delay, the ring loses the `tokens_per_s` that it would have committed.
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
-        row_s = max([self.row_s, *(load.draft_row_s for load in self.loads)])
+        row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
         delay_s = max(row_s * self._held_share / (1 - load), self._delay_when_idle_s(now_s))
         # Each stream commits at least a token a trip. That shows a surge before the measured rate does.
         tokens_per_s = max(self.tokens.per_s(now_s), self.streams / self.trip_s if self.trip_s else 0)
