@@ -42,7 +42,8 @@ rule for learning kept a boost of 0.5 even for that perfect drafter, whose softm
 be. The second raises the boost when a hint that was passed over comes true, and lowers it when a drafted one fails.
 
 A draft's stated chance is a softmax of the logits plus the request's sampling noise. We tried scaling them by 0.7, 1
-and 1.5, and plain 1 gave the best calibrated chances on fresh text, so there is no setting.
+and 1.5, and plain 1 gave the best calibrated chances on fresh text. It is [now 1.43](one-readout.md) for every drafter,
+since the ring corrects the bias.
 
 ## What it is worth
 

@@ -63,8 +63,21 @@ On machines whose steps take 22 ms it is worth more. Tokens a second, with the p
 | that, at about half the price for a draft row | | 8.7 |
 
 For a mixture of experts it loses, since each of a step's first rows reads experts of its own, and so holds up the root. At a raised
-price, one stream of the 35B made 8.1 to 8.6 tokens a second with it and 11.9 to 12.2 without. So only dense models draft ahead. At the usual price that took it from 9.4, 7.3 and 8.0 to 13.8, 13.6 and 12.8,
-though other changes came between those runs.
+price, one stream of the 35B made 8.1 to 8.6 tokens a second with it and 11.9 to 12.2 without. So we let only dense models draft ahead, and the 35B then missed its target at 32 streams.
+There a step takes 100 ms, and a draft that waits for the next is late by 40% of a token's time. **A mixture of experts now drafts one level
+ahead.** These are single runs of the 35B with its planted head, on one ring of four machines, in tokens a second:
+
+| | 1 stream | 8 | 32 |
+|---|---|---|---|
+| off | | | 3.21, 3.31, 3.22 |
+| no level ahead | 12.2, 10.8 | 8.2 | 4.17, 4.06, 3.97 |
+| that, at 0.55, 1.8 and 2.7 times the price | | | 3.74, 4.31, 3.99 |
+| that, priced by what decode rows cost every stage | 13.4, 13.7 | 7.7 | 4.13 |
+| **one level ahead** | 13.6, 11.1 | 8.2 | **4.53, 4.33** |
+| both | 10.3, 13.7 | 8.2 | 4.21 |
+
+A decode row costs this model nearly twice what a prompt's does, and the price is fitted to both. Pricing by decode rows alone is right
+on paper, but did not show through the noise. It is in the commit "Price a draft by what decode rows cost every stage".
 
 A step that carries a prompt never drafts ahead. We left the price alone, on one run's evidence.
 

@@ -68,7 +68,7 @@ class PlayedDrafter:
     """A `Drafter`, charged as the real one is."""
 
     description = "played back"
-    taps, lead_in_rows, drafts_ahead = (0,), 0, False
+    taps, lead_in_rows, levels_ahead = (0,), 0, 0
 
     def __init__(self, traces: list[Trace], draft_share: float, note_share: float) -> None:
         self.draft_share, self.note_share = draft_share, note_share

@@ -252,11 +252,11 @@ def test_a_cheap_drafter_that_needs_no_states_sends_several_levels_in_a_step(tmp
     model = open_checkpoint(write_random_checkpoint(tmp_path / "model"))
     serving = ServingOptions(draft_model=shutil.copytree(model.path, tmp_path / "copy"))
 
-    def streaming_s(drafts_ahead: bool) -> float:
+    def streaming_s(levels_ahead: int) -> float:
         def reload(layers, _):
             loaded = load(model, None, layers, 2048, serving)
             if drafter := loaded.drafter:
-                drafter.draft_share, drafter.drafts_ahead = 0.1, drafts_ahead
+                drafter.draft_share, drafter.levels_ahead = 0.1, levels_ahead
             return loaded
 
         sim = Simulation(checkpoint=model, after_loading=reload)
@@ -265,7 +265,7 @@ def test_a_cheap_drafter_that_needs_no_states_sends_several_levels_in_a_step(tmp
         assert stream.tokens == sim.unsplit(stream.job)
         return stream.arrivals_s[-1] - stream.arrivals_s[0]
 
-    assert streaming_s(drafts_ahead=True) < 0.9 * streaming_s(drafts_ahead=False)
+    assert streaming_s(levels_ahead=16) < 0.9 * streaming_s(levels_ahead=0)
 
 
 def test_a_head_may_be_named_by_its_hub_id(tmp_path, monkeypatch):

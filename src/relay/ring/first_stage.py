@@ -69,7 +69,7 @@ class FirstStage:
         self._scheduler.policy = self._speculation.policy(drafter, self._slowest_layers)
         self._scheduler.lead_in_rows = drafter.lead_in_rows if drafter and drafter.taps else None
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
-        self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.drafts_ahead else None
+        self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.levels_ahead else None
         self._drafter_description = self._speculation.describe(drafter)
 
     @property

@@ -70,7 +70,7 @@ class ModelRunner:
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)
 
     def draft_ahead(self, queries: Queries, paths: list[Path]) -> Candidates:
-        """Answer queries about rows that the layers have yet to run. See `Drafter.drafts_ahead`."""
+        """Answer queries about rows that the layers have yet to run. See `Drafter.levels_ahead`."""
         assert self._drafter
         none, hints = np.empty(0, np.int32), queries.hints._replace(get_paths=paths.copy)
         found = self._drafter.draft(

@@ -23,11 +23,9 @@ class SpeculationConfig(NamedTuple):
             return FixedDepth(self.depth)
         if self.mode == "off":
             return None
-        return (
-            DraftBudget(drafter.draft_share / layers, drafter.note_share / layers)
-            if drafter
-            else DraftBudget(None)
-        )
+        if not drafter:
+            return DraftBudget(None)
+        return DraftBudget(drafter.draft_share / layers, drafter.note_share / layers, drafter.levels_ahead)
 
     def describe(self, drafter: Drafter | None) -> str:
         if self.mode != "adaptive":

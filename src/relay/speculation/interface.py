@@ -55,8 +55,9 @@ class Drafter(ABC):
     description = "a drafter"  # Shown by `relay status`.
     taps: tuple[int, ...] = ()  # The layers whose outputs `absorb` is to be given.
     lead_in_rows = 0  # For how many of a prompt's last rows it wants them too.
-    # Its `draft` reads only `hints` and `draws`. It may then be run before the stage, with no rows or states.
-    drafts_ahead = False
+    # If its `draft` reads only `hints` and `draws`, it may be run before the stage, with no rows or states,
+    # for up to this many levels of a tree.
+    levels_ahead = 0
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0

@@ -23,6 +23,7 @@ from relay.speculation.windows import MAX_LEAD_IN_ROWS
 MAX_PENDING_HINTS = 4096
 LEARNING_RATE = 0.004
 MAX_BOOST = 3.0
+MAX_LEVELS_AHEAD = 16
 
 
 class _Hinted(NamedTuple):
@@ -71,9 +72,8 @@ class TrainedDrafter(Drafter):
             work_in_layers(draft.checkpoint.config, served.config),
         )
         self.taps, self.lead_in_rows = draft.taps, MAX_LEAD_IN_ROWS if draft.taps else 0
-        # Each of a step's first rows reads experts of its own, so drafts would only delay the root that they
-        # go with.
-        self.drafts_ahead = not served.config.experts
+        # Each of a step's first rows reads experts of its own, so deeper drafts would delay their root.
+        self.levels_ahead = 1 if served.config.experts else MAX_LEVELS_AHEAD
         self._network = load_network(draft, served, capacity_pages * PAGE_SLOTS)
         self._paths, self.boost = PathCache(self._network), HintBoost()
 

@@ -68,9 +68,9 @@ class DraftPolicy(Protocol):
 class DraftBudget:
     """`--speculation adaptive`."""
 
-    def __init__(self, query_rows: float | None, note_rows: float = 0) -> None:
+    def __init__(self, query_rows: float | None, note_rows: float = 0, levels_ahead: int = 0) -> None:
         """Drafting after one row costs as much as `query_rows` rows of the stage. None means no drafter."""
-        self._query_rows, self._note_rows = query_rows, note_rows
+        self._query_rows, self._note_rows, self._levels_ahead = query_rows, note_rows, levels_ahead
         self.always_notes = self._notes_cheaply(price=1)
         self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
         self._hits = self._trials = 1.0
@@ -116,7 +116,7 @@ class DraftBudget:
     def _grow_deeper(self, forest: Forest, terms: Terms, conditions: Conditions) -> None:
         """A level that waits for the next step is late by that step. One drafted now, only by a pass."""
         assert self._query_rows and conditions.draft_ahead
-        for _ in range(int(_AHEAD_SHARE / self._query_rows)):
+        for _ in range(min(self._levels_ahead, int(_AHEAD_SHARE / self._query_rows))):
             if terms.room <= 0 or not (queries := self._queries(forest, terms, conditions.fixed_rows)):
                 break
             forest.take_candidates(queries, conditions.draft_ahead(queries))
