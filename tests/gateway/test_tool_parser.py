@@ -12,7 +12,7 @@ from relay.gateway.api.tools.parser import OutputParser, joined
 from relay.gateway.api.tools.schemas import parameter_types
 from relay.gateway.api.tools.syntax import CallFormat, Syntax
 
-TAGGED, XML, BARE = CallFormat
+TAGGED, XML, BARE, *_ = CallFormat
 SCHEMA = {
     "properties": {
         "text": {"type": "string"},
@@ -77,7 +77,9 @@ def test_any_text_gives_the_same_parts_however_it_is_cut(syntax, text, cuts):
 
 
 @given(
-    st.sampled_from(CallFormat), st.lists(arguments, min_size=1, max_size=3), st.lists(st.integers(0, 300))
+    st.sampled_from([TAGGED, XML, BARE]),
+    st.lists(arguments, min_size=1, max_size=3),
+    st.lists(st.integers(0, 300)),
 )
 def test_calls_are_read_back_as_they_were_written(form, calls, cuts):
     text, blocks = "\n".join(written(form, each) for each in calls), Blocks()

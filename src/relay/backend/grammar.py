@@ -18,7 +18,7 @@ from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.backend.grammar_parser import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
-from relay.model.token_bytes import token_bytes_of
+from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
 MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. A stage does the same work between steps.
@@ -167,17 +167,25 @@ class _TokenizerForGrammars:
     def __init__(self, checkpoint: Checkpoint) -> None:
         self._tokenizer = checkpoint.tokenizer()
         self._tokenizer.encode_special_tokens = True  # As plain text.
-        added = self._tokenizer.get_added_tokens_decoder()
         ends = checkpoint.config.end_of_text
         self.tokens = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
-        special = {*ends, *(token for token, entry in added.items() if entry.special)}
+        special = {*ends, *hidden_tokens(self._tokenizer)}
         self.special_token_ids = sorted(token for token in special if token < len(self.tokens))
         self.eos_token_id = ends[0]
         self._bytes = {
             each[0]: t for t, each in enumerate(self.tokens) if len(each) == 1 and t not in special
         }
 
+        added = self._tokenizer.get_added_tokens_decoder().items()
+        self._tags = {
+            entry.content: [token] for token, entry in added if entry.special and token not in special
+        }
+
     def __call__(self, text: str) -> list[int]:
+        parts = TAGS.split(text) if self._tags else [text]
+        return [token for part in filter(None, parts) for token in self._tags.get(part) or self._spell(part)]
+
+    def _spell(self, text: str) -> list[int]:
         """Tokens that spell exactly this. Some tokenizers add a leading space, but not after a newline."""
         wanted = text.encode()
         for lead in ("", "\n"):

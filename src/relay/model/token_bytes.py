@@ -11,6 +11,17 @@ _TO_LATIN_1 = {0x100 + rank: byte for rank, byte in enumerate(_UNPRINTABLE)}
 
 _FALLBACK_BYTE = re.compile(r"<0x([0-9A-F]{2})>")
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
+# Those that frame tool calls and reasoning. Parsers and grammars take them for text, even if they are special.
+TAGS = re.compile(
+    r"(</?(?:think|(?:minimax:)?tool_call|arg_key|arg_value)>|\[(?:/?THINK|TOOL_CALLS|CALL_ID|ARGS)\]"
+    r"|<\|(?:start|channel|constrain|message|end|tool_calls?_\w+)\|>|<\uff5ctool\u2581[^<>]+>)"
+)
+
+
+def hidden_tokens(tokenizer: Tokenizer) -> set[int]:
+    """The special tokens that are no part of a text."""
+    added = tokenizer.get_added_tokens_decoder()
+    return {token for token, entry in added.items() if entry.special and not TAGS.fullmatch(entry.content)}
 
 
 def token_bytes_of(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:

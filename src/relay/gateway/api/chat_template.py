@@ -18,7 +18,7 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from relay.errors import UserError
-from relay.gateway.api.tools.syntax import END_THINK, format_of
+from relay.gateway.api.tools.syntax import format_of, reasoning_of
 from relay.gateway.errors import bad_field
 
 DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
@@ -40,7 +40,8 @@ class _GenerationTags(Extension):
 class ChatTemplate:
     def __init__(self, source: str, special_tokens: Mapping[str, str]) -> None:
         self.call_format = format_of(source)
-        self.has_reasoning = END_THINK in source
+        self.reasoning = reasoning_of(source)
+        self.shows_tools = "tools" in source
         self._special_tokens = special_tokens
         self._sandbox = ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]

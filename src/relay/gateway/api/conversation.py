@@ -17,28 +17,42 @@ import pydantic_core
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
 from relay.gateway.api.chat_template import ChatTemplate, Turn
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK, CallFormat, Reasoning
+from relay.gateway.api.tools.syntax import (
+    CALL,
+    END_CALL,
+    END_THINK,
+    MARKS,
+    THINK,
+    CallFormat,
+    Marks,
+    Reasoning,
+)
 from relay.gateway.errors import ApiError, bad_field
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
 _NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
-_TOOLS_PROMPT = f"""\
+_TOOLS_PROMPT = """\
 You can call these tools:
 <tools>
 %s
 </tools>
 
 To call one, reply with:
-{CALL}
-{{"name": <the tool's name>, "arguments": <a JSON object>}}
-{END_CALL}"""
+%s"""
 
 
 class Rendered(NamedTuple):
     tokens: list[int]
     reasoning: Reasoning
     call_format: CallFormat
+
+
+class _Arguments(JsonObject):
+    """Most templates take a call's arguments for an object. DeepSeek's add them to a string."""
+
+    def __radd__(self, text: str) -> str:
+        return text + json.dumps(self, ensure_ascii=False)
 
 
 class _Wording(NamedTuple):
@@ -63,6 +77,8 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
         raise bad_field("messages", problem)
     turns = model.escape_special([_turn(message) for message in chat.messages])
     tools = model.escape_special([_described(tool.function) for tool in chat.tools])
+    if template.call_format:
+        turns = list(_in_own_style(turns, template.call_format))
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
     variables = model.escape_special(_variables(chat))
@@ -72,7 +88,9 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
         text = _cut(text)
     tokens = model.encode(text, add_special_tokens=chat.add_special_tokens)
     may_think = variables.get("enable_thinking", True) and not chat.continue_final_message
-    reasoning = _reasoning(text, may_begin=template.has_reasoning and bool(may_think))
+    if template.reasoning == "harmony":  # Its replies have headers, whatever was asked.
+        may_think = not chat.continue_final_message
+    reasoning = _reasoning(text, template.reasoning if may_think else "none")
     own_format = template.call_format if wording.tools != "in plain words" else None
     return Rendered(tokens, reasoning, own_format or CallFormat.TAGGED_JSON)
 
@@ -121,7 +139,21 @@ def _described(tool: Function) -> JsonObject:
     return {"type": "function", "function": given}
 
 
-def _tools_in_plain_words(turns: list[Turn], tools: Sequence[JsonObject]) -> list[Turn]:
+def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
+    """With what some templates need of past calls: ids of their own kind, and Harmony's name for reasoning."""
+    pattern, numbers, ids = MARKS[form].call_id, count(), {}
+    for turn in turns:
+        for call in turn.get("tool_calls", ()):
+            call["function"]["arguments"] = _Arguments(call["function"]["arguments"])
+            own = pattern.format(name=call["function"]["name"], index=next(numbers)) or call["id"]
+            ids[call["id"]], call["id"] = own, own
+        if "tool_call_id" in turn:
+            turn["tool_call_id"] = ids.get(turn["tool_call_id"], turn["tool_call_id"])
+        is_thought = form is CallFormat.HARMONY and "reasoning_content" in turn
+        yield turn | {"thinking": turn["reasoning_content"]} if is_thought else turn
+
+
+def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
     """For a template that knows no tools: tagged JSON, spelled out in ordinary messages."""
     plain: list[Turn] = []
     for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
@@ -130,12 +162,23 @@ def _tools_in_plain_words(turns: list[Turn], tools: Sequence[JsonObject]) -> lis
             plain.append({"role": "user", "content": "\n".join(results)})
         else:
             plain += map(_calls_in_plain_words, run)
+    return plain
+
+
+def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks: Marks) -> list[Turn]:
     if not tools:
-        return plain
-    prompt = _TOOLS_PROMPT % "\n".join(json.dumps(tool, ensure_ascii=False) for tool in tools)
-    if plain[0]["role"] == "system":
-        prompt = f"{plain.pop(0)['content']}\n\n{prompt}"
-    return [{"role": "system", "content": prompt}, *plain]
+        return turns
+    name, arguments = "<the tool's name>", "<a JSON object>"
+    call = (
+        f'{{"name": {name}, "arguments": {arguments}}}'
+        if marks.named is None
+        else name + marks.named + arguments
+    )
+    listed = "\n".join(json.dumps(tool, ensure_ascii=False) for tool in tools)
+    prompt = _TOOLS_PROMPT % (listed, marks.begin + marks.call + call + marks.end_call + marks.end)
+    if turns[0]["role"] == "system":
+        prompt, turns = f"{turns[0]['content']}\n\n{prompt}", turns[1:]
+    return [{"role": "system", "content": prompt}, *turns]
 
 
 def _calls_in_plain_words(turn: Turn) -> Turn:
@@ -212,13 +255,20 @@ def _worded(
     variables: JsonObject,
 ) -> str:
     if wording.tools == "in plain words":
-        turns, tools = _tools_in_plain_words(turns, tools), []
+        plain = _calls_in_turns_of_text(turns)
+        turns, tools = _with_tools_described(plain, tools, MARKS[CallFormat.TAGGED_JSON]), []
+    elif template.call_format and not template.shows_tools:  # DeepSeek's leave that to the system message.
+        turns, tools = _with_tools_described(turns, tools, MARKS[template.call_format]), []
     elif wording.tools == "filled in":
         tools = [tool | {"function": _filled_in(tool["function"])} for tool in tools]
     if wording.system_turns is not None:
         turns = _alternating(turns, wording.system_turns)
     if wording.calls_apart:
         turns = list(_one_call_a_turn(turns))
+    if template.call_format is CallFormat.DEEPSEEK_R1:  # It shows a call only if there is no content at all.
+        turns = [
+            turn | {"content": turn["content"] or None} if "tool_calls" in turn else turn for turn in turns
+        ]
     return template.render(turns, **variables, **({"tools": tools} if tools else {}))
 
 
@@ -247,7 +297,7 @@ def _cut(text: str) -> str:
     return kept if rest.startswith(" ") else kept.rstrip()
 
 
-def _reasoning(prompt: str, *, may_begin: bool) -> Reasoning:
+def _reasoning(prompt: str, own: Reasoning) -> Reasoning:
     if prompt.rstrip().endswith(THINK):
         return "open"
-    return "possible" if may_begin and not prompt.rstrip().endswith(END_THINK) else "none"
+    return "none" if prompt.rstrip().endswith(END_THINK) else own

@@ -7,10 +7,9 @@ from relay.backend.grammar import grammars_of
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.special_tokens import SpecialTokens
-from relay.gateway.api.tools.syntax import CALL, END_CALL, END_THINK, THINK
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
 from relay.model.checkpoint import Checkpoint
-from relay.model.token_bytes import token_bytes_of
+from relay.model.token_bytes import hidden_tokens, token_bytes_of
 
 MIN_TOKENIZED_LIMIT = 2**16
 COUNTED_CHARS = 2**14
@@ -30,10 +29,8 @@ class ServedModel:
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
-        specials = SpecialTokens(self._tokenizer)
-        self.escape_special = specials.escape_special
-        # The parser needs its tags, even where a tokenizer counts them special.
-        hidden = specials.ids - set(map(self.token_named, (THINK, END_THINK, CALL, END_CALL)))
+        self.escape_special = SpecialTokens(self._tokenizer).escape_special
+        hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
         ]

@@ -22,7 +22,6 @@ class SpecialTokens:
         special = {
             token: entry for token, entry in tokenizer.get_added_tokens_decoder().items() if entry.special
         }
-        self.ids = special.keys()
         # The tokenizer would look for these after normalizing, when the mark has gone.
         late = (entry for entry in special.values() if entry.normalized)
         tokenizer.add_special_tokens(

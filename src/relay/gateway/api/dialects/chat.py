@@ -25,7 +25,7 @@ from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
 from relay.gateway.api.tools import grammars, schemas
-from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.api.tools.syntax import MARKS, Syntax
 from relay.gateway.errors import bad_field
 
 
@@ -108,6 +108,7 @@ def _must_call(body: ChatBody) -> bool:
 
 def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
     form, answer = rendered.call_format, constraint_of(body)
+    answer = answer and answer._replace(grammar=grammars.as_answer(answer.grammar, rendered.reasoning))
     if tools and (answer or _must_call(body)):
         one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
         instead = answer.grammar if answer and not _must_call(body) else None
@@ -125,7 +126,7 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
 def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Syntax | None:
     if not tools and rendered.reasoning == "none":
         return None
-    is_xml = rendered.call_format is CallFormat.XML
+    is_xml = MARKS[rendered.call_format].parameter
     types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
     form = rendered.call_format if tools else None
     return Syntax(rendered.reasoning, form, types, one_call=not body.parallel_tool_calls)

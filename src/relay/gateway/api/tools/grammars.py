@@ -8,18 +8,7 @@ from llguidance import regex_to_lark
 from relay.backend.grammar import json_rule
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.schemas import Schema, constants, properties, types_of
-from relay.gateway.api.tools.syntax import (
-    CALL,
-    END_CALL,
-    END_FUNCTION,
-    END_PARAMETER,
-    END_THINK,
-    FUNCTION,
-    PARAMETER,
-    THINK,
-    CallFormat,
-    Reasoning,
-)
+from relay.gateway.api.tools.syntax import MARKS, THOUGHTS, CallFormat, Marks, Reasoning
 from relay.gateway.errors import bad_field
 
 _ANY = "/(?s:.*)/"
@@ -40,63 +29,78 @@ def forced_calls(
     form: CallFormat, tools: Sequence[Function], *, one: bool, instead: str | None = None
 ) -> str:
     """Calls and nothing else; or, if there is a grammar `instead`, what that allows."""
-    call = "call" if form is CallFormat.BARE_JSON else f"{_literal(CALL)} call"
-    more = "" if one or form is CallFormat.BARE_JSON else f' ("\\n" {call})*'
-    other = f" | instead\ninstead: {_nested(instead)}" if instead else ""
-    return f"start: {call}{more}{other}\n{_call_rules(form, tools)}"
+    marks, other = MARKS[form], f" | instead\ninstead: {_nested(instead)}" if instead else ""
+    calls = f"{_literal(marks.begin + marks.call)} call {'' if one else _more(marks)} {_literal(marks.end)}"
+    return f"start: {calls}{other}\n{_call_rules(form, tools)}"
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
     """Any text, but a call, once begun, is valid."""
     if form is CallFormat.BARE_JSON:
         return f"start: call | /\\s*([^{{\\s](?s:.*))?/\n{_call_rules(form, tools)}"
-    return f"start: (lead call)* {_ANY}\nlead[lazy]: {_ANY} {_literal(CALL)}\n{_call_rules(form, tools)}"
+    marks = MARKS[form]
+    lead, *rest = (marks.call or marks.begin).partition("\n")
+    calls = f"{_literal(''.join(rest))} call {'' if marks.call else _more(marks) + _literal(marks.end)}"
+    return f"start: (lead {calls})* {_ANY}\nlead[lazy]: {_ANY} {_literal(lead)}\n{_call_rules(form, tools)}"
+
+
+def as_answer(grammar: str, reasoning: Reasoning) -> str:
+    opening = THOUGHTS[reasoning].answer if reasoning in THOUGHTS else ""
+    return f"start: {_literal(opening)} rest\nrest: {_nested(grammar)}" if opening else grammar
 
 
 def after_reasoning(grammar: str, reasoning: Reasoning) -> str:
     """The model may think freely first."""
-    if reasoning == "none":
+    if not (marks := THOUGHTS.get(reasoning)):
         return grammar
-    thinking = 'thought "\\n\\n"' if reasoning == "open" else f'({_literal(THINK)} thought "\\n\\n")?'
-    return f"start: {thinking} rest\nthought[lazy]: {_ANY} {_literal(END_THINK)}\nrest: {_nested(grammar)}"
+    thinking = f"({_literal(marks.begin)} thought {_literal(marks.then)}){'?' if marks.begin else ''}"
+    return f"start: {thinking} rest\nthought[lazy]: {_ANY} {_literal(marks.end)}\nrest: {_nested(grammar)}"
+
+
+def _more(marks: Marks) -> str:
+    return "" if marks.between is None else f"({_literal(marks.between + marks.call)} call)*"
 
 
 def _call_rules(form: CallFormat, tools: Sequence[Function]) -> str:
-    """Defines `call`: all of one call after its opening tag."""
-    names = [f"tool_{number}" for number in range(len(tools))]
-    either = f"({' | '.join(names)})"
-    if form is not CallFormat.BARE_JSON:
-        either = f'"\\n" {either} "\\n" {_literal(END_CALL)}'
-    rules = [f"call: {either}"]
+    """Defines `call`: all of one call after its opening."""
+    marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
+    rules = [f"call: ({' | '.join(names)}) {_literal(marks.end_call)}"]
     for name, tool in zip(names, tools, strict=True):
-        rules += _xml_rules(name, tool) if form is CallFormat.XML else _json_rules(name, tool, form)
+        rules += _xml_rules(name, tool, marks) if marks.parameter else _json_rules(name, tool, form)
     return "\n".join(rules)
 
 
 def _json_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
-    key = "parameters" if form is CallFormat.BARE_JSON else "arguments"
+    key, named = "parameters" if form is CallFormat.BARE_JSON else "arguments", MARKS[form].named
     schema = {"type": "object", **tool.parameters}
     if "properties" in schema or not tool.parameters:  # Or a small model invents parameters without end.
         schema.setdefault("additionalProperties", False)
-    opening = _literal(f'{{"name": {_literal(tool.name)}, "{key}": ')
+    if named is None:
+        opening, closing = _literal(f'{{"name": {_literal(tool.name)}, "{key}": '), '"}"'
+    else:
+        opening, closing = _literal(tool.name) + " /[0-9]{1,4}/ ".join(map(_literal, named.split("#"))), ""
     arguments = json_rule(schema, lenient=not tool.strict)
-    return [f'{rule}: {opening} {rule}_arguments "}}"', f"{rule}_arguments: {arguments}"]
+    return [f"{rule}: {opening} {rule}_arguments {closing}", f"{rule}_arguments: {arguments}"]
 
 
-def _xml_rules(rule: str, tool: Function) -> list[str]:
-    required, parts, rules = tool.parameters.get("required"), [], []
+def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
+    assert marks.parameter
+    (before, between, after, then), required, parts, rules = (
+        marks.parameter,
+        tool.parameters.get("required"),
+        [],
+        [],
+    )
     for number, (name, schema) in enumerate(properties(tool.parameters).items()):
-        opening = _literal(f"{PARAMETER}{name}>\n")
+        opening = _literal(before + name + between)
         is_required = isinstance(required, list) and name in required
-        parts.append(f'({opening} {rule}_{number} "\\n"){"" if is_required else "?"}')
-        rules.append(_xml_value(f"{rule}_{number}", schema, tool))
-    opening = _literal(f"{FUNCTION}{tool.name}>\n")
-    return [f"{rule}: {opening} {' '.join(parts)} {_literal(END_FUNCTION)}", *rules]
+        parts.append(f"({opening} {rule}_{number} {_literal(then)}){'' if is_required else '?'}")
+        rules.append(_xml_value(f"{rule}_{number}", schema, tool, after))
+    return [f"{rule}: {_literal(f'{tool.name}{marks.named}')} {' '.join(parts)}", *rules]
 
 
-def _xml_value(rule: str, schema: Schema, tool: Function) -> str:
+def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
     """A value and its closing tag. Strings are written bare, and all else as JSON."""
-    end = f"\n{END_PARAMETER}"
     if values := constants(schema):
         written = (value if isinstance(value, str) else json.dumps(value) for value in values)
         return f"{rule}: {' | '.join(_literal(each + end) for each in written)}"
@@ -106,10 +110,12 @@ def _xml_value(rule: str, schema: Schema, tool: Function) -> str:
         }
         value = json_rule({**definitions, **schema}, lenient=not tool.strict)
         return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
-    return f"{rule}[lazy]: {_bare_string(schema, tool)} {_literal(END_PARAMETER)}"
+    return (
+        f"{rule}[lazy]: {_bare_string(schema, tool, end.removesuffix(end.strip()))} {_literal(end.strip())}"
+    )
 
 
-def _bare_string(schema: Schema, tool: Function) -> str:
+def _bare_string(schema: Schema, tool: Function, newline: str) -> str:
     unmet = schema.keys() - _STRING_KEYWORDS
     if schema.get("anyOf") == [{"type": "string"}, {"type": "null"}]:  # How Pydantic writes `str | None`.
         unmet -= {"anyOf"}
@@ -123,9 +129,9 @@ def _bare_string(schema: Schema, tool: Function) -> str:
     if isinstance(pattern, str) and tool.strict:
         before, after = "" if pattern.startswith("^") else _ANY, "" if pattern.endswith("$") else _ANY
         found = regex_to_lark(pattern.removeprefix("^").removesuffix("$"), "dw")
-        return f'(/[^<]{{{least},{"" if most is None else most}}}/ & ({before} /{found}/ {after})) "\\n"'
+        return f"(/[^<]{{{least},{'' if most is None else most}}}/ & ({before} /{found}/ {after})) {_literal(newline)}"
     start = f"[^<]{{{least - 1}}}[^<\\n]" if least else ""
-    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}})\\n?/"
+    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}}){_literal(newline)[1:-1]}{newline and '?'}/"
 
 
 def _nested(grammar: str) -> str:

@@ -5,6 +5,7 @@ a call but never names a tool is passed on as text, so that nothing is lost.
 """
 
 import json
+import re
 from functools import partial
 from itertools import groupby
 from typing import Literal, NamedTuple
@@ -12,18 +13,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
-from relay.gateway.api.tools.syntax import (
-    CALL,
-    END_CALL,
-    END_FUNCTION,
-    END_PARAMETER,
-    END_THINK,
-    FUNCTION,
-    PARAMETER,
-    THINK,
-    CallFormat,
-    Syntax,
-)
+from relay.gateway.api.tools.syntax import END_MESSAGE, MARKS, MESSAGE, THOUGHTS, CallFormat, Marks, Syntax
 
 # A call is `call` with the tool's name, then `arguments` that join into JSON, then `end` if it was finished.
 Kind = Literal["reasoning", "text", "call", "arguments", "end"]
@@ -31,6 +21,7 @@ Kind = Literal["reasoning", "text", "call", "arguments", "end"]
 _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", float: "number"}
 _PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}  # As the templates write past calls.
 _NOT_JSON = object()
+_RECIPIENT = re.compile(r"to=(?:functions\.)?([^\s<]+)")
 
 
 class Delta(NamedTuple):
@@ -70,24 +61,39 @@ class OutputParser:
             self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
 
     def _output(self) -> Step[None]:
-        yield from self._reasoning()
-        if self._syntax.calls is CallFormat.BARE_JSON:
-            yield from self._bare_calls()
-        elif self._syntax.calls is not None:
-            yield from self._tagged_calls()
-        else:
+        yield from (self._harmony() if self._syntax.reasoning == "harmony" else self._reasoning())
+        if self._syntax.calls is None:
             yield from self._plain_text()
+        elif not self.calls:
+            marks = MARKS[self._syntax.calls]
+            yield from (self._tagged_calls(marks) if marks.call else self._bare_calls(marks))
 
     def _reasoning(self) -> Step[None]:
-        scanner, reasoning = self._scanner, self._syntax.reasoning
-        if reasoning == "open" or (
-            reasoning == "possible" and (yield from scanner.accept_after_spaces(THINK))
-        ):
-            self.is_reasoning = True
-            yield from scanner.spaces()
-            yield from scanner.until([END_THINK], Trimmed(partial(self._emit, "reasoning")))
-            self.is_reasoning = False
-            yield from scanner.spaces()
+        scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
+        if thought and (not thought.begin or (yield from scanner.accept_after_spaces(thought.begin))):
+            yield from self._thought(thought.end)
+
+    def _thought(self, end: str) -> Step[None]:
+        self.is_reasoning = True
+        yield from self._scanner.spaces()
+        yield from self._scanner.until([end], Trimmed(partial(self._emit, "reasoning")))
+        self.is_reasoning = False
+        yield from self._scanner.spaces()
+
+    def _harmony(self) -> Step[None]:
+        """Messages, until one is a call or something has no header."""
+        scanner = self._scanner
+        while opening := (yield from scanner.accept_after_spaces("<|start|>", "<|channel|>", "to=")):
+            header = opening + (yield from scanner.text_until([MESSAGE]))[0]
+            recipient = _RECIPIENT.search(header)
+            if recipient and self._syntax.calls and (yield from scanner.peek()):
+                yield from scanner.spaces()
+                yield from self._json_arguments(recipient[1])
+                yield from scanner.until([], _discard)  # The token that ends a call ends the output.
+            elif recipient or "analysis" in header:
+                yield from self._thought(END_MESSAGE)
+            else:
+                yield from scanner.until([END_MESSAGE], partial(self._emit, "text"))
 
     def _plain_text(self) -> Step[None]:
         text, min_indent = partial(self._emit, "text"), self._syntax.min_indent
@@ -97,32 +103,58 @@ class OutputParser:
                 return
             text(spaces)
 
-    def _tagged_calls(self) -> Step[None]:
-        is_xml = self._syntax.calls is CallFormat.XML
-        marks = [CALL, FUNCTION] if is_xml else [CALL]  # Qwen3-Coder often leaves out the outer tag.
-        text = Trimmed(partial(self._emit, "text"))
-        while mark := (yield from self._scanner.until(marks, text)):
-            unused = yield from (self._xml_call(mark) if is_xml else self._json_call())
-            if unused is not None:
+    def _tagged_calls(self, marks: Marks) -> Step[None]:
+        """A call may begin at any line of its opening: Qwen3-Coder often leaves out the outer tag."""
+        opening, text = _lines(marks.begin, marks.call), Trimmed(partial(self._emit, "text"))
+        while mark := (yield from self._scanner.until(opening, text)):
+            if (unused := (yield from self._call(marks, opening[opening.index(mark) + 1 :]))) is not None:
                 text.flush()
                 self._emit("text", mark + unused)
                 continue
             text = Trimmed(partial(self._emit, "text"))
-            yield from self._scanner.accept_after_spaces(END_CALL)
+            yield from self._pass_over(marks.end_call, marks.end)
             if self._syntax.one_call:
                 return
             yield from self._scanner.spaces()
         text.flush()
 
-    def _bare_calls(self) -> Step[None]:
-        yield from self._scanner.accept("<|python_tag|>")
+    def _bare_calls(self, marks: Marks) -> Step[None]:
+        yield from self._scanner.accept(marks.begin or "<|python_tag|>")
         while (unused := (yield from self._json_call())) is None:
             if self._syntax.one_call:
                 return
-            yield from self._scanner.accept_after_spaces(";")
+            yield from self._pass_over(marks.between or ";", marks.end)
             yield from self._scanner.spaces()
         self._emit("text", unused)
         yield from self._plain_text()
+
+    def _pass_over(self, *marks: str) -> Step[None]:
+        for line in _lines(*marks):
+            yield from self._scanner.accept_after_spaces(line)
+
+    def _call(self, marks: Marks, opening: list[str]) -> Step[str | None]:
+        """From the rest of its opening. If it turns out to be no call, returns the text that it took."""
+        scanner, taken = self._scanner, ""
+        for line in opening:
+            taken += yield from scanner.spaces()
+            if not (yield from scanner.accept(line)):
+                return taken
+            taken += line
+        if marks.named is None:
+            return (yield from self._json_call())
+        name, closing = yield from scanner.text_until(f"\n<[{{{marks.named[:1]}")
+        scanner.put_back(closing)
+        if not closing or len(name.split()) != 1:
+            return taken + name
+        if marks.parameter:
+            yield from self._pass_over(marks.named)
+            yield from self._parameters(name.strip(), *marks.parameter[:3])
+            return None
+        between, brace = yield from scanner.text_until("{")  # It may hold the model's own id for the call.
+        scanner.put_back(brace)
+        if brace:
+            yield from self._json_arguments(name.strip())
+        return None if brace else taken + name + between
 
     def _json_call(self) -> Step[str | None]:
         """If it turns out to be no call, returns the text that it took."""
@@ -138,7 +170,8 @@ class OutputParser:
             key = "arguments" if key == "parameters" else key
             name = self._tool_named(members.get("name"))
             if key == "arguments" and name and (yield from scanner.peek()) == "{":
-                yield from self._stream_arguments(name)
+                yield from self._json_arguments(name)
+                yield from self._rest_of_object()
                 return None
             members[key], separator = (yield from self._json_text(taken)), ","
         if not (name := self._tool_named(members.get("name"))) or not (yield from scanner.accept("}")):
@@ -162,64 +195,48 @@ class OutputParser:
         is_tagged = self._syntax.calls is not CallFormat.BARE_JSON
         return name if name and isinstance(name, str) and (is_tagged or name in self._syntax.tools) else None
 
-    def _stream_arguments(self, name: str) -> Step[None]:
+    def _json_arguments(self, name: str) -> Step[None]:
         self._emit("call", name)
         is_whole = yield from self._scanner.json_value(partial(self._emit, "arguments"))
         if is_whole or (yield from self._scanner.peek()):
             self._emit("end")
+
+    def _rest_of_object(self) -> Step[None]:
         while (yield from self._scanner.accept_after_spaces(",", ":")):  # Members that mean nothing to us.
             yield from self._scanner.spaces()
             yield from self._scanner.json_value(_discard)
         yield from self._scanner.accept_after_spaces("}")
 
-    def _xml_call(self, mark: str) -> Step[str | None]:
-        """If it turns out to be no call, returns the text that it took."""
-        taken = ""
-        if mark == CALL:
-            taken = yield from self._scanner.spaces()
-            if not (yield from self._scanner.accept(FUNCTION)):
-                return taken
-            taken += FUNCTION
-        name, closing = yield from self._xml_name()
-        if closing != ">" or not name.strip():
-            return taken + name + closing
-        self._emit("call", name.strip())
-        yield from self._xml_parameters(self._syntax.tools.get(name.strip(), {}))
-        return None
-
-    def _xml_name(self) -> Step[tuple[str, str]]:
-        chars: list[str] = []
-        closing = yield from self._scanner.until(">\n", chars.append)
-        return "".join(chars), closing or ""
-
-    def _xml_parameters(self, types: dict[str, frozenset[str]]) -> Step[None]:
-        arguments, separator = partial(self._emit, "arguments"), ""
+    def _parameters(self, tool: str, before: str, between: str, after: str) -> Step[None]:
+        self._emit("call", tool)
+        arguments, types, separator = partial(self._emit, "arguments"), self._syntax.tools.get(tool, {}), ""
         arguments("{")
-        while (yield from self._scanner.accept_after_spaces(PARAMETER)):
-            name, _ = yield from self._xml_name()
+        while (yield from self._scanner.accept_after_spaces(before)):
+            first, *others = _lines(between)
+            name, _ = yield from self._scanner.text_until([first, "\n"])
+            yield from self._pass_over(*others)
+            if between.endswith("\n"):
+                yield from self._scanner.accept("\n")
             arguments(f'{separator}"{_escaped(name.strip())}": ')
-            if not (yield from self._xml_value(types.get(name.strip(), frozenset({"string"})))):
+            if not (yield from self._value(types.get(name.strip(), frozenset({"string"})), after)):
                 return
             separator = ", "
         yield from self._scanner.spaces()
         if (yield from self._scanner.peek()):
-            yield from self._scanner.accept(END_FUNCTION)
             arguments("}")
             self._emit("end")
 
-    def _xml_value(self, types: frozenset[str]) -> Step[bool]:
+    def _value(self, types: frozenset[str], after: str) -> Step[bool]:
         """Returns whether it was whole. A string is passed on as it comes, since it may be a whole file."""
-        arguments, ends = partial(self._emit, "arguments"), [f"\n{END_PARAMETER}", END_PARAMETER]
-        yield from self._scanner.accept("\n")
+        arguments, ends = partial(self._emit, "arguments"), [after, after.strip()]
         if types == {"string"}:
             arguments('"')
             end = yield from self._scanner.until(ends, lambda char: arguments(_escaped(char)))
             arguments('"' if end else "")
         else:
-            chars: list[str] = []
-            end = yield from self._scanner.until(ends, chars.append)
-            arguments(_typed("".join(chars), types) if end else "")
-        return end is not None
+            written, end = yield from self._scanner.text_until(ends)
+            arguments(_typed(written, types) if end else "")
+        return bool(end)
 
 
 def joined(deltas: list[Delta]) -> list[Delta]:
@@ -228,6 +245,10 @@ def joined(deltas: list[Delta]) -> list[Delta]:
         return deltas
     runs = groupby(deltas, lambda delta: (delta.kind, delta.call))
     return [Delta(kind, "".join(delta.text for delta in run), call) for (kind, call), run in runs]
+
+
+def _lines(*marks: str) -> list[str]:
+    return [line.strip() for mark in marks for line in mark.split("\n") if line]
 
 
 def _typed(written: str, types: frozenset[str]) -> str:

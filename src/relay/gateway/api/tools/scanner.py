@@ -64,6 +64,12 @@ class Scanner:
             sink(char)
         return None
 
+    def text_until(self, marks: Sequence[str]) -> Step[tuple[str, str]]:
+        """Likewise, but returns the text too. The mark is empty if the text ended."""
+        chars: list[str] = []
+        mark = yield from self.until(marks, chars.append)
+        return "".join(chars), mark or ""
+
     def json_value(self, sink: Sink) -> Step[bool]:
         """Pass on one JSON value, following only its strings and brackets. Returns whether it was whole."""
         depth = 0

@@ -1,27 +1,146 @@
 """The forms in which models write reasoning and tool calls, and what one request's output may hold."""
 
 from enum import StrEnum
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 THINK, END_THINK = "<think>", "</think>"
 CALL, END_CALL = "<tool_call>", "</tool_call>"
-FUNCTION, END_FUNCTION = "<function=", "</function>"
-PARAMETER, END_PARAMETER = "<parameter=", "</parameter>"
+MESSAGE, END_MESSAGE = "<|message|>", "<|end|>"  # Harmony's. Each message has a header before it.
 
 
 class CallFormat(StrEnum):
-    # Hermes, Qwen 2.5 and Qwen 3: <tool_call>{"name": ..., "arguments": {...}}</tool_call>
-    TAGGED_JSON = "tagged_json"
-    # Qwen3-Coder and Qwen 3.5: <tool_call><function=f><parameter=p>value</parameter></function></tool_call>
-    XML = "xml"
-    # Llama 3: the whole reply is {"name": ..., "parameters": {...}}
-    BARE_JSON = "bare_json"
+    TAGGED_JSON = "tagged_json"  # Hermes, Qwen 2.5 and Qwen 3.
+    XML = "xml"  # Qwen3-Coder and Qwen 3.5.
+    BARE_JSON = "bare_json"  # Llama 3, whose whole reply is a call.
+    GLM = "glm"
+    GLM_4_7 = "glm_4_7"
+    MINIMAX = "minimax"
+    DEEPSEEK = "deepseek"
+    DEEPSEEK_R1 = "deepseek_r1"  # And V3 before V3.1.
+    KIMI = "kimi"
+    MISTRAL = "mistral"
+    MISTRAL_LIST = "mistral_list"  # Nemo and older.
+    HARMONY = "harmony"
 
 
-# Whether the output begins with reasoning: never, if it opens with THINK, or because the prompt did.
-Reasoning = Literal["none", "possible", "open"]
+class Marks(NamedTuple):
+    """Calls are `begin`, then each `call` NAME `named` ARGUMENTS `end_call` with `between` them, then `end`.
+
+    A grammar forces exactly this. The parser takes any white space, or none, for a newline.
+    """
+
+    signs: tuple[str, ...]  # A chat template that has all of these writes this format.
+    call: str = ""
+    named: str | None = None  # None if a call is one JSON object with its name inside. `#` is a number.
+    end_call: str = ""
+    begin: str = ""
+    between: str | None = ""  # None if there is only ever one call.
+    end: str = ""
+    # Unless arguments are JSON: what comes before a parameter's name, before its value, after it, and then.
+    parameter: tuple[str, str, str, str] | None = None
+    call_id: str = ""  # What the model expects a past call to be known by.
+
+
+def _deepseek(words: str) -> str:
+    bar, space = "\N{FULLWIDTH VERTICAL LINE}", "\N{LOWER ONE EIGHTH BLOCK}"
+    return f"<{bar}tool {words}{bar}>".replace(" ", space)
+
+
+# The first whose signs fit is taken.
+MARKS = {
+    CallFormat.XML: Marks(
+        ("tools", CALL, "<function="),
+        f"{CALL}\n<function=",
+        ">\n",
+        f"</function>\n{END_CALL}",
+        between="\n",
+        parameter=("<parameter=", ">\n", "\n</parameter>", "\n"),
+    ),
+    CallFormat.GLM_4_7: Marks(
+        ("<|observation|>", "</arg_key><arg_value>"),
+        CALL,
+        "",
+        END_CALL,
+        parameter=("<arg_key>", "</arg_key><arg_value>", "</arg_value>", ""),
+    ),
+    CallFormat.GLM: Marks(
+        ("<|observation|>", "<arg_key>"),
+        CALL,
+        "\n",
+        END_CALL,
+        between="\n",
+        parameter=("<arg_key>", "</arg_key>\n<arg_value>", "</arg_value>", "\n"),
+    ),
+    CallFormat.MINIMAX: Marks(
+        ("<minimax:tool_call>",),
+        '<invoke name="',
+        '">\n',
+        "</invoke>\n",
+        begin="<minimax:tool_call>\n",
+        end="</minimax:tool_call>",
+        parameter=('<parameter name="', '">', "</parameter>", "\n"),
+    ),
+    CallFormat.DEEPSEEK_R1: Marks(
+        (_deepseek("sep"), "```json"),
+        f"{_deepseek('call begin')}function{_deepseek('sep')}",
+        "\n```json\n",
+        f"\n```{_deepseek('call end')}",
+        begin=_deepseek("calls begin"),
+        between="\n",
+        end=_deepseek("calls end"),
+    ),
+    CallFormat.DEEPSEEK: Marks(
+        (_deepseek("sep"),),
+        _deepseek("call begin"),
+        _deepseek("sep"),
+        _deepseek("call end"),
+        begin=_deepseek("calls begin"),
+        end=_deepseek("calls end"),
+    ),
+    CallFormat.KIMI: Marks(
+        ("<|tool_call_argument_begin|>",),
+        "<|tool_call_begin|>functions.",
+        ":#<|tool_call_argument_begin|>",
+        "<|tool_call_end|>",
+        begin="<|tool_calls_section_begin|>",
+        end="<|tool_calls_section_end|>",
+        call_id="functions.{name}:{index}",
+    ),
+    CallFormat.MISTRAL: Marks(("[TOOL_CALLS]", "[ARGS]"), "[TOOL_CALLS]", "[ARGS]", call_id="call{index:05}"),
+    CallFormat.MISTRAL_LIST: Marks(
+        ("[TOOL_CALLS]",), begin="[TOOL_CALLS][", between=", ", end="]", call_id="call{index:05}"
+    ),
+    CallFormat.HARMONY: Marks(
+        ("<|channel|>", MESSAGE),
+        "to=functions.",
+        f" <|constrain|>json{MESSAGE}",
+        begin="<|channel|>commentary ",
+        between=None,
+    ),
+    CallFormat.BARE_JSON: Marks(("tools", "<|start_header_id|>", '"parameters": '), between=None),
+    CallFormat.TAGGED_JSON: Marks(("tools", CALL), f"{CALL}\n", None, f"\n{END_CALL}", between="\n"),
+}
+
+
+class Thought(NamedTuple):
+    begin: str
+    end: str
+    then: str = ""
+    answer: str = ""  # What opens a reply that is no call, whether or not there was a thought.
+
+
+# Whether the output begins with reasoning: never, because the prompt opened it, or if it opens it itself.
+Reasoning = Literal["none", "open", "possible", "bracketed", "harmony"]
+THOUGHTS: dict[Reasoning, Thought] = {
+    "open": Thought("", END_THINK, "\n\n"),
+    "possible": Thought(THINK, END_THINK, "\n\n"),
+    "bracketed": Thought("[THINK]", "[/THINK]"),
+    "harmony": Thought(
+        f"<|channel|>analysis{MESSAGE}", END_MESSAGE, "<|start|>assistant", f"<|channel|>final{MESSAGE}"
+    ),
+}
 # The JSON types that each parameter of each tool may have. XML does not show whether 12 is a string.
 ParameterTypes = dict[str, dict[str, frozenset[str]]]
 
@@ -36,12 +155,17 @@ class Syntax(Struct, frozen=True):
 
 def format_of(template: str) -> CallFormat | None:
     """The one that a chat template writes past calls in, if we can read it."""
-    if "tools" not in template:
-        return None
-    if CALL in template and FUNCTION in template:
-        return CallFormat.XML
-    if CALL in template and not any(other in template for other in ("<arg_key>", "invoke name")):
-        return CallFormat.TAGGED_JSON
-    if "<|start_header_id|>" in template and '"parameters": ' in template:
-        return CallFormat.BARE_JSON
-    return None
+    form = next(
+        (form for form, marks in MARKS.items() if all(sign in template for sign in marks.signs)), None
+    )
+    is_other = form is CallFormat.TAGGED_JSON and any(
+        sign in template for sign in ("<arg_key>", "invoke name")
+    )
+    return None if is_other else form
+
+
+def reasoning_of(template: str) -> Reasoning:
+    """How its model may open a thought."""
+    if format_of(template) is CallFormat.HARMONY:
+        return "harmony"
+    return "possible" if END_THINK in template else "bracketed" if "[THINK]" in template else "none"
