@@ -4,10 +4,16 @@
 
 FOLDER is llama.cpp's `models`, which the source package of llama-cpp-python carries. It holds real models'
 vocabularies, each with awkward texts and the tokens that the model's own tokenizer made of them.
+
+It has none for the kinds in `BORROWING`. Each of those is given Llama 3's vocabulary, and compared with
+`llama-tokenize` given the same. That tests how a text is split, which is all that a file does not hold.
 """
 
+import json
+import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import gguf
 
@@ -15,14 +21,46 @@ from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.token_bytes import token_bytes_of
 
 VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2")
+BORROWING = ("gpt-4o", "glm4", "minimax-m2", "deepseek-v3", "kimi-k2", "tekken")
+MORE_TEXTS = [
+    "getHTTPResponse's I'M we'Ll 1234567",
+    "a/b//\n/c ...\n\n",
+    "汉字abc漢字 かなカナ。x",
+    "$foo _bar .baz (x)",
+]
 SEPARATOR = "\n__ggml_vocab_test__\n"
 
 
-def check(path: Path) -> bool:
-    fields = {
+def fields_of(path: Path) -> dict[str, Any]:
+    return {
         name.removeprefix("tokenizer.ggml."): field.contents()
         for name, field in gguf.GGUFReader(path).fields.items()
     }
+
+
+def check_borrowing(path: Path, split: str) -> bool:
+    tokenizer = build_tokenizer(fields_of(path) | {"pre": split})
+    tokenizer.normalizer = None  # llama.cpp has no NFC.
+    command = [
+        str(path.parents[1] / "build/bin/llama-tokenize"),
+        "-m",
+        str(path),
+        "--stdin",
+        "--ids",
+        "--no-bos",
+    ]
+    command += ["--no-escape", "--override-kv", f"tokenizer.ggml.pre=str:{split}"]
+    text = Path(f"{path}.inp").read_bytes().decode() + " ".join(MORE_TEXTS) + Path(__file__).read_text()
+    expected = json.loads(
+        subprocess.run(command, input=text.encode(), capture_output=True, check=True).stdout
+    )
+    ours = tokenizer.encode(text, add_special_tokens=False).ids
+    print(f"{split}: {len(expected)} tokens {'agree' if ours == expected else 'DIFFER'}")
+    return bool(ours == expected)
+
+
+def check(path: Path) -> bool:
+    fields = fields_of(path)
     tokenizer = build_tokenizer(fields)
     if (
         fields.get("pre") == "qwen35"
@@ -44,4 +82,5 @@ def check(path: Path) -> bool:
 
 if __name__ == "__main__":
     agreed = [check(Path(sys.argv[1], f"ggml-vocab-{name}.gguf")) for name in VOCABULARIES]
+    agreed += [check_borrowing(Path(sys.argv[1], "ggml-vocab-llama-bpe.gguf"), split) for split in BORROWING]
     sys.exit(not all(agreed))

@@ -27,6 +27,15 @@ TOOLS = {"f": parameter_types(SCHEMA)}
 FRAGMENTS = [
     *("<tool_call>", "</tool_call>", "<think>", "</think>", "<function=", "f>", "</function>", "<tool"),
     *("<parameter=", "text>", "count>", "</parameter>", '{"name": "f"', ', "arguments": ', '"parameters":'),
+    *("<|channel|>", "analysis", "<|message|>", "<|end|>", "to=functions.", "[TOOL_CALLS]", "[THINK]"),
+    *(
+        "<arg_key>",
+        "</arg_key>",
+        "<arg_value>",
+        "</arg_value>",
+        '<invoke name="',
+        "<|tool_call_begin|>functions.",
+    ),
     *'{}[]"\\,:;<\n a1é',
 ]
 
@@ -56,7 +65,7 @@ def written(form: CallFormat, arguments: dict) -> str:
 texts = st.lists(st.sampled_from(FRAGMENTS), max_size=30).map("".join)
 syntaxes = st.builds(
     Syntax,
-    st.sampled_from(["none", "possible", "open"]),
+    st.sampled_from(["none", "possible", "open", "bracketed", "harmony"]),
     st.sampled_from([None, *CallFormat]),
     st.just(TOOLS),
 )

@@ -1,29 +1,56 @@
 """Rebuilds a tokenizer from a GGUF file's `tokenizer.ggml.*` fields, named without that prefix."""
 
+import base64
 from typing import Any
 
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
 from relay.model.errors import CheckpointError
+from relay.model.token_bytes import piece_of
 
 Fields = dict[str, Any]
 
 SPECIAL_TOKENS = {"bos_token": "bos", "eos_token": "eos", "pad_token": "padding", "unk_token": "unknown"}
-UNKNOWN, CONTROL, USER_DEFINED = 2, 3, 4  # Of `token_type`.
+NORMAL, UNKNOWN, CONTROL, USER_DEFINED = 1, 2, 3, 4  # Of `token_type`.
 MAX_PIECE_CHARS = 256  # Finding a longer piece's merges would take time as the square of its length.
 SPACE = "\u2581"  # SentencePiece's.
-# The file only names the way its text is split before merging. Llama 3's and Qwen2's differ in their digits.
-# Qwen3.5's also counts marks as letters.
-SPLIT = (
-    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?[%(letters)s]+|%(digits)s"
-    r"| ?[^\s%(letters)s\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+# The file only names the way its text is split before merging. Most ways are one of two patterns.
+_CONTRACTION, _NO_LETTER, _SPACES = (
+    r"(?i:'s|'t|'re|'ve|'m|'ll|'d)",
+    r"[^\r\n\p{L}\p{N}]?",
+    r"\s*[\r\n]+|\s+(?!\S)|\s+",
 )
+_DIGIT, _DIGITS = r"\p{N}", r"\p{N}{1,3}"
+
+
+def _by_words(digits: str, letters: str = r"\p{L}") -> str:
+    return rf"{_CONTRACTION}|{_NO_LETTER}[{letters}]+|{digits}| ?[^\s{letters}\p{{N}}]+[\r\n]*|{_SPACES}"
+
+
+def _by_capitals(digits: str, ending: str = f"{_CONTRACTION}?", but: str = "", slash: str = "/") -> str:
+    upper, lower = (rf"[{case}\p{{Lm}}\p{{Lo}}\p{{M}}{but}]" for case in (r"\p{Lu}\p{Lt}", r"\p{Ll}"))
+    words = f"{_NO_LETTER}{upper}*{lower}+{ending}|{_NO_LETTER}{upper}+{lower}*{ending}"
+    return rf"{words}|{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n{slash}]*|{_SPACES}"
+
+
 SPLITS = {
-    "llama-bpe": SPLIT % {"letters": r"\p{L}", "digits": r"\p{N}{1,3}"},
-    "qwen2": SPLIT % {"letters": r"\p{L}", "digits": r"\p{N}"},
-    "qwen35": SPLIT % {"letters": r"\p{L}\p{M}", "digits": r"\p{N}"},
+    "llama-bpe": [_by_words(_DIGITS)],
+    "glm4": [_by_words(_DIGITS)],
+    "qwen2": [_by_words(_DIGIT)],
+    "qwen35": [_by_words(_DIGIT, r"\p{L}\p{M}")],
+    "gpt-4o": [_by_capitals(_DIGITS)],
+    "minimax-m2": [_by_capitals(_DIGITS)],
+    "tekken": [_by_capitals(_DIGIT, ending="")],
+    "kimi-k2": [r"\p{Han}+|" + _by_capitals(_DIGITS, but=r"&&[^\p{Han}]", slash="")],
+    "deepseek-v3": [
+        _DIGITS,
+        "[\u4e00-\u9fa5\u3040-\u30ff]+",
+        r"[!-/:-@\[-`{-~][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*|" + _SPACES,
+    ],
 }
 GPT2_SPLITS = ("gpt-2", "smollm")
+WHOLE_WORDS_FIRST = ("llama-bpe", "glm4", "gpt-4o", "tekken", "kimi-k2")  # As `tiktoken` takes them.
+COMPOSED = ("qwen2", "qwen35", "minimax-m2")
 
 
 def special_tokens(fields: Fields) -> dict[str, str]:
@@ -41,7 +68,7 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
         if kind in (CONTROL, UNKNOWN, USER_DEFINED)
     ]
     tokenizer.add_tokens(added)
-    if fields.get("add_bos_token", is_sentencepiece or fields.get("pre") == "llama-bpe"):
+    if fields.get("add_bos_token", is_sentencepiece or fields.get("pre") in ("llama-bpe", "tekken")):
         first = {
             "id": "bos",
             "ids": [fields["bos_token_id"]],
@@ -51,6 +78,16 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
     return tokenizer
 
 
+def from_tiktoken(ranks: bytes, added: Fields, count: int) -> Tokenizer:
+    """Kimi's folders have these, and `added_tokens_decoder`, in place of a `tokenizer.json`."""
+    tokens = [piece_of(base64.b64decode(line.split()[0])) for line in ranks.splitlines()]
+    kinds = [NORMAL] * len(tokens) + [CONTROL] * (count - len(tokens))
+    tokens += [
+        added.get(str(at), {}).get("content", f"<|reserved_token_{at}|>") for at in range(len(tokens), count)
+    ]
+    return build_tokenizer({"model": "gpt2", "pre": "kimi-k2", "tokens": tokens, "token_type": kinds})
+
+
 def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     split = fields.get("pre", "gpt-2")
     if fields["model"] != "gpt2" or split not in (*SPLITS, *GPT2_SPLITS):
@@ -58,14 +95,16 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
         raise CheckpointError(
             f"the GGUF tokenizer {fields['model']}/{split} is not supported: Relay reads {known}"
         )
-    merges = [tuple(merge.split(" ")) for merge in fields["merges"]]
-    tokenizer = Tokenizer(models.BPE(vocabulary, merges, ignore_merges=split == "llama-bpe"))
-    steps: list[pre_tokenizers.PreTokenizer] = []
-    if split in SPLITS:
-        steps.append(pre_tokenizers.Split(Regex(SPLITS[split]), "isolated"))
+    merges = [tuple(merge.split(" ")) for merge in fields.get("merges", ())] or _merges(
+        fields["tokens"], vocabulary
+    )
+    tokenizer = Tokenizer(models.BPE(vocabulary, merges, ignore_merges=split in WHOLE_WORDS_FIRST))
+    steps: list[pre_tokenizers.PreTokenizer] = [
+        pre_tokenizers.Split(Regex(each), "isolated") for each in SPLITS.get(split, ())
+    ]
     if split == "smollm":
         steps.append(pre_tokenizers.Digits(individual_digits=True))
-    if split.startswith("qwen"):
+    if split in COMPOSED:
         tokenizer.normalizer = normalizers.NFC()
     steps.append(pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=split in GPT2_SPLITS))
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)
@@ -73,13 +112,16 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     return tokenizer
 
 
-def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
-    """It lists no merges: any two pieces that make a third may merge, the best-scored result first."""
-    best_first = sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]])
+def _merges(best_first: list[str], vocabulary: dict[str, int]) -> list[tuple[str, ...]]:
+    """Where none are listed, any two pieces that make a third may merge."""
     halves = (
         (text[:cut], text[cut:]) for text in best_first for cut in range(1, min(len(text), MAX_PIECE_CHARS))
     )
-    merges = [(left, right) for left, right in halves if left in vocabulary and right in vocabulary]
+    return [(left, right) for left, right in halves if left in vocabulary and right in vocabulary]
+
+
+def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
+    merges = _merges(sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]]), vocabulary)
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
     prefixed = fields.get("add_space_prefix", True)
     tokenizer.normalizer = normalizers.Sequence(

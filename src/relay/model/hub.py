@@ -11,7 +11,7 @@ from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 
 HUB_ID = re.compile(r"(?P<repository>\w[\w.-]*/\w[\w.-]*)(:(?P<quantization>[\w.-]+))?")
-FOLDER_FILES = ["*.json", "*.jinja", "model*.safetensors"]
+FOLDER_FILES = ["*.json", "*.jinja", "model*.safetensors", "tiktoken.model"]
 _QUANTIZATION = re.compile(r"(?<![A-Z0-9])(?:UD-)?(?:[IT]?Q\d|B?FP?\d\d|[A-Z]{2}FP\d)\w*")
 
 

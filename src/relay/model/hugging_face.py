@@ -13,6 +13,7 @@ from relay.model.architectures.yarn import with_yarn
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, fusions, unfuse
+from relay.model.gguf_tokenizer import from_tiktoken
 from relay.model.stored import (
     BYTE_KINDS,
     WIDENED_TO,
@@ -25,13 +26,14 @@ from relay.model.stored import (
 )
 
 SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
-INDEX = "model.safetensors.index.json"
+INDEX, TIKTOKEN = "model.safetensors.index.json", "tiktoken.model"
 SMALL_FILES = (
     "config.json",
     "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
     "chat_template.jinja",
+    TIKTOKEN,
     INDEX,
 )
 MAX_HEADER_BYTES = 100 * 2**20
@@ -47,13 +49,19 @@ def read_folder(folder: Path) -> Source:
     architecture = for_hugging_face(fields.get("model_type"))
     ends = _end_of_text(fields, fields.get("text_config", {}), read_json(folder / "generation_config.json"))
     config = read_config(fields, ends)
-    listing = list_folder(folder, "tokenizer.json")
+    is_kimi = fields["model_type"] == "kimi_k2" and not (folder / "tokenizer.json").is_file()
+    listing = list_folder(folder, TIKTOKEN if is_kimi else "tokenizer.json")
+    added = tokenizer_fields.get("added_tokens_decoder", {})
     small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
         find_all(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
-        lambda: _tokenizer(folder / "tokenizer.json"),
+        lambda: (
+            from_tiktoken((folder / TIKTOKEN).read_bytes(), added, config.vocabulary)
+            if is_kimi
+            else _tokenizer(folder / "tokenizer.json")
+        ),
         _chat_template(folder, tokenizer_fields),
         {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
         has_head="mtp.fc.weight" in listing,

@@ -140,7 +140,7 @@ def _described(tool: Function) -> JsonObject:
 
 
 def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
-    """With what some templates need of past calls: ids of their own kind, and Harmony's name for reasoning."""
+    """As some templates need past calls: ids of their own kind, and Harmony's name for reasoning."""
     pattern, numbers, ids = MARKS[form].call_id, count(), {}
     for turn in turns:
         for call in turn.get("tool_calls", ()):

@@ -129,9 +129,10 @@ def _bare_string(schema: Schema, tool: Function, newline: str) -> str:
     if isinstance(pattern, str) and tool.strict:
         before, after = "" if pattern.startswith("^") else _ANY, "" if pattern.endswith("$") else _ANY
         found = regex_to_lark(pattern.removeprefix("^").removesuffix("$"), "dw")
-        return f"(/[^<]{{{least},{'' if most is None else most}}}/ & ({before} /{found}/ {after})) {_literal(newline)}"
-    start = f"[^<]{{{least - 1}}}[^<\\n]" if least else ""
-    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}}){_literal(newline)[1:-1]}{newline and '?'}/"
+        length = f"/[^<]{{{least},{'' if most is None else most}}}/"
+        return f"({length} & ({before} /{found}/ {after})) {_literal(newline)}"
+    start, end = f"[^<]{{{least - 1}}}[^<\\n]" if least else "", "\\n?" if newline else ""
+    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}}){end}/"
 
 
 def _nested(grammar: str) -> str:

@@ -119,13 +119,13 @@ class OutputParser:
         text.flush()
 
     def _bare_calls(self, marks: Marks) -> Step[None]:
-        yield from self._scanner.accept(marks.begin or "<|python_tag|>")
+        opening = (yield from self._scanner.accept(marks.begin or "<|python_tag|>")) and marks.begin
         while (unused := (yield from self._json_call())) is None:
             if self._syntax.one_call:
                 return
             yield from self._pass_over(marks.between or ";", marks.end)
             yield from self._scanner.spaces()
-        self._emit("text", unused)
+        self._emit("text", unused if self.calls or not opening else opening + unused)
         yield from self._plain_text()
 
     def _pass_over(self, *marks: str) -> Step[None]:

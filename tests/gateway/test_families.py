@@ -1,0 +1,229 @@
+"""Each family's calls and reasoning are read, and forced, as its real chat template writes them."""
+
+import json
+import shutil
+from functools import cache
+from pathlib import Path
+
+import jsonschema_rs
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from tokenizers import Tokenizer
+
+from experiments.chat_templates import check
+from relay.backend.reference import decode, whole_model
+from relay.gateway.api.blocks import Blocks
+from relay.gateway.api.choice import make_choices
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.syntax import CallFormat, Syntax
+from relay.gateway.interface import Progress
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.model.token_bytes import TAGS
+from tests.gateway.test_conversations import CHECKPOINT, HELLO, PARAMETERS, STRICT, allows, parse, prompt
+from tests.gateway.test_tool_parser import SCHEMA, deltas
+from tools.random_model import write_random_checkpoint
+
+FOLDER = Path(__file__).parent / "real_templates"
+FORMATS = {
+    "GLM-4.6": CallFormat.GLM,
+    "GLM-4.7-Flash": CallFormat.GLM_4_7,
+    "MiniMax-M2": CallFormat.MINIMAX,
+    "deepseek-ai-DeepSeek-V3.1": CallFormat.DEEPSEEK,
+    "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": CallFormat.DEEPSEEK_R1,
+    "moonshotai-Kimi-K2": CallFormat.KIMI,
+    "mistralai-Mistral-Nemo-Instruct-2407": CallFormat.MISTRAL_LIST,
+    "Mistral-Small-3.2-24B-Instruct-2506": CallFormat.MISTRAL,
+    "mistralai-Ministral-3-14B-Reasoning-2512": CallFormat.MISTRAL,
+    "openai-gpt-oss-120b": CallFormat.HARMONY,
+}
+ALL = pytest.mark.parametrize("name", FORMATS)
+GPT_OSS = "openai-gpt-oss-120b"
+MOST_CALLS = {
+    GPT_OSS: 1,
+    "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": 2,
+}  # Their templates end the turn there.
+TOOLS = [{"function": {"name": "f", "description": "Does it.", "parameters": SCHEMA | {"type": "object"}}}]
+END_OF_TURN = ("<|call|>", "<|endoftext|>", "<|im_end|>", "[e~[", "<\uff5cend")
+# What follows the prompt, in a reply that has calls alone.
+FIRST_MARKS = ("<tool_call>", "<minimax:", "<\uff5ctool", "<|tool_calls", "[TOOL_CALLS]", " to=")
+
+arguments = st.fixed_dictionaries(
+    {},
+    optional={
+        "text": st.text(' \n1aé{}[]<>"\\:,', max_size=20),
+        "count": st.integers(-9, 9),
+        "flag": st.booleans(),
+        "items": st.lists(st.text('a{]"\\', max_size=3) | st.none(), max_size=3),
+    },
+)
+
+
+@cache
+def model_of(name: str) -> ServedModel:
+    return ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja")
+
+
+def written(name: str, calls: list[dict], tools: list[dict] = TOOLS) -> str:
+    """The template's own words for a reply that makes these calls."""
+    tool = tools[0]["function"]["name"]
+    made = [
+        {"id": f"call_{at}", "function": {"name": tool, "arguments": each}} for at, each in enumerate(calls)
+    ]
+    messages = [{"role": "user", "content": "The question."}, {"role": "assistant", "tool_calls": made}]
+    text = prompt(model_of(name), messages=messages, tools=tools, add_generation_prompt=False)
+    reply = text.partition("The question.")[2]
+    for end in END_OF_TURN:
+        reply = reply[min(at for mark in FIRST_MARKS if (at := reply.find(mark)) >= 0) :].partition(end)[0]
+    return reply
+
+
+def blocks_of(syntax: Syntax, text: str, cuts=()) -> list[tuple[str, str]]:
+    blocks = Blocks()
+    blocks.extend(deltas(syntax, text, cuts))
+    assert all(block.is_finished for block in blocks.of("call"))
+    return [(block.name or block.kind, block.content) for block in blocks.all]
+
+
+@ALL
+@settings(max_examples=30, deadline=None)
+@given(st.lists(arguments, min_size=1, max_size=3), st.lists(st.integers(0, 400)))
+def test_calls_are_read_back_from_the_templates_own_words_however_they_are_cut(name, calls, cuts):
+    syntax, calls = parse(model_of(name), tools=TOOLS).syntax, calls[: MOST_CALLS.get(name)]
+    text = "</think>" * (syntax.reasoning == "open") + written(name, calls)
+
+    found = blocks_of(syntax, text, cuts)
+
+    assert syntax.calls is FORMATS[name]
+    assert [(tool, json.loads(content)) for tool, content in found] == [("f", each) for each in calls]
+    assert found == blocks_of(syntax, text, range(len(text)))
+
+
+@ALL
+def test_no_message_or_tool_is_lost_under_a_real_template(name):
+    assert check(model_of(name)) == ([], [])
+
+
+@ALL
+def test_a_second_turn_keeps_the_familys_format_whatever_the_clients_ids(name):
+    call = {"id": "call_0123456789abcdef", "function": {"name": "f", "arguments": "{}"}}
+    result = {"role": "tool", "tool_call_id": call["id"], "content": "Done."}
+    messages = [*HELLO, {"role": "assistant", "tool_calls": [call]}, result]
+
+    assert parse(model_of(name), messages=messages, tools=TOOLS).syntax.calls is FORMATS[name]
+    assert "Does it." in (text := prompt(model_of(name), messages=messages, tools=TOOLS))
+    assert "Kimi" not in name or "Return of functions.f:0" in text
+
+
+# The others' templates write more than a grammar asks for: an id, or the header in another order.
+@pytest.mark.parametrize(
+    "name",
+    sorted(
+        FORMATS.keys()
+        - {GPT_OSS, "Mistral-Small-3.2-24B-Instruct-2506", "mistralai-Mistral-Nemo-Instruct-2407"}
+    ),
+)
+@pytest.mark.parametrize("choice", ["required", "auto"])
+def test_a_grammar_allows_what_the_template_writes_and_no_wrong_value(name, choice):
+    model, call = model_of(name), {"path": "ab", "mode": "read", "lines": [1, 2]}
+    request = parse(model, tools=STRICT, tool_choice=choice)
+    text = (
+        "Hm.</think>\n\n" * (request.syntax.reasoning == "open") + written(name, [call] * 2, STRICT).strip()
+    )
+
+    assert allows(model, request.prompts[0].job.sampling.grammar, text)
+    assert not allows(model, request.prompts[0].job.sampling.grammar, text.replace("read", "burn"))
+
+
+@pytest.fixture(scope="module")
+def tagged(tmp_path_factory):
+    """A random model with the toy's tokens, and each family's tags as special ones."""
+    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
+    tags = {tag for file in FOLDER.iterdir() for tag in TAGS.findall(file.read_text())}
+    tokenizer.add_special_tokens(sorted(tags | {"<|constrain|>"}))
+    folder = write_random_checkpoint(tmp_path_factory.mktemp("tagged"), vocabulary=tokenizer.get_vocab_size())
+    tokenizer.save(str(folder / "tokenizer.json"))
+    yield open_checkpoint(folder)
+    shutil.rmtree(folder)
+
+
+@ALL
+def test_a_forced_call_is_valid_and_is_framed_by_the_models_special_tokens(tagged, name):
+    model, named = (
+        ServedModel(tagged, template=FOLDER / f"{name}.jinja"),
+        {"type": "function", "function": {"name": "open"}},
+    )
+    closing = {str(model.token_named(tag)): 100 for tag in ("</think>", "[/THINK]", "<|end|>")}
+    (choice,) = make_choices(parse(model, tools=STRICT, tool_choice=named, seed=1, logit_bias=closing), model)
+    blocks = Blocks()
+
+    tokens = decode(whole_model(tagged), choice.job.prompt, choice.job.sampling, 400)
+    piece = choice.take(Progress(tokens, (), ()))
+    blocks.extend(piece.deltas)
+
+    (call,) = blocks.of("call")
+    assert (call.name, call.is_finished, choice.finish_reason, blocks.joined("text")) == (
+        "open",
+        True,
+        "stop",
+        "",
+    )
+    jsonschema_rs.validate(PARAMETERS, json.loads(call.content))
+    assert any(TAGS.fullmatch(model.decode([token])) for token in piece.tokens if str(token) not in closing)
+
+
+THOUGHT = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant"
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "expected"),
+    [
+        (GPT_OSS, f"{THOUGHT}<|channel|>final<|message|>4 < 5", [("reasoning", "Hm."), ("text", "4 < 5")]),
+        (
+            GPT_OSS,
+            f'{THOUGHT}<|channel|>commentary to=functions.f <|constrain|>json<|message|>{{"a": 1}}',
+            [("reasoning", "Hm."), ("f", '{"a": 1}')],
+        ),
+        (
+            GPT_OSS,
+            "<|channel|>commentary<|message|>Wait.<|end|>"
+            "<|start|>assistant to=functions.f<|channel|>commentary<|message|>{}",
+            [("text", "Wait."), ("f", "{}")],
+        ),
+        (GPT_OSS, "No header.", [("text", "No header.")]),
+        (
+            "mistralai-Ministral-3-14B-Reasoning-2512",
+            "[THINK]Hm.[/THINK]Sure.[TOOL_CALLS]f{}",
+            [("reasoning", "Hm."), ("text", "Sure."), ("f", "{}")],
+        ),
+        (
+            "GLM-4.6",
+            "\n<think>Hm.</think>\nSure.\n<tool_call>f</tool_call>",
+            [("reasoning", "Hm."), ("text", "Sure."), ("f", "{}")],
+        ),
+        ("GLM-4.6", "<tool_call> is a tag.", [("text", "<tool_call> is a tag.")]),
+        ("MiniMax-M2", "Hm.\n</think>\n\nNo.", [("reasoning", "Hm."), ("text", "No.")]),
+    ],
+)
+def test_reasoning_text_and_calls_are_told_apart(name, text, expected):
+    syntax = parse(model_of(name), tools=TOOLS).syntax
+
+    assert blocks_of(syntax, text) == blocks_of(syntax, text, range(len(text))) == expected
+
+
+def test_harmony_puts_a_schema_on_the_final_message_alone():
+    model = model_of(GPT_OSS)
+    grammar = parse(model, guided_regex="[0-9]+").prompts[0].job.sampling.grammar
+
+    assert allows(model, grammar, f"{THOUGHT}<|channel|>final<|message|>42")
+    assert allows(model, grammar, "<|channel|>final<|message|>42")
+    assert not allows(model, grammar, f"{THOUGHT}<|channel|>final<|message|>many")
+
+
+def test_harmony_shows_the_reasoning_before_a_call_that_is_still_being_answered():
+    call = {"id": "a", "function": {"name": "f", "arguments": "{}"}}
+    reply = {"role": "assistant", "reasoning": "Hm.", "tool_calls": [call]}
+
+    text = prompt(model_of(GPT_OSS), messages=[*HELLO, reply, {"role": "tool", "content": "A"}], tools=TOOLS)
+
+    assert THOUGHT in text
