@@ -18,24 +18,26 @@ import httpx
 
 from experiments.large_models.compare import is_healthy
 from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
-from tests.speculation.heads import CONVERTED, KINDS, VOCABULARY, write_pair
+from tests.speculation.heads import CONVERTED, KINDS, OWN_HEADS, VOCABULARY, write_pair
 
 PROMPT, NEW_TOKENS, DEPTH = [5, 17, 40, 9, 33, 21, 60, 12], 24, 4
 SPEC_TYPES = {
-    "mtp": "draft-mtp",
+    **dict.fromkeys(OWN_HEADS, "draft-mtp"),
     "sibling": "draft-simple",
     "eagle3": "draft-eagle3",
     "speculators": "draft-eagle3",
 }
 ARCHITECTURES = {
     "mtp": "Qwen3_5ForCausalLM",
+    "glm_mtp": "Glm4MoeForCausalLM",
+    "latent_mtp": "Glm4MoeLiteForCausalLM",
     "eagle3": "LlamaForCausalLMEagle3",
     "speculators": "Eagle3Speculator",
 }
 CONVERT = f"""
 import runpy, sys
 sys.path.insert(0, "gguf-py")
-import conversion.llama as llama, conversion.qwen as qwen
+from conversion import glm, llama, qwen
 def set_vocab(self):
     self.gguf_writer.add_tokenizer_model("llama")
     self.gguf_writer.add_token_list([f"t{{token}}" for token in range({VOCABULARY})])
@@ -43,6 +45,7 @@ def set_vocab(self):
     self.gguf_writer.add_bos_token_id(1)
     self.gguf_writer.add_token_types([1] * {VOCABULARY})
 qwen.Qwen3NextModel.set_vocab = llama.LlamaModel.set_vocab = set_vocab
+glm.Glm4MoeModel.set_vocab = glm.Glm4MoeLiteModel.set_vocab = set_vocab
 runpy.run_path("convert_hf_to_gguf.py", run_name="__main__")
 """
 
@@ -114,7 +117,7 @@ def main(llama_cpp: Path) -> None:
     for kind in KINDS:
         with tempfile.TemporaryDirectory() as scratch:
             model, draft = write_pair(kind, Path(scratch))
-            files = [CONVERTED / f"{name}.gguf" for name in ("mtp" if kind == "mtp" else "model", kind)]
+            files = [CONVERTED / f"{name}.gguf" for name in (kind if kind in OWN_HEADS else "model", kind)]
             if draft != model:
                 convert(llama_cpp, model, "LlamaForCausalLM", files[0])
             convert(

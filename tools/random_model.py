@@ -15,6 +15,9 @@ from safetensors.numpy import save_file
 from tokenizers import Tokenizer, decoders, models
 
 from relay.model.architectures import for_hugging_face
+from relay.model.architectures.architecture import Architecture
+from relay.model.config import Config, Shapes
+from relay.model.fused import fusions
 from relay.model.hugging_face import read_config
 
 END_OF_TEXT = "<|endoftext|>"
@@ -30,8 +33,37 @@ HYBRID = {  # Qwen3.5, whose first three layers of four are recurrent.
 }
 WINDOWED = {"model_type": "gemma3_text", "head_dim": 16, "sliding_window": 23, "sliding_window_pattern": 3}
 
-LayerKinds = Literal["attention", "hybrid", "windowed"]
-FIELDS: dict[LayerKinds, dict[str, object]] = {"attention": {}, "hybrid": HYBRID, "windowed": WINDOWED}
+SINKS = {  # gpt-oss.
+    "model_type": "gpt_oss",
+    "head_dim": 16,
+    "sliding_window": 23,
+    "num_local_experts": 4,
+    "num_experts_per_tok": 2,
+}
+CORRECTED = {  # GLM-4.5.
+    "model_type": "glm4_moe",
+    "first_k_dense_replace": 1,
+    "moe_intermediate_size": 16,
+    "n_routed_experts": 4,
+    "n_shared_experts": 1,
+    "num_experts_per_tok": 2,
+    "n_group": 1,
+    "topk_group": 1,
+    "norm_topk_prob": True,
+    "routed_scaling_factor": 1.5,
+}
+LATENT = CORRECTED | {"model_type": "deepseek_v3", "qk_rope_head_dim": 8, "qk_nope_head_dim": 16}
+LATENT |= {"q_lora_rank": 16, "kv_lora_rank": 32, "v_head_dim": 16}
+
+LayerKinds = Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"]
+FIELDS: dict[LayerKinds, dict[str, object]] = {
+    "attention": {},
+    "hybrid": HYBRID,
+    "windowed": WINDOWED,
+    "sinks": SINKS,
+    "corrected": CORRECTED,
+    "latent": LATENT,
+}
 
 
 def write_random_checkpoint(
@@ -61,10 +93,7 @@ def write_random_checkpoint(
         **FIELDS[kinds],
         **others,
     }
-    config, architecture = read_config(fields, (0,)), for_hugging_face(str(fields["model_type"]))
-    shapes = {architecture.hugging_face_name(name) or name: shape for name, shape in config.shapes.items()}
-    if config.gated_attention:  # Attention's gates are stored with its queries.
-        shapes |= {name: (2 * shape[0], width) for name, shape in shapes.items() if "q_proj" in name}
+    shapes = _stored_shapes(read_config(fields, (0,)), for_hugging_face(str(fields["model_type"])))
     tokenizer_fields = {
         "eos_token": END_OF_TEXT,
         "chat_template": "{% for m in messages %}{{ m.content }}\n{% endfor %}",
@@ -75,6 +104,26 @@ def write_random_checkpoint(
     _tokenizer(vocabulary).save(str(folder / "tokenizer.json"))
     save_file({name: _tensor(seed, name, shapes[name]) for name in shapes}, folder / "model.safetensors")
     return folder
+
+
+def _stored_shapes(config: Config, architecture: Architecture) -> Shapes:
+    shapes = config.shapes
+    stored: Shapes = {}
+    for name, parts in (each for layer in range(config.layers) for each in fusions(config, layer).items()):
+        role = name.split(".")[2]
+        if role in ("attn_q", "attn_kv_b") or config.biased:  # These are always stored fused.
+            own = [shapes.pop(name.replace(role, part)) for part, _ in parts]
+            count, inputs = sum(map(math.prod, own)), own[-1][-1]
+            shapes[name] = (count,) if name.endswith("bias") else (count // inputs, inputs)
+    for name, shape in shapes.items():
+        theirs = architecture.hugging_face_name(name) or name
+        if "{expert}" in theirs:
+            stored |= {theirs.format(expert=expert): shape[1:] for expert in range(shape[0])}
+        elif config.experts and name.endswith("_exps.weight"):  # They are transposed.
+            stored[theirs] = config.experts.count, shape[-1], math.prod(shape[:-1]) // config.experts.count
+        else:
+            stored[theirs] = shape
+    return stored
 
 
 def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]:

@@ -150,7 +150,7 @@ def test_only_a_clear_difference_in_speed_moves_layers():
 
 
 def test_memory_limits_layers_and_capacity():
-    cluster = Cluster(footprint=Footprint((10**9,) * 8, layer_slot_bytes=1000))
+    cluster = Cluster(footprint=Footprint((10**9,) * 8, layer_slot_bytes=(1000,) * 8))
     cluster.join(*FIRST, memory_bytes=10**10)
     cluster.say("syd0", memory_bytes=10**9 + 16 * 10**6)
     cluster.decide()
@@ -158,7 +158,7 @@ def test_memory_limits_layers_and_capacity():
 
 
 def test_capacity_leaves_room_for_the_drafters_memory():
-    cluster = Cluster(footprint=Footprint((0,) * 8, layer_slot_bytes=1000, first=End(slot_bytes=500)))
+    cluster = Cluster(footprint=Footprint((0,) * 8, layer_slot_bytes=(1000,) * 8, first=End(slot_bytes=500)))
     cluster.join(*FIRST, memory_bytes=16 * 2500 * 1000)
     cluster.decide()
     assert cluster.plans[0].capacity_pages == 1000

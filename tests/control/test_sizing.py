@@ -50,7 +50,7 @@ def test_a_model_that_cannot_fit_is_told_by_how_much():
 
 
 def test_a_small_worker_takes_fewer_layers_to_leave_room_for_long_contexts():
-    assert counts(split(workers(3.1, 9, 9, 9), model(12, layer_slot_bytes=4000))) == [2, 4, 3, 3]
+    assert counts(split(workers(3.1, 9, 9, 9), model(12, layer_slot_bytes=(4000,) * 12))) == [2, 4, 3, 3]
 
 
 def test_drafting_and_a_large_output_matrix_take_the_place_of_layers():

@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+from base64 import b64encode
 from pathlib import Path
 
 import gguf
@@ -21,14 +22,17 @@ from relay.backend.interface import Rows
 from relay.backend.layers import LayerRange
 from relay.backend.probe import fingerprint
 from relay.backend.reference import whole_model
+from relay.backend.tensors import read_floats
 from relay.model.architectures import ARCHITECTURES
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.errors import SUPPORTED
 from relay.model.gguf_tokenizer import build_tokenizer
 from relay.model.stored import KINDS
+from relay.model.token_bytes import token_bytes_of
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path, read_drafter
 from relay.worker.loading import time_one_layer
+from tests.model.folders import save_in_fp8, save_in_mxfp4
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
 from tests.speculation.test_drafter import random_drafter
@@ -109,7 +113,16 @@ CONFIGS = {
 }
 # Those that are also tested as GGUF files. That format has no fields for the others' options.
 IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
-CONVERTED = Path(__file__).parent / "converted"  # By `experiments.hybrid_oracle`.
+CONVERTED = Path(__file__).parent / "converted"  # By `experiments.converter_oracle`.
+CONVERTED_MODELS = [
+    "qwen3_5",
+    "qwen3_5_moe",
+    "qwen3_next",
+    "gpt_oss",
+    "glm4_moe",
+    "minimax_m2",
+    "deepseek_v3",
+]
 CONVERTED_LENGTHS = [1, 2, 5, 50, 200]
 
 
@@ -179,7 +192,7 @@ def test_a_gguf_file_gives_the_logits_of_transformers(name, tmp_path):
     assert (checkpoint.config.end_of_text, checkpoint.special_tokens) == ((2,), {"eos_token": "t2"})
 
 
-@pytest.mark.parametrize("name", ["qwen3_5", "qwen3_5_moe", "qwen3_next"])
+@pytest.mark.parametrize("name", CONVERTED_MODELS)
 def test_a_file_from_llama_cpps_converter_gives_its_logprobs_and_its_head_is_left_aside(name):
     model, tokens = whole_model(open_checkpoint(CONVERTED / f"{name}.gguf")), some_tokens(200, vocabulary=101)
 
@@ -187,7 +200,76 @@ def test_a_file_from_llama_cpps_converter_gives_its_logprobs_and_its_head_is_lef
 
     logprobs = torch.tensor(logits[np.subtract(CONVERTED_LENGTHS, 1)]).log_softmax(1).numpy()
     assert np.abs(logprobs - np.load(CONVERTED / f"{name}.npy")).max() < 2e-3
-    assert any("nextn" in tensor.name for tensor in gguf.GGUFReader(CONVERTED / f"{name}.gguf").tensors)
+    assert model.checkpoint.has_head == name.startswith("qwen")
+
+
+@pytest.mark.parametrize("name", ["deepseek_v3", "minimax_m2", "qwen3_5_moe"])
+@pytest.mark.parametrize("block", [(32, 32), (1, 256)], ids=["blocks", "rows"])
+def test_a_folder_in_fp8_is_near_transformers(name, block, tmp_path):
+    sizes = {
+        "hidden_size": 96,
+        "intermediate_size": 96,
+        "moe_intermediate_size": 96,
+        "num_experts_per_tok": 5,
+    }
+    oracle = random_model(name, 0.02, **sizes, n_routed_experts=5, n_group=1, topk_group=1)
+    save_in_fp8(oracle, tmp_path, block)
+    oracle.save_pretrained(tmp_path / "exact")
+    shutil.copy(TOY / "tokenizer.json", tmp_path / "exact")
+    rounded, exact = open_checkpoint(tmp_path), open_checkpoint(tmp_path / "exact")
+
+    assert {tensor.widened_from for tensor in rounded.tensors.values()} == {None, "FP8"}
+    for tensor in exact.tensors:
+        ours, theirs = read_floats(rounded, tensor), read_floats(exact, tensor)
+        assert np.linalg.norm(ours - theirs) <= 0.01 * np.linalg.norm(theirs), tensor
+    # Rounded inputs cost a random recurrent model more than that, in whatever type it is stored.
+    assert name == "qwen3_5_moe" or relative_errors(tmp_path, oracle).max() < 0.05
+
+
+def test_a_folder_in_mxfp4_keeps_every_weight_and_is_near_transformers(tmp_path):
+    oracle = random_model("gpt_oss", 0.02, hidden_size=64, intermediate_size=96, num_experts_per_tok=5)
+    save_in_mxfp4(oracle, tmp_path)
+    checkpoint, ups = open_checkpoint(tmp_path), oracle.model.layers[1].mlp.experts.gate_up_proj[..., 1::2].mT
+
+    assert checkpoint.tensors["blk.1.ffn_up_exps.weight"].kind == "MXFP4"
+    assert np.array_equal(read_floats(checkpoint, "blk.1.ffn_up_exps.weight"), ups.detach().numpy())
+    assert relative_errors(tmp_path, oracle).max() < 0.02
+
+
+def test_kimis_folder_is_read_with_its_tiktoken_file(toy, tmp_path):
+    random_model("deepseek_v3", vocab_size=4100).save_pretrained(tmp_path)
+    change_config(tmp_path, model_type="kimi_k2")
+    ranked = enumerate(token_bytes_of(toy.tokenizer(), 4096))
+    (tmp_path / "tiktoken.model").write_bytes(b"".join(b"%b %d\n" % (b64encode(x), at) for at, x in ranked))
+    added = {"added_tokens_decoder": {"4097": {"content": "<|im_end|>"}}}
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(added))
+
+    tokenizer = open_checkpoint(tmp_path).tokenizer()
+
+    assert tokenizer.encode("return selfishness<|im_end|>").ids == [
+        *toy.tokenizer().encode("return selfishness").ids,
+        4097,
+    ]
+    assert tokenizer.decode(tokenizer.encode(TEXT).ids) == TEXT
+
+
+@pytest.mark.parametrize(
+    ("split", "expected"),
+    [
+        ("gpt-4o", ["get", "HTTPData's", " ", "123", "4", " a漢字", ";\n/"]),
+        ("tekken", ["get", "HTTPData", "'s", " ", "1", "2", "3", "4", " a漢字", ";\n/"]),
+        ("kimi-k2", ["get", "HTTPData's", " ", "123", "4", " a", "漢字", ";\n", "/"]),
+        ("glm4", ["getHTTPData", "'s", " ", "123", "4", " a漢字", ";\n", "/"]),
+        ("deepseek-v3", ["getHTTPData", "'s", " ", "123", "4", " a", "漢字", ";\n", "/"]),
+    ],
+)
+def test_each_gguf_tokenizer_splits_a_text_its_own_way(split, expected):
+    words = {"model": "gpt2", "pre": split, "tokens": ["a"], "token_type": [1], "bos_token_id": 0}
+    text = "".join(expected)
+
+    pieces = build_tokenizer(words).pre_tokenizer.pre_tokenize_str(text)
+
+    assert [text[start:stop] for _, (start, stop) in pieces] == expected
 
 
 @pytest.mark.parametrize("name", IN_GGUF)

@@ -21,7 +21,7 @@ from tests.model.test_checkpoints import CONVERTED, IN_GGUF, random_model
 
 ODD_NUMBERS = [-(2**40), -1, 0, 1, 3, 16, 2**31, 2**62, 10**400, -0.5, 1e-300, 1e300, math.inf, math.nan]
 ODD_VALUES = [*ODD_NUMBERS, None, True, "", "16", [], [1], ["sliding_attention"] * 99, {}, {"factor": 0}]
-MODELS = ["llama3", "qwen3_moe", "gemma3", "qwen3_5_moe"]
+MODELS = ["llama3", "qwen3_moe", "gemma3", "qwen3_5_moe", "gpt_oss", "deepseek_v3"]
 
 
 def run_unless_refused(path: Path) -> None:

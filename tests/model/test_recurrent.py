@@ -6,7 +6,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from relay.backend.footprint import REWRITTEN_SLOTS, least_state_bytes, slot_bytes
+from relay.backend.footprint import (
+    REWRITTEN_SLOTS,
+    layer_slot_bytes,
+    least_cache_bytes,
+    slot_bytes,
+    window_capacity,
+)
 from relay.backend.interface import PAGE_SLOTS, Rows
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.reference import whole_model
@@ -192,6 +198,19 @@ def test_a_sliding_window_keeps_no_more_for_a_longer_text():
     assert shorter == longer < REWRITTEN_SLOTS + 400 and models[0].cache.slots.kv.shape[1] == 1
 
 
+def test_windows_keep_within_what_the_planner_counts_which_is_less_than_full_attention():
+    model = small(60_000, **WINDOWED)
+    config, tokens = model.checkpoint.config, some_tokens(320)
+    for number in range(model.max_sequences):  # Together they fill the cache.
+        text = [number // 64, number % 64, *tokens[2:]]
+        feed(model, sequence := model.open(320, [])[0], 0, text)
+        model.seal(sequence, 0, keys_of(text))
+
+    assert model.cache.attachments.resident * PAGE_SLOTS <= window_capacity(config, 60_000) < 30_000
+    assert model.used_pages > 0.9 * model.capacity_pages
+    assert 2.9 * layer_slot_bytes(config, 0) < layer_slot_bytes(config, 1)
+
+
 def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
     model = small(2_048, context=512, delta_net=DeltaNet(2, 4, 64, 64, taps=4))
     config, cache = model.checkpoint.config, model.cache
@@ -201,7 +220,9 @@ def test_states_keep_within_what_the_planner_counts_however_many_are_wanted():
         assert same_bits(feed(model, sequence, 0, tokens), straight(model, tokens))
         model.seal(sequence, 0, keys_of(tokens))
 
-    counted = 2_048 * slot_bytes(config, 3) + sum(least_state_bytes(config, layer) for layer in range(3))
+    counted = 2_048 * slot_bytes(config, range(3)) + sum(
+        least_cache_bytes(config, layer) for layer in range(3)
+    )
     plan = cache.plan(Rows(*np.empty((3, 0), np.int32)))
     assert (
         plan.states.nbytes + plan.log.nbytes + cache.slots.kv.nbytes + cache.slots.outputs.nbytes <= counted

@@ -112,7 +112,7 @@ def test_what_is_long_unused_or_half_written_is_deleted(kept, folder):
 
 def test_the_kv_cache_takes_memory_only_as_it_is_used(kept, folder):
     checkpoint = open_checkpoint(folder)
-    slots = 4 * psutil.virtual_memory().total // slot_bytes(checkpoint.config, 1)
+    slots = 4 * psutil.virtual_memory().total // slot_bytes(checkpoint.config, range(1))
     LayerRange(checkpoint, range(1), 16)
     before = psutil.Process().memory_info().rss
 

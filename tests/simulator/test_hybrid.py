@@ -1,4 +1,4 @@
-"""A model with recurrent layers or sliding windows keeps the promises through the simulator's faults."""
+"""Recurrent layers, windows, sinks and latent attention keep the promises through the simulator's faults."""
 
 from random import Random
 
@@ -15,7 +15,7 @@ SEEDS, SEEDS_A_TEST = 40, 10
 PROMPT = [token % 61 for token in range(200)]
 
 
-@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed", "sinks", "latent"])
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_A_TEST))
 def test_random_faults_break_no_promise(first, kinds):
     outcomes = [try_seed(seed, kinds) for seed in range(first, first + SEEDS_A_TEST)]
@@ -88,7 +88,7 @@ def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
     assert cached_rows(sim) == 128 and sim.statuses[0].tally.rebuilds == 0
 
 
-@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed", "sinks", "latent"])
 def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     sim = Simulation(
         checkpoint=tiny_checkpoint(kinds=kinds), standby=True, speculation=SpeculationConfig("off")

@@ -20,7 +20,7 @@ from tools.simulator.models import tiny_checkpoint
 ROW_S = 0.02
 PROMPT = tuple(Random(0).choices(range(1, 60), k=400))
 COLD_S = len(PROMPT) * ROW_S  # For one stage.
-KINDS = ["attention", "hybrid", "windowed"]
+KINDS = ["attention", "hybrid", "windowed", "sinks", "latent"]
 
 
 def cluster(kinds: str = "attention", **settings) -> Simulation:

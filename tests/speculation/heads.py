@@ -10,7 +10,8 @@ from tools.random_model import write_random_checkpoint
 
 CONVERTED = Path(__file__).parent / "converted"  # See `experiments.head_oracle`.
 WIDTH, VOCABULARY, LISTED, LAYERS = 32, 64, 40, 6
-KINDS = "mtp", "eagle3", "speculators", "sibling"
+OWN_HEADS = {"mtp": None, "glm_mtp": "corrected", "latent_mtp": "latent"}
+KINDS = *OWN_HEADS, "eagle3", "speculators", "sibling"
 
 
 def write_pair(kind: str, folder: Path) -> tuple[Path, Path]:
@@ -21,6 +22,9 @@ def write_pair(kind: str, folder: Path) -> tuple[Path, Path]:
             for seed in range(2)
         )
         _add_mtp(model, load_file(other / "model.safetensors"))
+        return model, model
+    if kinds := OWN_HEADS.get(kind):
+        model = _with_last_layer_as_head(write_random_checkpoint(folder / "model", layers=3, kinds=kinds))
         return model, model
     model = write_random_checkpoint(folder / "model", layers=LAYERS)
     draft = write_random_checkpoint(folder / "draft", seed=1, layers=3)
@@ -41,6 +45,25 @@ def _add_mtp(model: Path, other: dict[str, np.ndarray]) -> None:
         {name: x for name, x in (own | head).items() if name not in unused}, model / "model.safetensors"
     )
     _edit_config(model, mtp_num_hidden_layers=1, partial_rotary_factor=0.25)
+
+
+def _with_last_layer_as_head(model: Path) -> Path:
+    """As GLM and DeepSeek publish theirs."""
+    own = load_file(model / "model.safetensors")
+    for layer, norm in enumerate(("enorm", "hnorm", "shared_head.norm")):
+        own[f"model.layers.2.{norm}.weight"] = own[f"model.layers.{layer}.input_layernorm.weight"][
+            ::-1
+        ].copy()
+    own["model.layers.2.eh_proj.weight"] = own["model.layers.0.mlp.down_proj.weight"][::-1].copy()
+    save_file(own, model / "model.safetensors")
+    _edit_config(
+        model,
+        num_hidden_layers=2,
+        num_nextn_predict_layers=1,
+        scoring_func="sigmoid",
+        num_key_value_heads=2 if "model.layers.0.self_attn.kv_b_proj.weight" in own else 1,
+    )
+    return model
 
 
 def _write_eagle3(folder: Path, is_speculators: bool) -> Path:

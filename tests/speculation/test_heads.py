@@ -25,7 +25,7 @@ from relay.speculation.drafters.draft_model import TrainedDrafter
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
 from relay.terminal import open_terminal
 from relay.worker.loading import load
-from tests.speculation.heads import CONVERTED, KINDS, write_pair
+from tests.speculation.heads import CONVERTED, KINDS, OWN_HEADS, write_pair
 from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation
 
@@ -54,13 +54,13 @@ def chain(drafter: TrainedDrafter, text: list[int], depth: int) -> list[int]:
 @pytest.mark.parametrize("converted", [False, True])
 @pytest.mark.parametrize("kind", KINDS)
 def test_each_kind_drafts_the_tokens_that_llama_cpp_does_several_deep(kind, converted, tmp_path):
-    files = CONVERTED / ("mtp.gguf" if kind == "mtp" else "model.gguf"), CONVERTED / f"{kind}.gguf"
+    files = CONVERTED / f"{kind if kind in OWN_HEADS else 'model'}.gguf", CONVERTED / f"{kind}.gguf"
     model_path, draft_path = files if converted else write_pair(kind, tmp_path)
     model, recorded = open_checkpoint(model_path), json.loads((CONVERTED / "drafts.json").read_text())[kind]
-    draft = open_draft_model(None if kind == "mtp" else draft_path, model)
+    draft = open_draft_model(None if kind in OWN_HEADS else draft_path, model)
     drafter, whole, text = TrainedDrafter(draft, model, 256), recorded["text"], []
     states = true_states(model, draft.taps, whole) if draft.taps else None
-    if kind == "mtp":  # llama.cpp also runs the first token, on a state of zeros.
+    if kind in OWN_HEADS:  # llama.cpp also runs the first token, on a state of zeros.
         drafter.absorb(interface.Feedback(NONE, NONE, 0 * states[:1], [text], [-1]))
 
     for length, theirs in recorded["drafts"].items():

@@ -22,7 +22,7 @@ def simulate(
         bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
     ] = False,
     layers: Annotated[
-        Literal["attention", "hybrid", "windowed"],
+        Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"],
         typer.Option(help="The kind of model that meets the faults."),
     ] = "attention",
     processes: options.Processes = None,

@@ -24,6 +24,9 @@ DRAFTER_STATES = 8192  # The most hidden states that a trained drafter keeps, fo
 REWRITTEN_SLOTS, SNAPSHOT_SLOTS = 4096, 480
 STATES_A_SEQUENCE = 3  # Its working state, its anchor, and a snapshot that waits to become the anchor.
 LOG_ENTRIES_A_STATE = 16
+# A recurrent or windowed layer needs the same for a sequence of any length, and gets this share of what full
+# attention does. A window gets more, if a short sequence would otherwise count as longer than it is.
+BOUNDED_SHARE, SHORT_SEQUENCE_SLOTS, LEAST_WINDOWS = 1 / 3, 1024, 32
 
 
 def is_16_bit(config: Config) -> bool:
@@ -53,17 +56,40 @@ def page_heads(config: Config, layer_count: int) -> int:
     return layer_count * config.key_heads | is_16_bit(config)
 
 
-def slot_bytes(config: Config, layer_count: int, for_drafter: bool = False) -> int:
-    """What one cached row takes in a range of layers: keys, values, its output and its place in the tree.
+def layer_slot_bytes(config: Config, layer: int) -> int:
+    """What one cached row takes in a layer: its keys and values, or its share of windows or of states."""
+    whole_bytes = config.key_heads * 2 * head_bytes(config)
+    if config.is_recurrent(layer):
+        return -(-state_sizes(config).size_bytes // _slots_a_state(config))
+    return math.ceil(whole_bytes * _window_share(config)) if config.is_windowed(layer) else whole_bytes
 
-    Each layer is allowed what full attention takes. A recurrent one spends that on states. One with a sliding
-    window needs it all only while sequences are short, and its pages have spare heads of their own.
-    """
-    kv_bytes = (page_heads(config, layer_count) + 2 * bool(config.window)) * 2 * head_bytes(config)
+
+def slot_bytes(config: Config, layers: range, for_drafter: bool = False) -> int:
+    """What one cached row takes in a range: with its output, its place in the tree and pages' spare heads."""
+    spare_bytes = is_16_bit(config) * (1 + bool(config.window)) * 2 * head_bytes(config)
     # Each sequence keeps its rows' inputs since its last snapshot.
     inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
     words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))
-    return kv_bytes + row_bytes(config) + 4 * words
+    return (
+        sum(layer_slot_bytes(config, layer) for layer in layers) + spare_bytes + row_bytes(config) + 4 * words
+    )
+
+
+def window_capacity(config: Config, capacity_slots: int) -> int:
+    """The slots that a windowed layer has room for: open sequences' windows, and the rest for hits."""
+    share = _window_share(config)
+    return int(share * capacity_slots) + (REWRITTEN_SLOTS + LEAST_WINDOWS * _window_slots(config)) * (
+        share < 1
+    )
+
+
+def _window_slots(config: Config) -> int:
+    """What a sequence holds at most, of the rows that it has sealed."""
+    return config.window.positions + 2 * PAGE_SLOTS if config.window else 0
+
+
+def _window_share(config: Config) -> float:
+    return min(1, max(BOUNDED_SHARE, _window_slots(config) / SHORT_SEQUENCE_SLOTS))
 
 
 class StateSizes(NamedTuple):
@@ -101,20 +127,29 @@ def state_capacity(config: Config, capacity_slots: int) -> int:
     return kept_snapshots(config) + 2 * STATES_A_SEQUENCE + capacity_slots // _slots_a_state(config)
 
 
-def least_state_bytes(config: Config, layer: int) -> int:
-    """What a layer's states take beyond `slot_bytes`."""
-    return state_capacity(config, 0) * state_sizes(config).size_bytes if config.is_recurrent(layer) else 0
+def least_cache_bytes(config: Config, layer: int) -> int:
+    """What a layer's states or windows take beyond `slot_bytes`."""
+    if config.is_recurrent(layer):
+        return state_capacity(config, 0) * state_sizes(config).size_bytes
+    return config.is_windowed(layer) * window_capacity(config, 0) * config.key_heads * 2 * head_bytes(config)
 
 
 def max_sequences(config: Config, capacity_slots: int) -> int:
     """See `Layers.max_sequences`. One more is left room for, as `nan_guard` opens one of its own."""
-    if not config.recurrent_layers:
-        return MAX_SEQUENCES
-    return min(MAX_SEQUENCES, state_capacity(config, capacity_slots) // STATES_A_SEQUENCE - 1)
+    if config.recurrent_layers:
+        return min(MAX_SEQUENCES, state_capacity(config, capacity_slots) // STATES_A_SEQUENCE - 1)
+    if config.window and _window_share(config) < 1:  # Some room is left for rows that are not yet sealed.
+        return min(
+            MAX_SEQUENCES,
+            (window_capacity(config, capacity_slots) - REWRITTEN_SLOTS) // _window_slots(config),
+        )
+    return MAX_SEQUENCES
 
 
 def _slots_a_state(config: Config) -> int:
-    return -(-state_sizes(config).size_bytes // (2 * config.key_width * number_bytes(config)))
+    return math.ceil(
+        state_sizes(config).size_bytes / (BOUNDED_SHARE * 2 * config.key_width * number_bytes(config))
+    )
 
 
 def layer_bytes(checkpoint: Checkpoint, layer: int) -> int:

@@ -51,7 +51,7 @@ class PagedCache:
     def __post_init__(self) -> None:
         config, layers, for_drafter = self.config, self.layers, self.for_drafter
         pages = self.capacity_slots // PAGE_SLOTS
-        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, len(layers), for_drafter))
+        affordable = IDLE_BYTES // (PAGE_SLOTS * slot_bytes(config, layers, for_drafter))
         self.pool = PagePool(pages, soft_limit=max(int(IDLE_SHARE * pages), affordable))
         heads = page_heads(
             config, sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in layers)

@@ -61,17 +61,7 @@ class Matrix:
     def load(checkpoint: Checkpoint, name: str, processor: Processor = NATIVE) -> "Matrix":
         tensor = checkpoint.tensors[name]
         outputs, inputs = tensor.shape[-2:]
-        size_bytes = packed_bytes(checkpoint, name)
-        paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
-        undone = filter(None, (tensor.scales, tensor.cut, tensor.transposed))
-        key = (
-            _layout(tensor.kind),
-            tensor.kind,
-            tensor.shape,
-            paired_within,
-            checkpoint.digests()[name],
-            *undone,
-        )
+        key, size_bytes = _key(checkpoint, name), packed_bytes(checkpoint, name)
         packed = weight_cache.cached(key, size_bytes, lambda: _panels(checkpoint, name), resident=True)
         biases = None
         if bias_of(name) in checkpoint.tensors:
@@ -86,6 +76,18 @@ class Matrix:
         assert x.shape == (len(out), self._inputs), (x.shape, out.shape)
         assert out.shape[1] in (outputs, outputs + -outputs % PANEL), out.shape
         multiply_plain(self.record, np.require(x, np.float32, ["C", "W"]), out, threads())
+
+
+def is_packed(checkpoint: Checkpoint, name: str) -> bool:
+    """Whether it is on disk as the kernels read it, so that its stored bytes will not be needed."""
+    return weight_cache.file_of(_key(checkpoint, name)).exists()
+
+
+def _key(checkpoint: Checkpoint, name: str) -> object:
+    tensor = checkpoint.tensors[name]
+    paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
+    undone = filter(None, (tensor.scales, tensor.cut, tensor.transposed))
+    return _layout(tensor.kind), tensor.kind, tensor.shape, paired_within, checkpoint.digests()[name], *undone
 
 
 def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:

@@ -69,7 +69,7 @@ def _affordable_processes(checkpoint: Checkpoint, longest: int) -> int:
     config = checkpoint.config
     # Large weights are mapped, so the processes share them.
     free_bytes = int(psutil.virtual_memory().available) - model_bytes(checkpoint)
-    each_bytes = PROCESS_BYTES + longest * slot_bytes(config, config.layers)
+    each_bytes = PROCESS_BYTES + longest * slot_bytes(config, range(config.layers))
     return max(1, min(cores(), free_bytes // each_bytes))
 
 

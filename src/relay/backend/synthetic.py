@@ -15,6 +15,7 @@ from relay.model.config import Config
 from relay.model.stored import KINDS, Extent, Source, StoredTensor
 
 MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
+MAX_TIMED_WEIGHTS = 10**9  # A larger layer is timed with only some of its experts.
 # For each type: where a block's scale lies, how much its levels vary, and the minimum that centres them.
 QUANTIZED = {
     "Q8_0": (0, 74, None),
@@ -87,6 +88,9 @@ def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
         return checkpoint.tensors[own].kind if name.startswith("blk.1.") else "F32"
 
     recurrent = (1,) if config.is_recurrent(config.layers // 2) else ()
+    if (experts := config.experts) and config.layer_weights > MAX_TIMED_WEIGHTS:
+        count = max(experts.used, experts.count * MAX_TIMED_WEIGHTS // config.layer_weights)
+        config = replace(config, experts=replace(experts, count=count, groups=1, groups_used=1))
     dense = (1,) if config.layers // 2 in config.dense_layers else ()
     return RandomCheckpoint(
         replace(config, layers=3, recurrent_layers=recurrent, dense_layers=dense), kind_of

@@ -34,7 +34,7 @@ _OUR_NAMES = re.compile(r"[0-9a-f]{64}|\w+\.partial")
 def cached(key: object, size_bytes: int, make: Callable[[], Iterable[Bytes]], *, resident: bool) -> Bytes:
     """The pieces that `make` yields, joined. `key` must determine them. Unless `resident`, loaded lazily."""
     if size_bytes >= KEPT_FROM_BYTES:
-        file = cache_folder("weights") / hashlib.sha256(repr(key).encode()).hexdigest()
+        file = file_of(key)
         with suppress(OSError):
             return _map(file, size_bytes, resident)
         with suppress(OSError):
@@ -46,6 +46,10 @@ def cached(key: object, size_bytes: int, make: Callable[[], Iterable[Bytes]], *,
         filled += piece.size
     assert filled == size_bytes, (filled, size_bytes)
     return joined
+
+
+def file_of(key: object) -> Path:
+    return cache_folder("weights") / hashlib.sha256(repr(key).encode()).hexdigest()
 
 
 def sweep() -> None:

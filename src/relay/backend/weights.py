@@ -1,7 +1,8 @@
 """Loads a range's layers into the form that `forward` takes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import groupby, islice
 from typing import get_args
 
 import numpy as np
@@ -27,7 +28,7 @@ from relay.backend.kernels.forward import (
 )
 from relay.backend.kernels.products import MATRIX
 from relay.backend.kernels.self_attention import AttentionWeights
-from relay.backend.matrix import Matrix
+from relay.backend.matrix import Matrix, is_packed
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
 from relay.backend.tiles.attention import attention_tiles
@@ -35,9 +36,10 @@ from relay.backend.tiles.compiler import Processor
 from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Activation, Config, DeltaNet, Experts
+from relay.model.stored import Extent
 
 SEGMENT_POSITIONS = 512  # Small enough that one head's keys and values stay in a core's cache.
-MAX_LOADING_THREADS = 8  # Each may hold one stored tensor in memory.
+MAX_LOADING_THREADS = 8  # Each may hold one stored matrix in memory.
 MAX_GROUP_HEADS = 16  # Latent attention's heads are shared out to threads in such groups.
 MIXER_ROLES = {
     ATTENTION: ("attn_q", "attn_k", "attn_v", "attn_gate", "", "", "", "attn_output"),
@@ -180,7 +182,20 @@ def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processo
         product_tile(checkpoint.tensors[name].kind, processor)
     weight_cache.sweep()
     with ThreadPoolExecutor(min(cores(), MAX_LOADING_THREADS)) as pool:
-        return list(pool.map(lambda name: Matrix.load(checkpoint, name, processor), names))
+        loaded = pool.map(lambda name: Matrix.load(checkpoint, name, processor), names)
+        matrices: list[Matrix] = []
+        for _, group in groupby(names, lambda name: name.split(".")[1]):
+            own = list(group)
+            matrices += islice(loaded, len(own))
+            stored = {extent for name in own for extent in checkpoint.tensors[name].extents}
+            checkpoint.release(sorted(stored - unpacked_extents(checkpoint, own)))
+        return matrices
+
+
+def unpacked_extents(checkpoint: Checkpoint, names: Iterable[str]) -> set[Extent]:
+    """What loading these tensors would read of the model's files."""
+    unpacked = (name for name in names if not is_packed(checkpoint, name))
+    return {extent for name in unpacked for extent in checkpoint.tensors[name].extents}
 
 
 def _attention(config: Config, processor: Processor) -> Attention:

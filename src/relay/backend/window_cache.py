@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from relay.backend.attachments import Attachments
-from relay.backend.footprint import REWRITTEN_SLOTS, page_heads
+from relay.backend.footprint import REWRITTEN_SLOTS, page_heads, window_capacity
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.kv_cache import POISON, PagedCache, poison_heads
 from relay.backend.memory import reserve
@@ -38,7 +38,8 @@ class WindowCache(PagedCache):
         heads = page_heads(self.config, sum(map(self.config.is_windowed, self.layers)))
         kv = reserve((2 * self.pool.capacity + 1, heads, *self.slots.kv.shape[2:]), np.uint8)
         self.slots = self.slots._replace(window_kv=kv)
-        self.attachments = Attachments(kv, self.pool.soft_limit + 1, self.page_bytes)
+        planned = window_capacity(self.config, self.capacity_slots) // PAGE_SLOTS
+        self.attachments = Attachments(kv, min(self.pool.soft_limit + 1, planned), self.page_bytes)
         self._nowhere = self.attachments.take()  # What a table names in place of a page that was let go.
         self._sequences: dict[int, _Sequence] = {}
 

@@ -32,6 +32,8 @@ class Checkpoint:
         self.special_tokens, self.has_head = source.special_tokens, source.has_head
         # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
         self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
+        # Called once they have been packed on disk. A joiner then makes holes of them again.
+        self.release: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
@@ -53,9 +55,9 @@ class Checkpoint:
         except Exception as error:  # `tokenizers` raises nothing more particular.
             raise CheckpointError(f"cannot read the tokenizer in {self.path}: {error!r}") from error
 
-    def extents(self, layers: range, *, ends: bool = False) -> list[Extent]:
-        """With `header_extents`, all that a worker with these layers reads. See `Config.shapes_of`."""
-        names = self.config.shapes_of(layers, ends=ends)
+    def extents(self, layers: range) -> list[Extent]:
+        """With `header_extents`, all that a worker with these layers reads."""
+        names = self.config.shapes_of(layers)
         return sorted({extent for name in names for extent in self.tensors[name].extents})
 
     def read(self, name: str) -> memoryview:

@@ -40,11 +40,12 @@ _MTP_GGUF = {
     "blk.0.nextn.embed_tokens.weight": EMBEDDING,
 }
 _MTP_FOLDER = {
-    "mtp.fc.weight": MTP_FUSE,
-    "mtp.pre_fc_norm_embedding.weight": MTP_TOKEN_NORM,
-    "mtp.pre_fc_norm_hidden.weight": MTP_STATE_NORM,
-    "mtp.norm.weight": OUTPUT_NORM,
+    **dict.fromkeys(("fc", "eh_proj"), MTP_FUSE),
+    **dict.fromkeys(("pre_fc_norm_embedding", "enorm"), MTP_TOKEN_NORM),
+    **dict.fromkeys(("pre_fc_norm_hidden", "hnorm"), MTP_STATE_NORM),
+    **dict.fromkeys(("norm", "shared_head.norm"), OUTPUT_NORM),
 }
+_FIRST_LAYER = "model.layers.0."
 _TAPS = "eagle_aux_hidden_state_layer_ids"
 _EAGLE_LAYER = re.compile(r"^(midlayer|layers\.0)\.")
 _EAGLE_FOLDER = {
@@ -134,7 +135,7 @@ def _head_in_gguf(path: Path, served: Checkpoint) -> DraftModel | None:
     own = {
         _MTP_GGUF.get(key, key): each for key, each in gguf_file.own_layers(own, architecture, 1, 1).items()
     }
-    config = _as_mtp(served, architecture.from_gguf(config, shape))
+    config = _as_mtp(served, gguf_file.read_config(architecture, fields, tensors))
     return _mtp(path, served, config, unfuse(config, own))
 
 
@@ -143,11 +144,20 @@ def _head_in_folder(path: Path, served: Checkpoint) -> DraftModel | None:
     if path != served.path:
         return _eagle3_in_folder(path, served, fields) if "draft_vocab_size" in fields else None
     config, listing = _as_mtp(served, served.config), hugging_face.list_folder(path)
-    extras = {ours: hugging_face.locate(listing, theirs) for theirs, ours in _MTP_FOLDER.items()}
-    extras = {name: each._replace(less_one=name != MTP_FUSE) for name, each in extras.items()}
-    layer = {name.replace("mtp.", "model.", 1): each for name, each in listing.items() if "mtp." in name}
-    tensors = hugging_face.find_all(layer, for_hugging_face(fields["model_type"]), config)
-    return _mtp(path, served, config, tensors | extras)
+    # Qwen's is named apart. GLM's and DeepSeek's is the layer after the last.
+    prefix, architecture = (
+        re.compile(rf"^(mtp\.(layers\.0\.)?|model\.layers\.{served.config.layers}\.)"),
+        for_hugging_face(fields["model_type"]),
+    )
+    layer = {prefix.sub(_FIRST_LAYER, name): each for name, each in listing.items() if prefix.match(name)}
+    extras = {
+        ours: hugging_face.locate(layer, name)._replace(
+            less_one=architecture.gains_less_one and ours != MTP_FUSE
+        )
+        for theirs, ours in _MTP_FOLDER.items()
+        if (name := f"{_FIRST_LAYER}{theirs}.weight") in layer
+    }
+    return _mtp(path, served, config, hugging_face.find_all(layer, architecture, config) | extras)
 
 
 def _eagle3_in_folder(path: Path, served: Checkpoint, fields: Fields) -> DraftModel:
@@ -193,7 +203,7 @@ def _as_mtp(served: Checkpoint, config: Config) -> Config:
     """An MTP head is one of its model's attention layers."""
     sizes = [(each.layers, each.width, each.vocabulary) for each in (config, served.config)]
     _require(sizes[0] == sizes[1], "it is the head of a model of another size")
-    return replace(config, layers=1, recurrent_layers=(), delta_net=None, head="mtp")
+    return replace(config, layers=1, recurrent_layers=(), delta_net=None, dense_layers=(), head="mtp")
 
 
 def _mtp(path: Path, served: Checkpoint, config: Config, tensors: Tensors) -> DraftModel:

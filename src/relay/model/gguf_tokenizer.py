@@ -112,7 +112,7 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     return tokenizer
 
 
-def _merges(best_first: list[str], vocabulary: dict[str, int]) -> list[tuple[str, ...]]:
+def _merges(best_first: list[str], vocabulary: dict[str, int]) -> list[tuple[str, str]]:
     """Where none are listed, any two pieces that make a third may merge."""
     halves = (
         (text[:cut], text[cut:]) for text in best_first for cut in range(1, min(len(text), MAX_PIECE_CHARS))

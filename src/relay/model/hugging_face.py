@@ -64,7 +64,7 @@ def read_folder(folder: Path) -> Source:
         ),
         _chat_template(folder, tokenizer_fields),
         {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
-        has_head="mtp.fc.weight" in listing,
+        has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
     )
 
 

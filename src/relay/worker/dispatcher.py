@@ -181,7 +181,7 @@ class Dispatcher:
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:
     for spec in plan.stages:
-        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, len(spec.layers))
+        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, spec.layers)
         if spec.worker == me.peer and cache_bytes > me.memory_bytes:
             return "the plan's cache does not fit this worker"
     return flaw(plan, config.layers)

@@ -11,6 +11,7 @@ from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
+from relay.backend.weights import unpacked_extents
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.model.draft_model import DraftModel, usable_draft_model
 from relay.options import ServingOptions
@@ -54,7 +55,8 @@ def load(
     if speculates and not serving.drafter:
         draft = usable_draft_model(serving.draft_model, checkpoint, log.warning, checks_tokens=drafts)
     for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
-    checkpoint.supply(checkpoint.extents(layers, ends=for_drafter and file is not None))
+    needed = config.shapes_of(layers, ends=for_drafter and file is not None)
+    checkpoint.supply(sorted(unpacked_extents(checkpoint, needed)))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
     loaded = LayerRange(
         checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, taps=taps, poison=poison

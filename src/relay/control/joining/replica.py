@@ -1,14 +1,17 @@
-"""One machine's copy of a cluster's files, of which a worker holds only the tensors that it has needed.
+"""One machine's copy of a cluster's files, of which a worker holds only the tensors that it has yet to pack.
 
 The files have their true names and sizes, with holes, so they open as any checkpoint does. Nothing records
 what has been fetched: a piece is there if its checksum says so. That one rule resumes a broken transfer
 and mends a damaged disk. Nothing is written before it has been checked.
 """
 
+import mmap
 import os
+import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -77,15 +80,33 @@ class Fetcher:
 
     def supply(self, extents: Iterable[Extent], progress: Progress) -> None:
         """Have these ranges of the files, which must be ranges of tensors."""
-        names = {Path(path): name for name, path in self._replica.paths.items()}
-        files = self._replica.spec.files
-        wanted = [
+        wanted = self._pieces(extents)
+        self._fill([named for named in wanted if named not in self._supplied], self._replica.path, progress)
+        self._supplied.update(wanted)
+
+    def release(self, extents: Sequence[Extent]) -> None:
+        """Give their room on disk back, where the file system can. `supply` would fetch them again."""
+        self._supplied.difference_update(self._pieces(extents))
+        for path, start, stop in extents:
+            first, last = start + -start % mmap.PAGESIZE, stop - stop % mmap.PAGESIZE
+            if first < last and sys.platform == "linux" and not path.is_symlink():
+                with (
+                    suppress(OSError),
+                    path.open("r+b") as file,
+                    mmap.mmap(file.fileno(), last - first, offset=first) as mapped,
+                ):
+                    mapped.madvise(mmap.MADV_REMOVE)
+
+    def _pieces(self, extents: Iterable[Extent]) -> list[Named]:
+        names, files = (
+            {Path(path): name for name, path in self._replica.paths.items()},
+            self._replica.spec.files,
+        )
+        return [
             (names[path], piece)
             for path, start, stop in extents
             for piece in files[names[path]].within(start, stop)
         ]
-        self._fill([named for named in wanted if named not in self._supplied], self._replica.path, progress)
-        self._supplied.update(wanted)
 
     def _replace(self, name: str, file: File, progress: Progress) -> None:
         """A running worker may be watching this file, so it changes all at once."""
@@ -143,6 +164,7 @@ def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoi
     if credentials and not replica.is_whole:
         fetcher = Fetcher(replica, Registrars(credentials), credentials.gateways)
         checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())
+        checkpoint.release = fetcher.release
     return checkpoint
 
 

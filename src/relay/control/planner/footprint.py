@@ -6,7 +6,8 @@ from relay.backend.footprint import (
     DRAFTER_STATES,
     end_bytes,
     layer_bytes,
-    least_state_bytes,
+    layer_slot_bytes,
+    least_cache_bytes,
     multiplied_weights,
     row_bytes,
     slot_bytes,
@@ -38,7 +39,7 @@ class End(NamedTuple):
 
 class Footprint(NamedTuple):
     layer_bytes: tuple[int, ...] = ()  # Each layer's weights. In a quantized file they differ.
-    layer_slot_bytes: int = 0  # One slot of one layer's KV cache.
+    layer_slot_bytes: tuple[int, ...] = ()  # One slot of each layer's KV cache.
     stage_slot_bytes: int = 0  # A stage also keeps its output for each slot.
     process_bytes: int = 0  # The interpreter, the kernels and a step's scratch space.
     first: End = End()  # The embedding and the drafter.
@@ -52,7 +53,7 @@ class Footprint(NamedTuple):
 
     def slot_bytes(self, layers: range) -> int:
         ends = sum(end.slot_bytes for end in self._ends(layers))
-        return len(layers) * self.layer_slot_bytes + self.stage_slot_bytes + ends
+        return sum(self.layer_slot_bytes[layers.start : layers.stop]) + self.stage_slot_bytes + ends
 
     def work_in_layers(self, layers: range) -> float:
         ends = sum(end.work_in_layers for end in self._ends(layers))
@@ -77,17 +78,15 @@ def footprint_of(
         first = drafting._replace(weight_bytes=embedding_bytes + drafting.weight_bytes)
     if is_tiny := config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
-    # From one layer to three, since a page's count of heads is rounded up to an odd number.
-    layer_slot_bytes = (slot_bytes(config, 3) - slot_bytes(config, 1)) // 2
     # Any stage may come to hold its share of the tapped layers. The last layer's output is kept anyway.
     taps = set(draft_model.taps) - {config.layers - 1} if draft_model else set()
     tap_bytes = row_bytes(config) * -(-len(taps) // stages)
     return Footprint(
         layer_bytes=tuple(
-            layer_bytes(checkpoint, at) + least_state_bytes(config, at) for at in range(config.layers)
+            layer_bytes(checkpoint, at) + least_cache_bytes(config, at) for at in range(config.layers)
         ),
-        layer_slot_bytes=layer_slot_bytes,
-        stage_slot_bytes=slot_bytes(config, 2) - 2 * layer_slot_bytes + tap_bytes,
+        layer_slot_bytes=tuple(layer_slot_bytes(config, at) for at in range(config.layers)),
+        stage_slot_bytes=slot_bytes(config, range(0)) + tap_bytes,
         process_bytes=PROCESS_BYTES,
         first=first,
         last=last,
@@ -106,14 +105,16 @@ def _draft_model(draft: DraftModel, served: Checkpoint) -> End:
     borrowed_bytes = 0 if config.output_name in tensors else end_bytes(served)[1]
     weight_bytes = sum(tensor.size_bytes for tensor in tensors.values()) + borrowed_bytes
     weight_bytes += DRAFTER_STATES * 4 * config.width
-    weight_bytes += sum(least_state_bytes(config, layer) for layer in range(config.layers))
+    weight_bytes += sum(least_cache_bytes(config, layer) for layer in range(config.layers))
     return End(
-        weight_bytes, slot_bytes(config, config.layers), DRAFT_RUNS * work_in_layers(config, served.config)
+        weight_bytes,
+        slot_bytes(config, range(config.layers)),
+        DRAFT_RUNS * work_in_layers(config, served.config),
     )
 
 
 def _distilled(checkpoint: Checkpoint, stages: int) -> End:
     """Room is kept whether or not there is such a drafter, since a running ring may be given one."""
     config, (_, output_bytes) = checkpoint.config, end_bytes(checkpoint)
-    memory_bytes = slot_bytes(config, 1, for_drafter=True) - slot_bytes(config, 1)
+    memory_bytes = slot_bytes(config, range(0), for_drafter=True) - slot_bytes(config, range(0))
     return End(output_bytes, memory_bytes, DRAFTING_SHARE * config.layers / stages)

@@ -87,7 +87,7 @@ def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
     if model_bytes(checkpoint) < TINY_MODEL_BYTES:
         split = [split[0], range(split[0].stop, config.layers)]
     samples = int(BATCH_TIME_SHARE * job.collecting_s * cores * SLOW_CORE_RATE / (2 * ROWS * config.weights))
-    each_slot_bytes = sum(slot_bytes(config, len(layers)) for layers in split)
+    each_slot_bytes = sum(slot_bytes(config, layers) for layers in split)
     fixed_bytes = model_bytes(checkpoint) + len(split) * PROCESS_BYTES
     fitting = int(memory_bytes // (fixed_bytes + BATCH_SLOTS * each_slot_bytes))
     most = max(min(MAX_COPIES, cores, fitting, samples // FULL_BATCH), 1)

@@ -1,6 +1,6 @@
-"""Remakes `tests/model/converted/`: tiny hybrid models as llama.cpp's converter writes them, and its answers.
+"""Remakes `tests/model/converted/`: tiny models as llama.cpp's converter writes them, and its answers.
 
-    python -m experiments.hybrid_oracle LLAMA_CPP
+    python -m experiments.converter_oracle LLAMA_CPP [NAME...]
 
 Neither the files nor the answers owe anything to our code, so our reader cannot share a mistake with them.
 The converter knows no tokenizer this small, so it is given a made-up one, and is otherwise left alone.
@@ -20,8 +20,16 @@ from safetensors.torch import load_file, save_file
 
 from experiments.large_models.compare import is_healthy
 from relay.processes import LOOPBACK, Ports, ProcessGroup, wait_until
+from tests.model.folders import save_in_mxfp4
 from tests.model.steps import some_tokens
-from tests.model.test_checkpoints import CONVERTED, CONVERTED_LENGTHS, SHAPE, random_model
+from tests.model.test_checkpoints import (
+    CONVERTED,
+    CONVERTED_LENGTHS,
+    CONVERTED_MODELS,
+    SHAPE,
+    YARN,
+    random_model,
+)
 
 VOCABULARY = SHAPE["vocab_size"]
 # llama.cpp needs keys as wide as values.
@@ -37,12 +45,14 @@ SMALL = {
 CONVERT = f"""
 import runpy, sys
 sys.path.insert(0, "gguf-py")
-import conversion.qwen as qwen
+from conversion import deepseek, glm, gpt_oss, minimax, qwen
 def set_vocab(self):
     self.gguf_writer.add_tokenizer_model("llama")
     self.gguf_writer.add_token_list([f"t{{token}}" for token in range({VOCABULARY})])
     self.gguf_writer.add_token_types([1] * {VOCABULARY})
-qwen.Qwen3NextModel.set_vocab = set_vocab
+for model in (qwen.Qwen3NextModel, gpt_oss.GptOssModel, glm.Glm4MoeModel):
+    model.set_vocab = set_vocab
+minimax.MiniMaxM2Model.set_vocab = deepseek.DeepseekV2Model.set_vocab = set_vocab
 runpy.run_path("convert_hf_to_gguf.py", run_name="__main__")
 """
 
@@ -61,12 +71,26 @@ def save_with_a_head(name: str, folder: Path) -> None:
     (folder / "config.json").write_text(json.dumps(config | {"mtp_num_hidden_layers": 1}))
 
 
+def save_as_published(name: str, folder: Path) -> None:
+    """With fields that the published configs have, and `transformers` leaves out. gpt-oss is in MXFP4."""
+    # llama.cpp truncates YaRN's bounds whatever the file says. `transformers` tests the other way.
+    own = {"gpt_oss": {"rope_parameters": YARN}, "minimax_m2": {}}.get(name, {"n_routed_experts": 8})
+    model = random_model(name, hidden_size=32, intermediate_size=32, **own)
+    save_in_mxfp4(model, folder) if name == "gpt_oss" else model.save_pretrained(folder)
+    config = json.loads((folder / "config.json").read_text()) | {"num_nextn_predict_layers": 0}
+    (folder / "config.json").write_text(
+        json.dumps(config | ({} if name == "gpt_oss" else {"scoring_func": "sigmoid"}))
+    )
+
+
 def logprobs(llama: Path, model: Path, log: Path) -> np.ndarray:
     """Of the next token, after each of `CONVERTED_LENGTHS`."""
     answers = np.zeros((len(CONVERTED_LENGTHS), VOCABULARY), np.float32)
     with closing(Ports()) as ports, closing(ProcessGroup()) as group:
         url = f"http://{LOOPBACK}:{(port := ports.reserve())}"
         settings = f"--port {port} --threads 1 --flash-attn off -ctk f32 -ctv f32 --no-warmup".split()
+        # It reads neither of these from the file.
+        settings += f"--yarn-beta-fast {YARN['beta_fast']} --yarn-beta-slow {YARN['beta_slow']}".split()
         group.spawn([str(llama / "build/bin/llama-server"), "--model", str(model), *settings], log)
         if not wait_until(lambda: is_healthy(url), 30) and not is_healthy(url):
             raise SystemExit(log.read_text()[-2000:])
@@ -82,9 +106,9 @@ def logprobs(llama: Path, model: Path, log: Path) -> np.ndarray:
 def main() -> None:
     llama = Path(sys.argv[1])
     CONVERTED.mkdir(exist_ok=True)
-    for name in ("qwen3_5", "qwen3_5_moe", "qwen3_next"):
+    for name in sys.argv[2:] or CONVERTED_MODELS:
         with tempfile.TemporaryDirectory() as folder:
-            save_with_a_head(name, Path(folder))
+            (save_with_a_head if name.startswith("qwen") else save_as_published)(name, Path(folder))
             model = CONVERTED.absolute() / f"{name}.gguf"
             options = [folder, "--outtype", "f32", "--outfile", str(model), "--model-name", name]
             subprocess.run([sys.executable, "-B", "-c", CONVERT, *options], cwd=llama, check=True)

@@ -1,0 +1,34 @@
+"""A joiner keeps its layers on disk once, packed, and can always get them back."""
+
+import shutil
+from contextlib import closing
+
+from relay.backend.interface import Sampling
+from relay.backend.reference import decode, whole_model
+from relay.model.checkpoint import open_checkpoint
+from tests.gateway.readings import Reading, connect
+from tools.machines import Machines
+from tools.random_model import write_random_checkpoint
+
+
+def test_a_joiner_frees_what_it_has_packed_and_restarts_with_or_without_that(tmp_path):
+    model = write_random_checkpoint(tmp_path / "model", layers=2, width=1024)
+    layer_bytes = (model / "model.safetensors").stat().st_size // 2
+    expected = decode(whole_model(open_checkpoint(model)), [1, 2], Sampling(7), 8)
+    with closing(Machines(tmp_path, {"XDG_CACHE_HOME": str(tmp_path / "cache")})) as machines:
+        first = machines.serve(str(model), "--sites=sydney,perth", "--rings=1", "--speculation=off")
+        machines.wait_until(lambda: first.has_said("waiting for 1 more machine"))
+        second = machines.join("second", first.token())
+
+        for loses_cache in (False, True, None):
+            machines.wait_until(first.is_serving)
+            with connect(first.url) as http:
+                assert Reading(http, prompt=[1, 2], max_tokens=8).until().tokens == expected
+            (copy,) = second.folder.files.rglob("model.safetensors")
+            assert copy.stat().st_blocks * 512 < layer_bytes / 10
+            if loses_cache is not None:
+                second.power_off()
+                machines.wait_until(lambda: not first.is_serving())
+                if loses_cache:
+                    shutil.rmtree(tmp_path / "cache/relay/weights")
+                machines.reboot(second)
