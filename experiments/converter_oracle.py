@@ -74,7 +74,9 @@ def save_with_a_head(name: str, folder: Path) -> None:
 def save_as_published(name: str, folder: Path) -> None:
     """With fields that the published configs have, and `transformers` leaves out. gpt-oss is in MXFP4."""
     # llama.cpp truncates YaRN's bounds whatever the file says. `transformers` tests the other way.
-    own = {"gpt_oss": {"rope_parameters": YARN}, "minimax_m2": {}}.get(name, {"n_routed_experts": 8})
+    own = {"gpt_oss": {"rope_parameters": YARN | {"truncate": True}}, "minimax_m2": {}}.get(
+        name, {"n_routed_experts": 8}
+    )
     model = random_model(name, hidden_size=32, intermediate_size=32, **own)
     save_in_mxfp4(model, folder) if name == "gpt_oss" else model.save_pretrained(folder)
     config = json.loads((folder / "config.json").read_text()) | {"num_nextn_predict_layers": 0}
