@@ -20,7 +20,7 @@ with nothing to widen first. The whole difficulty is that the sum must never ove
 - A slot depends on no other, so pages, draft trees and the prefix cache are unchanged. Each head has 8 more bytes a slot.
 - A NaN or an infinity gets into the scale, so [the guard](../docs/safety.md) still sees it.
 
-A pair of integers is a word, as a float is, so one tile generator serves both. `backend/specification.py` has the plain version.
+A pair of integers is a word, as a float is, so one tile generator serves both. `tests/model/specification.py` has the plain version.
 
 ## What was tried
 

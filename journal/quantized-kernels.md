@@ -29,7 +29,7 @@ Only the last two lines round, and their order is fixed. A vector's lanes are 32
 across lanes, and the width of a register cannot matter. F16 and BF16 weights are widened, and use the float32 chain that
 the toy always had.
 
-`backend/specification.py` says this, and the rest of a layer, in NumPy. Tests hold whole layers to it **bit for bit**,
+`tests/model/specification.py` says this, and the rest of a layer, in NumPy. Tests hold whole layers to it **bit for bit**,
 with VNNI, AVX2 and baseline x86-64 code, which has neither fused multiply-adds nor float16 instructions.
 
 A mixture of experts sorts a step's rows by expert, so that each expert is read once. Each row then adds up its own

@@ -39,6 +39,10 @@ def write_gguf(path, model, kinds=("F32",), parts=1):
         writer.add_tensor(
             name, stored + 1 if "gemma" in config.model_type and "norm" in name else stored, raw_dtype=kind
         )
+    finish(writer)
+
+
+def finish(writer):
     writer.write_header_to_file()
     writer.write_kv_data_to_file()
     writer.write_tensors_to_file()

@@ -33,7 +33,7 @@ from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path, read_drafter
 from relay.worker.loading import time_one_layer
 from tests.model.folders import save_in_fp8, save_in_mxfp4
-from tests.model.gguf_writer import write_gguf
+from tests.model.gguf_writer import finish, write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
 from tests.speculation.test_drafter import random_drafter
 from tools.random_model import write_random_checkpoint
@@ -224,6 +224,30 @@ def test_a_folder_in_fp8_is_near_transformers(name, block, tmp_path):
         assert np.linalg.norm(ours - theirs) <= 0.01 * np.linalg.norm(theirs), tensor
     # Rounded inputs cost a random recurrent model more than that, in whatever type it is stored.
     assert name == "qwen3_5_moe" or relative_errors(tmp_path, oracle).max() < 0.05
+
+
+@pytest.mark.parametrize("kind", ["F32", "Q8_0"])
+def test_one_of_deepseeks_first_gguf_files_with_its_keys_and_values_in_one_matrix_is_read(kind, tmp_path):
+    later = open_checkpoint(CONVERTED / "deepseek_v3.gguf")
+    writer, kind = gguf.GGUFWriter(tmp_path / "first.gguf", "deepseek2"), gguf.GGMLQuantizationType[kind]
+    fields = gguf.GGUFReader(later.path).fields
+    for name, field in fields.items():
+        if name.startswith(("deepseek2.", "tokenizer.")) and not name.endswith("_mla"):
+            writer.add_key_value(name, fields.get(f"{name}_mla", field).contents(), *field.types)
+    for name in later.tensors:
+        if name.endswith("attn_k_b.weight"):
+            parts = read_floats(later, name).mT, read_floats(later, name.replace("k_b", "v_b"))
+            both = gguf.quantize(np.concatenate(parts, 1).reshape(-1, parts[0].shape[2]), kind)
+            writer.add_tensor(name.replace("k_b", "kv_b"), both, raw_dtype=kind)
+        elif "attn_v_b" not in name:
+            writer.add_tensor(name, read_floats(later, name))
+    finish(writer)
+
+    first = open_checkpoint(tmp_path / "first.gguf")
+
+    assert first.config == later.config
+    for name in ("blk.1.attn_k_b.weight", "blk.1.attn_v_b.weight"):
+        assert np.abs(read_floats(first, name) - read_floats(later, name)).max() < 0.006
 
 
 def test_a_folder_in_mxfp4_keeps_every_weight_and_is_near_transformers(tmp_path):

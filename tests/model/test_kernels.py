@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from relay.backend import specification
 from relay.backend.formats import FORMATS, to_floats
 from relay.backend.layers import LayerRange, set_threads
 from relay.backend.matrix import Matrix
@@ -15,6 +14,7 @@ from relay.backend.synthetic import QUANTIZED, RandomCheckpoint, random_rows
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.config import Experts
 from relay.model.stored import KINDS
+from tests.model import specification
 from tests.model.shapes import CONFIGS, PLAIN, mixed
 from tests.model.steps import feed, rows_of, same_bits, some_tokens
 

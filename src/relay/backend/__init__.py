@@ -3,8 +3,8 @@
 - `interface` is all that the ring sees, and `layers` implements it.
 - `kv_cache` and `pages` are the paged KV cache and the prefix cache. `hybrid_cache` extends them for
   recurrent layers, with `recurrent_plan`, and `window_cache` for sliding windows. Both use `attachments`.
-- `kernels` is the forward pass, in Numba. Its innermost loops are generated in `tiles`. `specification` says
-  in plain NumPy what they must compute.
+- `kernels` is the forward pass, in Numba. Its innermost loops are generated in `tiles`. The tests'
+  `specification` says in plain NumPy what they must compute.
 - `formats`, `tensors`, `matrix`, `weights` and `weight_cache` load and pack quantized weights.
 - `sampler` draws tokens, and `grammar` and `constraint` mask them for structured output.
 - `drafter` is the distilled drafter's forward pass.

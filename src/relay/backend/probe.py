@@ -57,6 +57,7 @@ def shrink(config: Config, kinds: list[str]) -> Config:
     head_width = config.head_width + (width - config.value_width) * bool(config.latent)
     heads = width // math.gcd(width, head_width)
     experts, net = config.experts, config.delta_net
+    experts = experts and replace(experts, shared_width=width * bool(experts.shared_width))
     # An option that lists layers might name neither of the two that are left, so it is given the first.
     listing = [name for name, value in asdict(config).items() if name.endswith("_layers") and value]
     return replace(
@@ -73,15 +74,7 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         vocabulary=64,
         context=ROWS + SEGMENT_POSITIONS * is_16_bit(config),
         window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
-        experts=experts
-        and replace(
-            experts,
-            count=4,
-            used=2,
-            shared_width=width * bool(experts.shared_width),
-            groups=min(experts.groups, 2),
-            groups_used=1,
-        ),
+        experts=experts and replace(experts, count=4, used=2, groups=min(experts.groups, 2), groups_used=1),
         delta_net=net and replace(net, key_heads=2, value_heads=width // 8, key_width=32, value_width=16),
     )
 

@@ -120,15 +120,11 @@ def _vectors(checkpoint: Checkpoint, layers: Sequence[int], role: str) -> Floats
 
 def _feed_forward(checkpoint: Checkpoint, layers: range, outputs: NDArray[np.int64]) -> FeedForward:
     config, experts = checkpoint.config, checkpoint.config.experts or Experts(1, 1, False)
-    used, corrections = (
-        experts.used if config.experts else 0,
-        _vectors(checkpoint, layers, "exp_probs_b.bias"),
-    )
+    used, choosing = experts.used * bool(config.experts), (experts.groups, experts.groups_used)
+    corrections = _vectors(checkpoint, layers, "exp_probs_b.bias")
     return FeedForward(
         activation=get_args(Activation).index(config.activation),
-        router=Router(
-            used, experts.normalised, experts.groups, experts.groups_used, float(experts.scale), corrections
-        ),
+        router=Router(used, experts.normalised, *choosing, float(experts.scale), corrections),
         shared_gates=_vectors(checkpoint, layers, "ffn_gate_inp_shexp.weight"),
         inner_floats=3 * int(max(outputs[:, MLP].max(), used * outputs[:, EXPERTS].max())),
     )

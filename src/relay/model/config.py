@@ -68,10 +68,8 @@ class Experts(Struct, frozen=True, omit_defaults=True):
     scale: Factor = 1.0  # Of their shares.
 
     def __post_init__(self) -> None:
-        if (
-            self.count % self.groups
-            or not self.used <= self.count // self.groups * self.groups_used <= self.count
-        ):
+        eligible = self.count // self.groups * self.groups_used
+        if self.count % self.groups or not self.used <= eligible <= self.count:
             raise unsupported(f"the mixture {self}")
 
 

@@ -37,7 +37,7 @@ from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, to
 from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
 
 TASK_ROWS = 16
-MAX_PARTIAL_FLOATS = 2**21
+PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25  # The first is passed only to keep a task's rows together.
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
 TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
@@ -303,9 +303,9 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
     threads = threads if seen * out.shape[1] >= THREADED_PRODUCTS else 1
     # Rows go in batches, which bounds the memory for their segments' partial results.
     shape = how.heads, last_slot // how.segment + 1, -(-how.value_width // LANES) * LANES + LANES
-    batch = min(
-        len(x), TASK_ROWS * max(1, MAX_PARTIAL_FLOATS // (TASK_ROWS * shape[0] * shape[1] * shape[2]))
-    )
+    row_floats = shape[0] * shape[1] * shape[2]
+    whole_tasks = TASK_ROWS * max(1, PARTIAL_FLOATS // (TASK_ROWS * row_floats))
+    batch = min(len(x), whole_tasks, max(1, MAX_PARTIAL_FLOATS // row_floats))
     partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
     for start in range(0, len(x), max(1, batch)):
         stop = min(start + batch, len(x))

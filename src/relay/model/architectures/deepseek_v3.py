@@ -35,18 +35,16 @@ def experts_from_hugging_face(config: Config, fields: Fields) -> Config:
         groups_used=fields["topk_group"] or 1,
         scale=fields["routed_scaling_factor"] or 1.0,
     )
-    kinds = fields.get("mlp_layer_types") or ["dense"] * min(
-        fields.get("first_k_dense_replace") or 0, config.layers
-    )
+    leading = min(fields.get("first_k_dense_replace") or 0, config.layers)
+    kinds = fields.get("mlp_layer_types") or ["dense"] * leading
     dense = tuple(layer for layer, kind in enumerate(kinds[: config.layers]) if kind == "dense")
     return replace(config, experts=experts, dense_layers=dense, dense_width=fields["intermediate_size"])
 
 
 def experts_from_gguf(config: Config, fields: Fields) -> Config:
-    router = {"scoring_func": "sigmoid" if fields.get("expert_gating_func", SIGMOID) == SIGMOID else None}
-    return experts_from_hugging_face(
-        config, {name: fields.get(own) for name, own in EXPERT_FIELDS.items()} | router
-    )
+    renamed = {name: fields.get(own) for name, own in EXPERT_FIELDS.items()}
+    router = "sigmoid" if fields.get("expert_gating_func", SIGMOID) == SIGMOID else "softmax"
+    return experts_from_hugging_face(config, renamed | {"scoring_func": router})
 
 
 def _with_latent(config: Config, latent: Latent, rank: int, rotated: int) -> Config:

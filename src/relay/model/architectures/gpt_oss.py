@@ -15,9 +15,8 @@ def _gpt_oss(config: Config, count: int, used: int, positions: int, types: list[
 
 
 def _from_gguf(config: Config, fields: Fields) -> Config:
-    return _gpt_oss(
-        config, fields["expert_count"], fields["expert_used_count"], fields["attention.sliding_window"], []
-    )
+    experts = fields["expert_count"], fields["expert_used_count"]
+    return _gpt_oss(config, *experts, fields["attention.sliding_window"], [])
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:

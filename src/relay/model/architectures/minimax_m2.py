@@ -12,9 +12,8 @@ def _minimax(config: Config, count: int, used: int) -> Config:
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:
-    config = replace(
-        config, rotary_width=fields.get("rotary_dim") or int(config.head_width * rotary_share(fields))
-    )
+    rotated = fields.get("rotary_dim") or int(config.head_width * rotary_share(fields))
+    config = replace(config, rotary_width=rotated)
     return _minimax(config, fields["num_local_experts"], fields["num_experts_per_tok"])
 
 

@@ -32,41 +32,30 @@ def with_yarn(config: Config, scaling: Fields) -> Config:
     """If it is the kind of `scaling`, which is that of `config.json`, or GGUF's `rope.scaling.*`."""
     if (scaling.get("rope_type") or scaling.get("type")) != "yarn":
         return config
-    fields = {
-        GGUF_NAMES.get(name, name.removeprefix("yarn_")): x for name, x in scaling.items() if x is not None
-    }
-    fields |= (
-        dict.fromkeys(("mscale", "mscale_all_dim"), 10 * fields["log_multiplier"])
-        if "log_multiplier" in fields
-        else {}
-    )
-    yarn, window = msgspec.convert(fields, _Yarn), config.window
+    fields = {GGUF_NAMES.get(name, name.removeprefix("yarn_")): x for name, x in scaling.items()}
+    if "log_multiplier" in fields:
+        fields["mscale"] = fields["mscale_all_dim"] = 10 * fields["log_multiplier"]
+    yarn = msgspec.convert({name: x for name, x in fields.items() if x is not None}, _Yarn)
     # We can give a gain only to whole scores. DeepSeek's `mscale_all_dim` asks for just that.
-    is_whole = yarn.mscale == yarn.mscale_all_dim and bool(yarn.mscale) == bool(config.latent) == bool(
-        config.rotary_width
-    )
-    if not is_whole or (window and window.rope != config.rope):
+    is_plain = not (yarn.mscale or config.rotary_width)
+    is_whole = yarn.mscale == yarn.mscale_all_dim > 0 if config.latent else is_plain
+    if not is_whole or (config.window and config.window.rope != config.rope):
         raise unsupported("YaRN on only some of a model's scores")
     gain = yarn.attention_factor or 1 + 0.1 * (yarn.mscale or 1) * _log(max(yarn.factor, 1))
-    rope = Rope(
-        config.rope.theta, _divisors(yarn, config.rope.theta, config.rotary_width or config.head_width)
-    )
-    divisor_squared = (config.score_divisor_squared or config.head_width) / (gain * gain * gain * gain)
-    return replace(
-        config, rope=rope, window=window and replace(window, rope=rope), score_divisor_squared=divisor_squared
-    )
+    rope = Rope(config.rope.theta, _divisors(yarn, config))
+    config = replace(config, rope=rope, window=config.window and replace(config.window, rope=rope))
+    divisor_squared = config.score_divisor_squared or config.head_width
+    return replace(config, score_divisor_squared=divisor_squared / (gain * gain * gain * gain))
 
 
-def _divisors(yarn: _Yarn, theta: float, width: int) -> tuple[float, ...]:
+def _divisors(yarn: _Yarn, config: Config) -> tuple[float, ...]:
     """Pairs that turn often within the original context are left alone. Slow ones get the whole factor."""
-    low, high = (
-        width * _log(yarn.original_max_position_embeddings / (turns * math.tau)) / (2 * _log(theta))
-        for turns in (yarn.beta_fast, yarn.beta_slow)
-    )
-    low, high = (
-        max(math.floor(low) if yarn.truncate else low, 0),
-        min(math.ceil(high) if yarn.truncate else high, width - 1),
-    )
+    width, theta = config.rotary_width or config.head_width, config.rope.theta
+    turns = yarn.original_max_position_embeddings / math.tau  # Of the quickest pair.
+    low, high = (width * _log(turns / x) / (2 * _log(theta)) for x in (yarn.beta_fast, yarn.beta_slow))
+    if yarn.truncate:
+        low, high = math.floor(low), math.ceil(high)
+    low, high = max(low, 0), min(high, width - 1)
     ramp = (min(max((pair - low) / (high - low or 0.001), 0), 1) for pair in range(width // 2))
     return tuple(1 / (share / yarn.factor + 1 - share) for share in ramp)
 
