@@ -28,6 +28,10 @@ a CPU it is not. We built a reader of plain corpus text, measured one thread of 
 | SmolLM2 135M | 1.7 | 1.3 | 0.3 |
 | Gemma 3 270M | 1.5 | 2.1 | 1.2 |
 
+**Both teachers stay.** Starting a local cluster with no delays, in place of the chain of processes, would delete 200 lines. But on
+SmolLM2 it gave 125 tokens a second for each core, where the chain gives 264 with the prompts' rows (one run each, on a busy machine),
+and samples are what limits the hit rate.
+
 ## Large vocabularies
 
 Gemma's output matrix is larger than all its layers. So the drafter scores only the 16,384 tokens that its samples used

@@ -88,7 +88,8 @@ head grows worse with each level. The runners-up have their own counts: they use
 not to deserve, so a head that was always wrong made its second choice look good.
 
 **A drafter that cannot repay a pass rests, and is tried on one row of one stream now and then.** Those trials take 0.5% of the
-first stage's time, and only that stream is asked for states. There were two rules before this:
+first stage's time, and only that stream is asked for states. The stream changes every 16 trials: at first it did not, and a
+reviewer showed that one long, hard stream then kept the drafter from everyone. There were two rules before this:
 
 | rule | a head that is always wrong, over off, at 1, 8 and 32 streams |
 |---|---|

@@ -9,7 +9,7 @@ from experiments.traced.backend import PlayedDrafter
 from experiments.traced.record import Trace
 from relay.ring.first_stage import FirstStage
 from relay.ring.sequence import Sequence
-from relay.speculation.tree.budget import RULES, DraftPlan
+from relay.speculation.tree.budget import DraftPlan
 from relay.speculation.tree.selection import Terms
 
 WINDOW = 8
@@ -19,24 +19,28 @@ ANY_ROOM = 10**6
 class OneWindow:
     """Each true token leaves with a whole window of drafts, whatever the load."""
 
-    def plan(self, forest, conditions) -> DraftPlan:
-        forest.grow_chains(WINDOW, ANY_ROOM, conditions.now_s)
+    always_notes = False
+
+    def plan(self, forest, terms, ahead) -> DraftPlan:
+        forest.grow_chains(WINDOW, ANY_ROOM, terms.now_s)
         return DraftPlan(forest.drafts())
 
 
 class OneSyntheticWindow:
     """Its drafts are a synthetic trace's."""
 
+    always_notes = False
+
     def __init__(self, traces: list[Trace]) -> None:
         self._drafter = PlayedDrafter(traces, 0, 0)
 
-    def plan(self, forest, conditions) -> DraftPlan:
-        terms = Terms(0.0, 1.0, 0.0, ANY_ROOM, 0.0, 0.0, False, float(conditions.now_s), RULES)
+    def plan(self, forest, terms, ahead) -> DraftPlan:
+        terms = Terms(0.0, 1.0, 0.0, ANY_ROOM, 0.0, 0.0, terms.now_s)
         for length in range(1, WINDOW + 1):
             queries = forest.queries(terms, row_cost=-1.0)
             if queries.draws:
                 forest.take_candidates(queries, self._drafter.draft(queries.draws))
-            forest.grow_chains(length, ANY_ROOM, conditions.now_s)
+            forest.grow_chains(length, ANY_ROOM, terms.now_s)
         return DraftPlan(forest.drafts())
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import End, Footprint
+from relay.control.planner.forming import SETTLE_S
 from relay.placement.monitor import Observation
 from relay.placement.states import State
 
@@ -471,7 +472,11 @@ def test_heavy_drafting_gets_a_machine_of_its_own_unless_that_is_its_citys_last_
 ):
     footprint = Footprint(layer_bytes=(0,) * 32, first=End(work_in_layers=work))
 
-    stages = Cluster(each_city, layers=32, footprint=footprint).plans[0].stages
+    cluster = Cluster(each_city, layers=32, footprint=footprint)
+
+    cluster.decide(after_s=SETTLE_S)
+
+    stages = cluster.plans[0].stages
 
     assert [len(spec.layers) for spec in stages] == counts
     assert [spec.worker.site for spec in stages][-4:] == list(SITES) and stages[0].worker.site == "syd"
@@ -482,8 +487,11 @@ def test_heavy_drafting_gets_a_machine_of_its_own_unless_that_is_its_citys_last_
 def test_a_ring_does_without_its_drafting_machine_when_no_spare_is_left(stage, rings):
     footprint = Footprint(layer_bytes=(0,) * 32, first=End(work_in_layers=5))
     cluster = Cluster(layers=32, footprint=footprint, rings=rings)
-    cluster.join(*FIRST, "syd1", "syd2")
+    cluster.join(*FIRST)
     cluster.decide()
+    cluster.join("syd1", "syd2")  # A moment after every city has a worker.
+    cluster.decide(after_s=SETTLE_S / 2)
+    cluster.decide(after_s=SETTLE_S)
     (spare,) = {"syd0", "syd1", "syd2"} - set(cluster.workers())
     del cluster.members[spare], cluster.members[cluster.workers()[stage]]
 

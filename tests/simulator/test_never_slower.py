@@ -86,6 +86,33 @@ def test_a_drafter_that_has_been_rested_is_used_again_once_it_is_right():
     assert seconds_for(range(8, 12)) < wrong_s / 2
 
 
+def test_one_stream_that_a_drafter_always_gets_wrong_does_not_keep_it_from_the_others():
+    def seconds_beside(hard_tokens: int) -> float:
+        answers = Answers(Random(0), 64, hit_rate=0.8)
+        sim = Simulation(
+            profile=Profile(hops_ms=(40,) * 4, layer_step_ms=3, layer_row_us=1500),
+            after_loading=lambda layers, each: each._replace(
+                drafter=None if layers.start else Drafter(answers)
+            ),
+            poison=False,
+        )
+        hard, easy = (
+            Job(f"t{seed}", (1, 2, 3), count, Sampling(seed, 2.0))
+            for seed, count in enumerate((hard_tokens, 250))
+        )
+        answers.by_seed = {
+            0: [(token + 32) % 64 for token in (*hard.prompt, *sim.unsplit(hard))],
+            1: (*easy.prompt, *sim.unsplit(easy)),
+        }
+        sim.submit_job(hard)
+        sim.run_for(20)
+        stream = sim.submit_job(easy)
+        sim.finish()
+        return stream.arrivals_s[-1] - stream.arrivals_s[-100]
+
+    assert seconds_beside(hard_tokens=480) < 1.5 * seconds_beside(hard_tokens=1)
+
+
 def test_a_fixed_depth_does_not():
     fixed, off = (speeds(mode, 1, 1500, 8, 0) for mode in ("fixed:8", "off"))
     assert fixed[0] < 0.95 * off[0]

@@ -238,13 +238,15 @@ def as_the_ring_calibrates(
     """Each row's, from the outcomes of the rows before it."""
     out = np.empty_like(claims)
     for row in range(len(claims)):
-        out[row, 0] = acceptance.probability_of_claim(stats, 0, claims[row, 0])
+        out[row, 0] = acceptance.calibrated(stats, acceptance.FIRST, 1, claims[row, 0])
         shares = np.minimum(claims[row] / max(1 - claims[row, 0], 0.004), 0.99)
         for rank in range(1, CANDIDATES):
-            out[row, rank] = (1 - out[row, 0]) * acceptance.probability_of_second(stats, 0, shares[rank])
-        acceptance.observe_claim(stats, 0, claims[row, 0], right[row, 0])
+            out[row, rank] = (1 - out[row, 0]) * acceptance.calibrated(
+                stats, acceptance.SECOND, 1, shares[rank]
+            )
+        acceptance.observe(stats, acceptance.FIRST, 1, claims[row, 0], right[row, 0])
         if not right[row, 0]:
-            acceptance.observe_second(stats, 0, shares[1], right[row, 1])
+            acceptance.observe(stats, acceptance.SECOND, 1, shares[1], right[row, 1])
     return out
 
 

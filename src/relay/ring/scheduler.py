@@ -47,10 +47,11 @@ from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.interface import Candidates, Path
 from relay.speculation.prompt_lookup.history import History
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
-from relay.speculation.tree.budget import Conditions, DraftPlan, DraftPolicy
+from relay.speculation.tree.budget import DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
+from relay.speculation.tree.selection import Terms
 from relay.speculation.windows import MAX_LEAD_IN_ROWS, Verdict, Verified, Window
 
 
@@ -276,20 +277,20 @@ class Scheduler:
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
-        ahead = self.draft_ahead
-        conditions = Conditions(
+        terms = Terms(
             price,
             budget.load_price(now_s) / price,
             budget.far_share,
             room,
             budget.last_step_s,
+            budget.tokens.per_s(now_s) / len(self._forest),
+            float(now_s),
             budget.step_s / budget.row_s,
-            budget.tokens.per_s(now_s),
-            now_s,
-            (lambda queries: ahead(queries, self._paths_of(queries))) if ahead and not has_prompts else None,
         )
         self._forest.begin_step(roots, now_s)
-        return self.policy.plan(self._forest, conditions)
+        if (ahead := self.draft_ahead) and not has_prompts:
+            return self.policy.plan(self._forest, terms, lambda asked: ahead(asked, self._paths_of(asked)))
+        return self.policy.plan(self._forest, terms, None)
 
     def _cut_windows(
         self, rows: dict[int, int], drafting: DraftPlan, now_s: float

@@ -7,10 +7,11 @@ from dataclasses import replace
 
 from relay.control.plan import Member, Plan
 from relay.control.planner.decision import Decision
+from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import affordable_pages, can_hold, spec_for, split
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
-SETTLE_S = 2.0  # Round-trip measurements, or more cities if the operator has named none.
+SETTLE_S = 2.0  # Round trips, a drafting machine, or more cities if the operator has named none.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A lopsided ring stays so, hence the wait.
 HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
 
@@ -37,13 +38,22 @@ def form_ring(decision: Decision) -> bool:
     return True
 
 
+def _wants_drafting_machine(settings: Settings) -> bool:
+    is_heavy = (
+        settings.footprint.first.work_in_layers >= HEAVY_DRAFTING_SHARE * settings.layers / settings.stages
+    )
+    return (
+        is_heavy
+        and not settings.standby
+        and settings.rings in (None, 1)
+        and settings.stages < settings.layers
+    )
+
+
 def _drafting_machine(decision: Decision, workers: Sequence[Member]) -> Member | None:
     """One to go before the first stage, with one layer, if drafting is heavy. Its city must keep a spare."""
     settings, site = decision.settings, workers[0].peer.site
-    is_heavy = settings.footprint.first.work_in_layers >= HEAVY_DRAFTING_SHARE * settings.layers / len(
-        workers
-    )
-    if not is_heavy or settings.standby or settings.rings not in (None, 1) or len(workers) == settings.layers:
+    if not _wants_drafting_machine(settings):
         return None
     free = [each for each in decision.spares() if each.peer.site == site and each not in workers]
     return free[0] if len(free) > 1 and can_hold(free[0], range(1), settings) else None
@@ -83,6 +93,8 @@ def _wait_s(decision: Decision, chosen: Sequence[Member]) -> float:
     fair_share = math.ceil(stages / (len(named) or stages))
     if max(per_site.values()) > fair_share or any(site not in per_site for site in named[:stages]):
         return AWAIT_SITES_S if named else SETTLE_S
+    if _wants_drafting_machine(decision.settings):
+        return SETTLE_S
     has_one_tour = len(per_site) <= 3 or set(per_site) <= set(named)
     return 0.0 if has_one_tour or decision.geography.is_measured(per_site) else SETTLE_S
 

@@ -93,30 +93,29 @@ class TrainedDrafter(Drafter):
         paths = hints.get_paths()
         reached, finals, rows_run = self._paths.run(paths)
         if reached:
-            own = Hints(
-                hints.tokens[reached], hints.lengths[reached], lambda: [paths[row] for row in reached]
-            )
-            chosen[reached], probabilities[reached] = self._read_out(
-                np.array(finals), own, [draws[row] for row in reached]
-            )
+            own = [paths[row] for row in reached], [draws[row] for row in reached]
+            found = self._read_out(np.array(finals), hints.tokens[reached], hints.lengths[reached], *own)
+            chosen[reached], probabilities[reached] = found
         return Candidates(chosen, probabilities, extra_rows=rows_run - len(draws))
 
-    def _read_out(self, states: Floats, hints: Hints, draws: Sequence[Draw]) -> tuple[Ints, Floats]:
-        shortlist, hinted = self._network.shortlist, hints.tokens
+    def _read_out(
+        self, states: Floats, hinted: Ints, lengths: Ints, paths: Sequence[Path], draws: Sequence[Draw]
+    ) -> tuple[Ints, Floats]:
+        shortlist = self._network.shortlist
         self.boost.learn()
         shortlist.admit(hinted)
         is_listed = shortlist.lists(hinted)
-        strengths = np.log2(1 + hints.lengths * is_listed, dtype=np.float32)
+        strengths = np.log2(1 + lengths * is_listed, dtype=np.float32)
         boosts = np.float32(self.boost.logits) * strengths
         tokens, probabilities = shortlist.top_k(
             self._network.for_readout(states), hinted, boosts, draws, CANDIDATES
         )
         firsts = (tokens[:, 0] == hinted).tolist()
-        for path, *hint in zip(hints.get_paths(), hinted.tolist(), strengths.tolist(), firsts, strict=True):
+        for path, *hint in zip(paths, hinted.tolist(), strengths.tolist(), firsts, strict=True):
             self.boost.expect(path, *hint)
         # A head cannot name a token outside its shortlist, so there the hint stands on its own match.
-        for row in np.flatnonzero(hints.lengths * ~is_listed).tolist():
-            probability = hints.lengths[row] / (hints.lengths[row] + EVEN_MATCH)
+        for row in np.flatnonzero(lengths * ~is_listed).tolist():
+            probability = lengths[row] / (lengths[row] + EVEN_MATCH)
             probabilities[row] *= 1 - probability
             tokens[row, -1], probabilities[row, -1] = hinted[row], probability
             order = np.argsort(-probabilities[row])

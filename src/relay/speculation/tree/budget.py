@@ -28,23 +28,12 @@ _GOOD_HIT_RATE = 0.25  # A drafter that is right less often never holds up a ste
 _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pass on a single row.
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
+_PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
 _AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
-
-class Conditions(NamedTuple):
-    """The state of the ring as a step is decided."""
-
-    price: float  # The tokens that one more row costs all other streams. At one, no draft can pay.
-    load_share: float  # The share of the price that is due to load, and not to queues.
-    far_share: float  # See `row_weight`.
-    room: int  # How many rows of this step drafts may take.
-    step_s: float  # How long the last step took.
-    fixed_rows: float  # A step's fixed cost, in rows.
-    tokens_per_s: float
-    now_s: float
-    # Runs the drafter at once, if it needs no row's state from the stage, and no prompt would wait for it.
-    draft_ahead: Callable[[Queries], Candidates] | None = None
+# Runs the drafter at once. It is offered if that needs no state from the stage, and no prompt would wait.
+DraftAhead = Callable[[Queries], Candidates]
 
 
 class DraftPlan(NamedTuple):
@@ -61,7 +50,7 @@ class DraftPolicy(Protocol):
     def always_notes(self) -> bool:
         """Whether the drafter notes even the chunks of long prompts, which have no plan."""
 
-    def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
+    def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
         """Choose this step's drafts. `Forest.begin_step` has been called."""
 
 
@@ -74,37 +63,28 @@ class DraftBudget:
         self.always_notes = self._notes_cheaply(price=1)
         self._surplus = 0.0  # A moving mean of what a pass of the drafter gains beyond its cost.
         self._hits = self._trials = 1.0
-        self._probed: int | None = None  # The stream on which a resting drafter is tried.
+        self._probed: int | None = None  # The stream on which a resting drafter is tried...
+        self._probes = 0  # ...and how often it has been.
         self._asked_s = -math.inf  # When the drafter was last run.
 
-    def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        terms = Terms(
-            price=conditions.price,
-            load_share=conditions.load_share,
-            far_share=conditions.far_share,
-            room=conditions.room,
-            step_s=conditions.step_s,
-            mean_speed=conditions.tokens_per_s / len(forest),
-            has_drafter=False,
-            now_s=float(conditions.now_s),
-            rules=RULES,
-        )
+    def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
+        terms = terms._replace(rules=RULES)
         # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
         # look at the price that the slowest one would pay.
         price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
         self._record(*forest.take_drafter_record())
-        pass_cost = terms.price * ((self._query_rows or 0) + self._note_rows) * (1 + conditions.fixed_rows)
+        pass_cost = terms.price * ((self._query_rows or 0) + self._note_rows) * (1 + terms.fixed_rows)
         is_resting = self._hit_rate < min(pass_cost, _POOR_HIT_RATE)
         terms = terms._replace(has_drafter=may_query and not is_resting and self._surplus > 0)
         if price < 1 and terms.room > 0:
             terms = terms._replace(room=forest.grow_best_first(terms))
-            if may_query and self._hit_rate >= _GOOD_HIT_RATE and conditions.draft_ahead:
-                self._grow_deeper(forest, terms, conditions)
+            if may_query and self._hit_rate >= _GOOD_HIT_RATE and ahead:
+                self._grow_deeper(forest, terms, ahead)
         drafts, queries = forest.drafts(), None
         tapped: Container[int | None] = ()
         if may_query:
-            queries = None if is_resting else self._queries(forest, terms, conditions.fixed_rows)
+            queries = None if is_resting else self._queries(forest, terms)
             queries = queries or self._probe(forest, terms)
             tapped = (self._probed,) if is_resting else forest
         noting = self._notes_cheaply(price) or terms.has_drafter or queries is not None
@@ -113,13 +93,13 @@ class DraftBudget:
     def _notes_cheaply(self, price: float) -> bool:
         return min(price, 1) * self._note_rows <= _CHEAP_NOTING_SHARE
 
-    def _grow_deeper(self, forest: Forest, terms: Terms, conditions: Conditions) -> None:
+    def _grow_deeper(self, forest: Forest, terms: Terms, ahead: DraftAhead) -> None:
         """A level that waits for the next step is late by that step. One drafted now, only by a pass."""
-        assert self._query_rows and conditions.draft_ahead
+        assert self._query_rows
         for _ in range(min(self._levels_ahead, int(_AHEAD_SHARE / self._query_rows))):
-            if terms.room <= 0 or not (queries := self._queries(forest, terms, conditions.fixed_rows)):
+            if terms.room <= 0 or not (queries := self._queries(forest, terms)):
                 break
-            forest.take_candidates(queries, conditions.draft_ahead(queries))
+            forest.take_candidates(queries, ahead(queries))
             terms = terms._replace(room=forest.grow_best_first(terms))
 
     @property
@@ -131,23 +111,21 @@ class DraftBudget:
         self._hits, self._trials = self._hits * fade + hits, self._trials * fade + trials
 
     def _probe(self, forest: Forest, terms: Terms) -> Queries | None:
-        """One row now and then, so that a drafter that is not in use can show that it has improved.
-
-        It keeps to one stream, since a head must first read the text of each.
-        """
-        if self._probed not in forest:
-            self._probed = forest.newest
+        """One row now and then, so that a drafter that is not in use can show that it has improved."""
+        if self._probed not in forest or self._probes >= _PROBES_A_STREAM:
+            self._probed, self._probes = forest.newest_but(self._probed), 0
         pass_s = ((self._query_rows or 0) + self._note_rows) * terms.step_s
         if terms.now_s < self._asked_s + pass_s / _PROBE_SHARE:
             return None
         queries = forest.queries(terms, 0, only=self._probed)
+        self._probes += len(queries.draws)
         return self._ask(queries, terms) if queries.draws else None
 
     def _ask(self, queries: Queries, terms: Terms) -> Queries:
         self._asked_s = terms.now_s
         return queries
 
-    def _queries(self, forest: Forest, terms: Terms, fixed_rows: float) -> Queries | None:
+    def _queries(self, forest: Forest, terms: Terms) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""
         assert self._query_rows is not None
         row_cost = terms.price * self._query_rows
@@ -155,8 +133,8 @@ class DraftBudget:
         gain = queries.gain
         if not self._notes_cheaply(terms.price):  # It is paid on every row, so only real profit can repay it.
             profit = self._hit_rate * (gain - terms.price * len(queries.draws))
-            gain = profit - terms.price * self._note_rows * (fixed_rows + queries.offered)
-        surplus = gain - row_cost * fixed_rows
+            gain = profit - terms.price * self._note_rows * (terms.fixed_rows + queries.offered)
+        surplus = gain - row_cost * terms.fixed_rows
         if queries.offered:
             self._surplus += _BLEND * (surplus - self._surplus)
         return self._ask(queries, terms) if surplus > 0 else None
@@ -168,6 +146,6 @@ class FixedDepth(NamedTuple):
     depth: int
     always_notes: bool = False
 
-    def plan(self, forest: Forest, conditions: Conditions) -> DraftPlan:
-        forest.grow_chains(self.depth, conditions.room, conditions.now_s)
+    def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
+        forest.grow_chains(self.depth, terms.room, terms.now_s)
         return DraftPlan(forest.drafts())

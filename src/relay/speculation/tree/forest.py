@@ -70,9 +70,9 @@ class Forest:
     def __contains__(self, sequence: object) -> bool:
         return sequence in self._samplings
 
-    @property
-    def newest(self) -> int:
-        return next(reversed(self._samplings))
+    def newest_but(self, sequence: int | None) -> int:
+        """The newest other sequence, or this one if it is alone."""
+        return max(self._samplings, key=lambda each: (each != sequence, each))
 
     def take_drafter_record(self) -> list[int]:
         """How often the drafter's first choice has been right since the last call, and how often tested."""

@@ -29,13 +29,13 @@ from relay.speculation.prompt_lookup.ngram import (
     longest_match,
 )
 from relay.speculation.tree.acceptance import (
+    FIRST,
+    MATCH,
+    SECOND,
     AcceptanceStats,
-    observe_claim,
-    observe_match,
-    observe_second,
-    probability_of_claim,
-    probability_of_match,
-    probability_of_second,
+    calibrated,
+    claim_of_match,
+    observe,
 )
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
@@ -55,7 +55,7 @@ _NODE = np.dtype(
         ("matched", "i4"),  # ...after a match this long. Zero if there is none.
         ("claim", "f4"),  # The drafter's stated probability for its best candidate, or zero.
         ("second_share", "f4"),  # The share of the rest that it gave its second.
-        ("claim_depth", "i2"),  # The node's depth when the drafter was run on it.
+        ("claim_depth", "i2"),  # Its child's depth when the drafter was run on it.
         ("queried", "u1"),  # The drafter has been run on it.
         ("children", "i2"),
         ("candidates", "i2"),  # How many entries the next three fields hold.
@@ -204,7 +204,8 @@ def _take_hint(tree: Tree, node: Node) -> None:
     node.claim = node.queried = node.children = node.candidates = node.forced = 0
     node.hint = tree.ngrams.text[node.source]
     if node.matched:
-        _add_candidate(node, node.hint, probability_of_match(tree.acceptance, node.matched))
+        probability = calibrated(tree.acceptance, MATCH, node.matched, claim_of_match(node.matched))
+        _add_candidate(node, node.hint, max(probability, 1e-4))
 
 
 @inner
@@ -277,22 +278,16 @@ def doubt(node: Node) -> float:
 @inner
 def take_candidates(tree: Tree, node: Node, tokens: Ints, claims: Floats) -> None:
     """Replace the node's candidates with the drafter's. Passing on prompt lookup's hint is up to it."""
-    node.claim, node.claim_depth, node.candidates, node.forced = claims[0], depth(tree, node), 0, 0
-    best, rest = (
-        probability_of_claim(tree.acceptance, node.claim_depth, claims[0]),
-        max(1 - claims[0], _MIN_PROBABILITY),
-    )
-    node.queried = True
+    node.claim, node.claim_depth = claims[0], depth(tree, node) + 1
+    node.candidates, node.forced, node.queried = 0, 0, True
+    best = calibrated(tree.acceptance, FIRST, node.claim_depth, claims[0])
     _add_candidate(node, tokens[0], best)
     for rank in range(1, len(tokens)):
         if claims[rank] >= _MIN_PROBABILITY:
-            share = min(claims[rank] / rest, 1 - _MIN_DOUBT)
+            share = min(claims[rank] / max(1 - claims[0], _MIN_PROBABILITY), 1 - _MIN_DOUBT)
             node.second_share = share if node.candidates == 1 else node.second_share
-            _add_candidate(
-                node,
-                tokens[rank],
-                (1 - best) * probability_of_second(tree.acceptance, node.claim_depth, share),
-            )
+            if_wrong = calibrated(tree.acceptance, SECOND, node.claim_depth, share)
+            _add_candidate(node, tokens[rank], (1 - best) * if_wrong)
 
 
 @inner
@@ -324,8 +319,8 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
 @inline
 def _learn(tree: Tree, node: Node, token: int) -> None:
     if node.matched:
-        observe_match(tree.acceptance, node.matched, node.hint == token)
+        observe(tree.acceptance, MATCH, node.matched, claim_of_match(node.matched), node.hint == token)
     if node.claim:
-        observe_claim(tree.acceptance, node.claim_depth, node.claim, node.tokens[0] == token)
+        observe(tree.acceptance, FIRST, node.claim_depth, node.claim, node.tokens[0] == token)
         if node.candidates > 1 and node.tokens[0] != token:
-            observe_second(tree.acceptance, node.claim_depth, node.second_share, node.tokens[1] == token)
+            observe(tree.acceptance, SECOND, node.claim_depth, node.second_share, node.tokens[1] == token)

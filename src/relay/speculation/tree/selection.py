@@ -46,17 +46,18 @@ class Rules(NamedTuple):
 
 
 class Terms(NamedTuple):
-    """What `budget` has decided for one step. See `Conditions` there."""
+    """The state of the ring as a step is decided."""
 
-    price: float  # The tokens that a draft must be expected to gain.
+    price: float  # The tokens that one more row costs all other streams. At one, no draft can pay.
     load_share: float  # The share of the price that is due to load, and not to queues.
     far_share: float  # See `row_weight`.
-    room: int
-    step_s: float
+    room: int  # How many rows of this step drafts may take.
+    step_s: float  # How long the last step took.
     mean_speed: float  # The mean of the ring's streams, in tokens a second.
-    has_drafter: bool  # The drafter will probably be run on this step's rows.
     now_s: float
-    rules: Rules
+    fixed_rows: float = 0.0  # A step's fixed cost, in rows.
+    has_drafter: bool = False  # The drafter will probably be run on this step's rows.
+    rules: Rules = Rules()
 
 
 @kernel

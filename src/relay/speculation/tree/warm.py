@@ -6,16 +6,14 @@ from relay.backend.interface import Sampling
 from relay.speculation.interface import CANDIDATES, Candidates
 from relay.speculation.tree.forest import Forest
 from relay.speculation.tree.nodes import SequenceInfo
-from relay.speculation.tree.selection import Rules, Terms
+from relay.speculation.tree.selection import Terms
 
 
 def warm() -> None:
     forest = Forest()
     forest.add(0, SequenceInfo("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
     forest.begin_step({0: 0}, now_s=0.0)
-    terms = Terms(
-        0.1, 1.0, 0.0, room=1, step_s=0.0, mean_speed=0.0, has_drafter=False, now_s=0.0, rules=Rules()
-    )
+    terms = Terms(0.1, 1.0, 0.0, room=1, step_s=0.0, mean_speed=0.0, now_s=0.0)
     forest.least_price(terms)
     forest.grow_best_first(terms)
     forest.grow_chains(length=1, room=1, now_s=0.0)

@@ -30,12 +30,6 @@ TASK_ROWS = 4  # Neighbouring rows often read the same pages, which then stay in
 THREADED_HEADS = 16  # Counting each row's.
 
 
-# [coarse or fine, step, cosine or sine, speed]. A position's rotary angles are the sum of two steps'.
-TURN_STEPS = 512
-_ANGLES = np.multiply.outer(np.outer([TURN_STEPS, 1], np.arange(TURN_STEPS)), ROTARY_SPEEDS)
-_TURNS = np.stack([np.cos(_ANGLES), np.sin(_ANGLES)], 2).astype(np.float32)
-
-
 @kernel
 def note(bank: Bank, layout: Layout, cache: Slots, rows: Rows, inputs: Floats, threads: int) -> None:
     """Write these rows' keys and values.
@@ -116,10 +110,8 @@ def _weigh(scores: Floats, pages: int) -> float:
 
 @inner
 def _set_turn(position: int, turn: Floats) -> None:
-    coarse, fine = _TURNS[0, position // TURN_STEPS % TURN_STEPS], _TURNS[1, position % TURN_STEPS]
-    for at in range(len(ROTARY_SPEEDS)):
-        turn[0, at] = coarse[0, at] * fine[0, at] - coarse[1, at] * fine[1, at]
-        turn[1, at] = coarse[1, at] * fine[0, at] + coarse[0, at] * fine[1, at]
+    for at, speed in enumerate(ROTARY_SPEEDS):
+        turn[0, at], turn[1, at] = np.cos(position * speed), np.sin(position * speed)
 
 
 @inner
