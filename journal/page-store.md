@@ -58,15 +58,17 @@ and bounds, where dropping them needs neither.
 
 | a stage's page | to compute | bytes | disk | spare | twin |
 |---|---|---|---|---|---|
-| The toy, at its modelled cost | 0.64 ms | 24 KB | from 1,250 tokens | no | in idle time |
-| SmolLM2, on 8 cores | 1 ms | 110 KB | from 800 tokens | no | in idle time |
+| The toy, at its modelled cost | 0.64 ms | 24 KB | from 3,750 tokens | no | in idle time |
+| SmolLM2, on 8 cores | 1 ms | 110 KB | from 2,400 tokens | no | in idle time |
 | The 30B | 30 to 65 ms | 470 KB | yes | yes | always |
 
 The plan was one rule for all three. It would have stopped the toy's twins from copying, and their failover within a
 second rests on that. So a twin also gets cheap pages, but only out of capacity that nothing else wants.
 
 The disk has a second condition, on the whole text. A load costs its stream a trip, so a text that a stage computes in
-under 50 ms would be written and never read.
+under 50 ms would be written and never read. We began with that as the bound, and 38% of `steady`'s pages were written. Seven
+pairs of runs on 8 cores could not tell the cost from noise. Four pairs on 32 quiet cores could: 13.21, 13.39, 13.49 and 13.38 tokens
+a second, against 13.84, 13.76, 13.79 and 13.88 with `--kv-disk-gb 0`. So a text is now written only if it takes 150 ms, about a trip.
 
 ## Traps
 

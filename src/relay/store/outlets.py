@@ -9,8 +9,9 @@ from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS, Layers
 
-# A load costs its stream a trip, so a text that one stage computes in less than this is not worth the disk.
-LEAST_TEXT_S = 0.05
+# A load costs its stream a trip, so what one stage computes in less than the first is not worth reading.
+# Every text is written and few are read, so to be written one must take the second.
+LEAST_TEXT_S, LEAST_WRITTEN_S = 0.05, 0.15
 # A ring with less than the first share of its capacity to spare lends none of it, and from the second it
 # lends `IDLE_BYTES_PER_S`.
 LEAST_SPARE, AMPLE_SPARE = 0.25, 0.75

@@ -11,7 +11,7 @@ from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Keys, Pages, Text
 from relay.store.files import FileIndex, Stored, Update
 from relay.store.loads import Loads
-from relay.store.outlets import DISK, LEAST_TEXT_S, LINK, Outbox, idle_bytes_per_s
+from relay.store.outlets import DISK, LEAST_WRITTEN_S, LINK, Outbox, idle_bytes_per_s
 
 TICK_S = 0.1
 MAX_ENDED_TEXTS = 64  # A new partner is offered the latest so many, since their next turns may yet come.
@@ -74,7 +74,7 @@ class PageStore:
         return self._is_long(text_pages) and self._is_worth_writing and self._files.limit_bytes > 0
 
     def _is_long(self, text_pages: int) -> bool:
-        return text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_TEXT_S
+        return text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_WRITTEN_S
 
     def receive(self, pages: Pages) -> list[Pages]:
         """Pages are named by their tokens, so they are right whichever generation sent them."""
