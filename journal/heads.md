@@ -120,11 +120,19 @@ now counts those in flight too, and no head reads back while there are any.
 the slowest stage's. The planner counts a trained drafter at 1.5 runs for each row. If that is half a stage's work, as a
 sibling's is, and the first city has a machine beyond its last spare, that machine goes in front with one layer. If a
 stage is then lost with no spare left, the ring is formed afresh without it. In virtual
-time this took an 8B with a 1B from 2.45 to 3.1 times off at 8 streams. It has not been measured on machines.
+time this took an 8B with a 1B from 2.45 to 3.1 times off at 8 streams. Its speed has not been measured on machines.
+
+Running it showed that it was hardly ever chosen: a ring formed the moment that each city had one worker, before the first city's
+others had arrived. With heavy drafting a ring now forms two seconds after the latest arrival. This forms five stages, with one layer on
+the first. When that was killed, its spare took over, and all four streams stayed exact:
+
+```sh
+relay up --model smollm2.gguf --draft-model copy-of-smollm2.gguf --spares 2 --profile harbourline,layer_step_ms=0,layer_row_us=0
+```
 
 ## Small trained models, against `0eb620f`
 
-**They came out slower, by 2 to 12%, and we do not know why.** SmolLM2 ran on four machines of 8 cores, once for each cell, the two
+**They first came out slower, by 2 to 12%. The cause was not in drafting.** SmolLM2 ran on four machines of 8 cores, once for each cell, the two
 versions in turn. Their attention rounds differently, so their texts differ, and much else changed between them. The drafter was
 distilled for four minutes. Figures are the median stream's tokens a second, now and then.
 
@@ -132,6 +140,22 @@ distilled for four minutes. Figures are the median stream's tokens a second, now
 |---|---|---|---|
 | retrieval | 6.96, 7.10 | 11.2, 11.7 | 5.81, 6.03 |
 | distilled | 9.58, 10.6 | 13.9, 14.3 | 5.30, 6.04 |
+
+To separate drafting from real time, we ran both versions in virtual time, with the real SmolLM2 and equal modelled costs. The newer was
+no slower: 6.51 against 6.22 tokens a second by retrieval and 10.3 against 9.7 distilled, for 48 questions 8 at a time, and 4.1 against
+4.0 on a saturated ring. So deleting followers cost nothing.
+
+The toy had lost speed too: `steady` was 2.6 times off, and 2.82 in virtual time. Bisecting on 32 cores drowned in noise, with up to 1.5
+tokens a second between equal runs. Changing one thing at a time, in turn, found two causes of 3% each:
+
+| `steady`, tokens a second; off is 5.16 | four runs |
+|---|---|
+| as it was | 13.21, 13.39, 13.49, 13.38 |
+| kernel threads [spin](shared-cores.md) ten times as long before they sleep | 13.76, 13.81, 13.74, 13.79 |
+| no pages [written to disk](page-store.md#when-a-page-is-worth-keeping) | 13.84, 13.76, 13.79, 13.88 |
+
+Threads now spin five times as long, and short texts are not written. Both touched SmolLM2 as well, though we did not measure them apart there.
+Six changes to the budget's constants each moved `steady` by under 0.5% in virtual time, so none was made.
 
 ## Planting a hit rate
 

@@ -1,6 +1,6 @@
 # One readout and one calibration for every learned drafter
 
-**The distilled drafter is now read out as the heads are, and its calibration network is gone.** That deleted about 400
+**The distilled drafter is now read out as the heads are, and its calibration network is gone.** That deleted about 450
 lines and cost nothing that we could measure. Its own network stays, because ordinary layers would lose about a fifth of the toy's
 speed.
 
