@@ -6,6 +6,7 @@ from statistics import mean
 
 import pytest
 
+from relay.backend.footprint import REWRITTEN_SLOTS
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
@@ -65,6 +66,33 @@ def test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them(sta
     assert all(wait < (turn + 0.8) * STAGE_S for turn, wait in enumerate(sorted(map(wait_s, agents)), 1))
     alone_s, beside_s = (mean(b - a for a, b in pairwise(chat.arrivals_s)) for chat in (alone, beside))
     assert beside_s < alone_s + stages * 0.1  # The most that a layer of a chunk takes.
+
+
+def sliding(layers):
+    return Simulation(
+        checkpoint=tiny_checkpoint(8192, "windowed", layers=layers),
+        profile=load_profile("harbourline,layer_step_ms=3,layer_row_us=1200"),
+        poison=False,
+    )
+
+
+def test_a_waiting_prompt_keeps_its_hit_when_the_one_ahead_has_slid_far_past_it():
+    sim, ahead = sliding(12), text("ahead", REWRITTEN_SLOTS + 100)
+    ask(sim, "agent", ahead)
+    first = sim.workers[sim.stage(0)].runner._cache
+    sim.run_until(lambda: any(state.sealed_slots for state in first.sequences.values()))
+    ask(sim, "agent", ahead[:64] + text("behind", 5000))
+
+    assert_exact_and_freed(sim)
+
+
+def test_a_long_shared_prefix_is_computed_once_by_sliding_layers():
+    sim, shared = sliding(8), text("shared", REWRITTEN_SLOTS + 200)
+    for number in range(2):
+        ask(sim, "agent", shared + text(number, 40))
+
+    sim.finish()
+    assert max(computed_rows(sim)) < 1.1 * len(shared)
 
 
 def test_a_flood_of_prompts_delays_another_tenant_by_one_and_a_next_turn_by_none():

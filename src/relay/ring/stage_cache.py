@@ -162,7 +162,7 @@ class StageCache:
     def look_again(self, sequence: int, keys: Sequence[bytes]) -> int:
         """For a sequence with no rows yet. Returns how many of its slots are now in the prefix cache."""
         state = self.sequences[sequence]
-        if not (wanted := keys[state.sealed_slots // PAGE_SLOTS :][:1]) or self.layers.refresh(wanted):
+        if self.layers.reachable(keys, lambda _: False) * PAGE_SLOTS <= state.held:
             return state.held
         self._free(sequence)
         return self.open(sequence, state.epoch, state.limit_slots, keys).held
