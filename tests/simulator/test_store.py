@@ -11,6 +11,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.speculation.config import SpeculationConfig
 from relay.store.files import EXPIRY_S
 from relay.store.loads import LEAST_PATIENCE_S, PATIENCE_S
+from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
@@ -256,6 +257,23 @@ def test_a_steadily_slow_disk_is_waited_for_once_and_is_used_again_when_it_recov
     assert first_token_s(prompts[3]) < cold_s / 4
 
 
+def test_a_disk_that_is_slow_to_answer_but_beats_computing_is_used_again_after_a_hiccup():
+    sim, prompts = cluster(), [(first, *PROMPT) for first in range(3)]
+    for prompt in prompts:
+        sim.submit(prompt, 2)
+    sim.finish()
+    sim.run_for(10)
+    restart(sim)
+
+    for prompt, request_s in zip(prompts, (3, 0.15, 0.15), strict=True):
+        sim.disks[sim.stage(2)].request_s = request_s
+        stream = sim.submit(prompt, 2)
+        assert_exact_and_freed(sim)
+        sim.run_for(10)
+
+    assert wait_s(stream) < COLD_S / 4
+
+
 @pytest.mark.parametrize("bound", ["limit", "disk"])
 def test_a_store_with_too_little_room_keeps_the_newest_text(bound):
     one_text = max(disk.capacity_bytes - disk.room_bytes() for disk in after_a_turn().disks.values())
@@ -280,6 +298,14 @@ def test_pages_expire():
     assert all(sim.disks[name].files for name in sim.workers)
     sim.run_for(60)
     assert not any(disk.files for disk in sim.disks.values())
+
+
+def test_a_new_spare_does_not_give_an_old_text_a_new_term():
+    sim = after_a_turn()
+    sim.run_for(OFFERED_FOR_S)
+    sim.start_worker("late-9", sim.plans[0].stages[2].worker.site)
+    sim.run_for(15)
+    assert sim.plans[0].stages[2].spare and not sim.disks["late-9"].files
 
 
 def test_what_is_quicker_to_compute_is_neither_stored_nor_sent():

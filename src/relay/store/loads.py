@@ -40,6 +40,7 @@ class Loads:
         self._reads: dict[Read, tuple[Loading, list[bytes]]] = {}
         self._deadline_s, self._saved_s = math.inf, PATIENCE_S
         self._is_too_slow = False  # It was given up on, and has yet to finish the reads that it had then.
+        self._excused_until_s = -math.inf  # If it finishes them by then, it only needed more patience.
         self._pages_a_read = max(PARCEL_BYTES // layers.page_bytes, 1)
 
     @property
@@ -87,6 +88,8 @@ class Loads:
     def outgoing(self, now_s: float) -> list[Read]:
         """Call only when the disk's answers have been taken in, or it would be blamed for a long step."""
         if is_behind := now_s >= self._deadline_s:
+            worth_s = sum(len(keys) for _, keys in self._reads.values()) * PAGE_SLOTS * self.row_s
+            self._excused_until_s = now_s - self._saved_s + min(worth_s, PATIENCE_S)
             self._is_too_slow, self._saved_s = bool(self._reads), LEAST_PATIENCE_S
         for each in list(self._loading):
             if is_behind or now_s >= each.give_up_s:
@@ -111,7 +114,9 @@ class Loads:
         if found.read not in self._reads:
             return  # It was for layers that this worker no longer has.
         loading, keys = self._reads.pop(found.read)
-        self._is_too_slow &= bool(self._reads)
+        if self._is_too_slow and not self._reads:
+            self._is_too_slow = False
+            self._saved_s = PATIENCE_S if now_s < self._excused_until_s else LEAST_PATIENCE_S
         names = [address.name for address in found.read.addresses]
         self._stored.files.delete(name for name, page in zip(names, found.pages, strict=True) if not page)
         self._stored.files.touch(names, now_s)

@@ -15,6 +15,7 @@ from relay.store.outlets import DISK, LEAST_WRITTEN_S, LINK, Outbox, idle_bytes_
 
 TICK_S = 0.1
 MAX_ENDED_TEXTS = 64  # A new partner is offered the latest so many, since their next turns may yet come.
+OFFERED_FOR_S = 300.0  # The partner keeps them for a whole term, so old ones would outlive their expiry.
 
 
 class PageStore:
@@ -28,7 +29,7 @@ class PageStore:
         self._copies: Copies | None = None
         self._sealed: list[bytes] = []
         self._used: list[Sequence[bytes]] = []
-        self._ended: deque[Keys] = deque(maxlen=MAX_ENDED_TEXTS)
+        self._ended: deque[tuple[float, Keys]] = deque(maxlen=MAX_ENDED_TEXTS)
         self._ticked_s = -math.inf
         self.serve(None)
 
@@ -41,7 +42,8 @@ class PageStore:
 
     def supply(self, texts: Mapping[int, Text], now_s: float, *, is_twin: bool) -> None:
         """Begin on a new partner. A twin must take over at once, so it gets even cheap pages in idle time."""
-        ended = self._ended if self._is_worth_sending else ()
+        recent = [keys for at_s, keys in self._ended if now_s - at_s < OFFERED_FOR_S]
+        ended = recent if self._is_worth_sending else []
         self._copies, self._has_twin = Copies(self._layers, self._span, texts, ended, now_s), is_twin
 
     @property
@@ -64,7 +66,7 @@ class PageStore:
     def on_ended(self, keys: Sequence[bytes]) -> None:
         self._on_used(keys)
         if self._is_long(len(keys)):
-            self._ended.append(tuple(keys))
+            self._ended.append((self._ticked_s, tuple(keys)))
 
     def forget(self, keys: Sequence[bytes]) -> None:
         self._layers.forget(keys)
