@@ -86,3 +86,20 @@ def test_a_slower_later_stage_is_not_fed_in_slivers():
 
     sizes = [len(plan.windows[0].tokens) for plan in woken_every_millisecond if plan]
     assert min(sizes) >= scheduler.step_rows // 2 and sum(sizes) >= 0.1 / costs[1].row_s
+
+
+def test_a_slower_later_stage_is_sent_no_more_than_it_can_run_with_its_fixed_cost():
+    quick, slow = Cost(0.001, 0.00005), Cost(0.01, 0.0001)
+    budget = TokenBudget([quick, quick, slow], row_bytes=512, now_s=0)
+    budget.on_answer(budget.on_send(began_s=0), (Load(quick), Load(quick), Load(slow)), now_s=0.2)
+    rows = budget.step_rows(waiting_rows=10**6)
+    budget.on_step(rows, now_s=1)
+    assert budget.room(rows, now_s=1 + rows * slow.row_s) < rows == budget.room(rows, now_s=1 + slow.of(rows))
+
+
+def test_steps_do_not_grow_with_a_fixed_cost_that_the_fit_has_overstated():
+    """A step of one row took a millisecond as the worker started."""
+    budget, fitted = TokenBudget([Cost(0.001, 1e-4)] * 2, row_bytes=512, now_s=0), Load(Cost(0.01, 1e-4))
+    before = budget.step_rows(waiting_rows=10**6)
+    budget.on_answer(budget.on_send(began_s=0), (fitted, fitted), now_s=0.2)
+    assert budget.step_rows(waiting_rows=10**6) == before

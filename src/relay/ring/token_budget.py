@@ -212,7 +212,10 @@ class TokenBudget:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
         excess_s = self._excess_queue_s
         slowing = 1 + min(excess_s / self.trip_s, 1) if excess_s else 1  # A real queue is part of the trip.
-        self._drained_s = max(self._drained_s, now_s) + rows * self.row_s * slowing
+        # Later stages merge small batches, but each of half the longest step or more pays a fixed cost.
+        unmerged = min(2 * rows * self.row_s / self._longest_rows_s, 1)
+        later_s = (unmerged * load.cost.step_s + rows * load.cost.row_s for load in self.loads[1:])
+        self._drained_s = max(self._drained_s, now_s) + max([rows * self.row_s, *later_s]) * slowing
         self.rows.add(rows, now_s)
         self._steps.add(1, now_s)
         if self._began_s is not None:
