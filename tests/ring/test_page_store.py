@@ -56,6 +56,14 @@ def test_a_full_ring_copies_no_cheap_page_until_it_has_room_again():
     assert not store.owes_twin_pages
 
 
+def test_a_ring_that_has_long_been_full_clears_its_backlog_before_it_copies_cheap_pages():
+    (store, _), (twin, _) = stage(CHEAP_ROW_S), stage(CHEAP_ROW_S, pages=0)
+    store.spare = 0
+    sent_bytes(store, twin, 0, 120)
+    store.spare = 0.6
+    assert sent_bytes(store, twin, 120, 135) == 0 < sent_bytes(store, twin, 135, 150)
+
+
 def test_a_full_ring_copies_dear_pages_within_the_reserved_share():
     (store, _), (spare, _) = stage(DEAR_ROW_S, is_twin=False), stage(None, pages=0)
     store.spare = 0

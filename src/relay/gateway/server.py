@@ -29,7 +29,7 @@ BACKLOG_CONNECTIONS = 4096
 # waits in the kernel's queue, which knows no tenants, and everyone else waits behind it.
 ACCEPTS_A_PASS = 32
 # With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
-GC_THRESHOLDS = (5000, 4, 50)
+GC_THRESHOLDS = (5000, 4, 200)
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once no stream is left.
 

@@ -14,6 +14,9 @@ from relay.store.loads import Loads
 from relay.store.outlets import DISK, LEAST_WRITTEN_S, LINK, Outbox, idle_bytes_per_s
 
 TICK_S = 0.1
+# A ring that has long been full is still clearing its backlog when it first has time to spare. Copying that
+# backlog's cheap pages would cost more than computing them, so it must have had the time for about this long.
+SPARE_MEMORY_S = 30.0
 MAX_ENDED_TEXTS = 64  # A new partner is offered the latest so many, since their next turns may yet come.
 OFFERED_FOR_S = 300.0  # The partner keeps them for a whole term, so old ones would outlive their expiry.
 
@@ -24,6 +27,7 @@ class PageStore:
         self._layers, self._span, self._files, self._stored = layers, span, files, Stored(files, scope)
         self.loads = Loads(layers, self._stored)
         self.spare = 1.0  # See `RingStatus`.
+        self._usual_spare = 1.0
         self.partner_is_behind = False  # Set from any thread. Pages then wait in the cache.
         self._unwritten = Outbox(layers, -math.inf)
         self._copies: Copies | None = None
@@ -45,6 +49,7 @@ class PageStore:
         recent = [keys for at_s, keys in self._ended if now_s - at_s < OFFERED_FOR_S]
         ended = recent if self._is_worth_sending else []
         self._copies, self._has_twin = Copies(self._layers, self._span, texts, ended, now_s), is_twin
+        self._usual_spare, self._ticked_s = 1.0, now_s
 
     @property
     def owes_twin_pages(self) -> bool:
@@ -113,11 +118,13 @@ class PageStore:
         if self._copies:
             self._copies.add(self._sealed, serials)
             if not self.partner_is_behind:
-                reserved_per_s = LINK.reserved_bytes_per_s if self._is_worth_sending else 0
-                effects += self._copies.outgoing(reserved_per_s, idle_per_s, now_s)
+                cheap = 0, min(idle_per_s, idle_bytes_per_s(self._usual_spare))
+                rates = (LINK.reserved_bytes_per_s, idle_per_s) if self._is_worth_sending else cheap
+                effects += self._copies.outgoing(*rates, now_s)
         self._sealed = []
         if now_s >= self._ticked_s + TICK_S:
-            self._ticked_s = now_s
+            kept, self._ticked_s = math.exp((self._ticked_s - now_s) / SPARE_MEMORY_S), now_s
+            self._usual_spare = kept * self._usual_spare + (1 - kept) * self.spare
             while self._used:
                 # A text is useless without its first pages, so those become the last to be deleted.
                 self._files.touch(self._stored.names(reversed(keys := self._used.pop())), now_s)
