@@ -6,6 +6,7 @@ every thread at every loop, which took longer than our loops do (journal/exact-a
 
 A thread with nothing to do spins briefly and then sleeps. It never yields: on a core that another program
 wants too, that gives away a whole time slice, whereas a sleeper is soon let back (journal/shared-cores.md).
+With no core idle, Linux wakes threads on top of each other, so each helper sleeps on a core of its own.
 
 Helpers live in compiled code and never take the GIL.
 """
@@ -33,7 +34,7 @@ CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many run
 SPINS = 1_000_000
 
 # Slots of the board that the threads share. The last three are the first of one for each thread.
-TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS = range(6)
+TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS, CALLERS_CORE = range(7)
 ASLEEP, DOORBELL, HEARD_ON = 8, 8 + MAX_THREADS, 8 + 2 * MAX_THREADS
 CALLER = 0  # Helpers are numbered from one.
 
@@ -46,23 +47,31 @@ llvmlite.binding.add_symbol(_BOARD_SYMBOL, _board.ctypes.data)  # Cached code ca
 _RING = np.ones(1, np.uint64)
 _helpers: list[threading.Thread] = []
 _threads = 1
+_HAS_AFFINITY = hasattr(os, "sched_setaffinity")
+# A mask of cores for each thread to sleep on, and then one of them all. Empty if any core will do.
+_masks = np.zeros((MAX_THREADS + 1, 128), np.uint8)
 
 _read: Any = types.ExternalFunction("read", types.intp(types.intc, types.voidptr, types.intp))
 _write: Any = types.ExternalFunction("write", types.intp(types.intc, types.voidptr, types.intp))
+_get_core: Any = types.ExternalFunction("sched_getcpu", types.intc())
+_confine: Any = types.ExternalFunction("sched_setaffinity", types.intc(types.intc, types.intp, types.voidptr))
 
 
 def set_threads(count: int) -> None:
     """Let large steps use up to this many threads. The default is one: the caller's."""
     global _threads
     _threads = max(1, min(count, MAX_THREADS))
+    _masks[:], cores = 0, sorted(os.sched_getaffinity(0)) if _HAS_AFFINITY else []
+    for thread, core in enumerate(cores if len(cores) == _threads else []):
+        _masks[[thread, MAX_THREADS], core // 8] |= 1 << core % 8
     for thread in range(_threads):
         if not _board[DOORBELL + thread]:
             # Linux would move a pipe's reader to its writer's core.
             ends = [os.eventfd(0)] * 2 if hasattr(os, "eventfd") else os.pipe()
             _board[HEARD_ON + thread], _board[DOORBELL + thread] = ends
     for helper in range(len(_helpers) + 1, _threads):
-        _help.compile((types.int64,))  # type: ignore[attr-defined]
-        _helpers.append(threading.Thread(target=_help, args=(helper,), name="kernels", daemon=True))
+        _help.compile((types.int64, types.uint8[:, ::1]))  # type: ignore[attr-defined]
+        _helpers.append(threading.Thread(target=_help, args=(helper, _masks), name="kernels", daemon=True))
         _helpers[-1].start()
 
 
@@ -217,6 +226,18 @@ def _sleep(thread: int, done: int) -> None:
         _read(_get(HEARD_ON + thread), _scrap(), 8)
 
 
+@inner
+def _sleep_at_home(helper: int, done: int, masks: NDArray[np.uint8]) -> None:
+    """Once awake it may move again, to any core that falls idle. Linux ignores an empty mask."""
+    core = _get(CALLERS_CORE)
+    is_taken = masks[helper, core // 8] >> core % 8 & 1
+    if _HAS_AFFINITY:
+        _confine(0, masks.shape[1], masks[CALLER if is_taken else helper].ctypes)
+    _sleep(helper, done)
+    if _HAS_AFFINITY:
+        _confine(0, masks.shape[1], masks[MAX_THREADS].ctypes)
+
+
 @intrinsic
 def _scrap(typing: Any) -> Any:
     """The address of a word on the stack."""
@@ -231,6 +252,7 @@ def _lead(threads: int, job: int, arguments: int) -> None:
     if threads <= 1 or _swap(TAKEN, 1):
         assert _run_job(job, arguments), "a kernel ran out of memory"
         return
+    _swap(CALLERS_CORE, _get_core() if _HAS_AFFINITY else 0)
     _swap(FUNCTION, job)
     _swap(ARGUMENTS, arguments)
     _swap(OPEN, _add(POSTED, 1) + 1)
@@ -248,14 +270,14 @@ def _lead(threads: int, job: int, arguments: int) -> None:
 
 
 @kernel
-def _help(helper: int) -> None:
+def _help(helper: int, masks: NDArray[np.uint8]) -> None:
     done = spins = 0
     while True:
         posted = _get(OPEN)
         if posted in (0, done):
             spins += 1
             if spins > SPINS:
-                _sleep(helper, done)
+                _sleep_at_home(helper, done, masks)
                 spins = 0
             continue
         # We step inside and then look again; the caller closes and then looks inside. One sees the other.
