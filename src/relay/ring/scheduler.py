@@ -205,6 +205,8 @@ class Scheduler:
             # The slowest stage still has over half a step queued. Wait until half a step fits, or else every
             # step would carry a few rows, and prompts would pay a step's fixed cost for each few.
             room, self.retry_s = 0, min(self.retry_s, now_s + lacking * budget.row_s)
+        elif self.queue.rows > self.step_rows and not budget.links_are_slowest:
+            room = self.step_rows  # Throughput is what counts, and half steps would pay twice the fixed cost.
         committed, left = self.queue.take(
             room, budget.even_share(len(self)), budget.far_share, self._may_begin
         )

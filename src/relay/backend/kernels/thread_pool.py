@@ -24,6 +24,7 @@ from numba import types
 from numba.core import cgutils
 from numpy.typing import NDArray
 
+from relay.backend.cores import ask_for_short_slices
 from relay.backend.kernels.jit import inline, inner, intrinsic, kernel
 
 Tickets = NDArray[np.int64]  # One counter, from which threads take the numbers of their tasks.
@@ -64,6 +65,8 @@ def set_threads(count: int) -> None:
     _masks[:], cores = 0, sorted(os.sched_getaffinity(0)) if _HAS_AFFINITY else []
     for thread, core in enumerate(cores if len(cores) == _threads else []):
         _masks[[thread, MAX_THREADS], core // 8] |= 1 << core % 8
+    if _masks.any():
+        ask_for_short_slices()
     for thread in range(_threads):
         if not _board[DOORBELL + thread]:
             # Linux would move a pipe's reader to its writer's core.
