@@ -118,7 +118,7 @@ class PageStore:
         if self._copies:
             self._copies.add(self._sealed, serials)
             if not self.partner_is_behind:
-                cheap = 0, min(idle_per_s, idle_bytes_per_s(self._usual_spare))
+                cheap = 0.0, min(idle_per_s, idle_bytes_per_s(self._usual_spare))
                 rates = (LINK.reserved_bytes_per_s, idle_per_s) if self._is_worth_sending else cheap
                 effects += self._copies.outgoing(*rates, now_s)
         self._sealed = []
