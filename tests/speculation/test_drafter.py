@@ -262,13 +262,18 @@ def as_the_ring_calibrates(
 def test_drafts_are_right_as_often_as_their_probabilities_say(
     sampling: Sampling, least_hit_rate: float
 ) -> None:
-    probabilities, right, table = [], [], MatchTable()
+    stated, probabilities, right, table = [], [], [], MatchTable()
     for bench in (Bench(encode(prompt), sampling) for prompt in PROMPTS):
         tokens, claims = (part[:-1] for part in bench.in_runs(4, bench.draft))
+        stated.append(claims)
         right.append(tokens == bench.tokens[1 - ROWS :, None])
         probabilities.append(as_the_ring_calibrates(table.for_request(sampling), claims, right[-1]))
-    probabilities, right = np.concatenate(probabilities), np.concatenate(right)
+    stated, probabilities, right = map(np.concatenate, (stated, probabilities, right))
 
+    # The readout's own claims have only a small bias, and tell the sure rows from the unsure.
+    np.testing.assert_allclose(stated.mean(axis=0), right.mean(axis=0), atol=0.08)
+    unsure, sure = (right[half, 0].mean() for half in np.array_split(stated[:, 0].argsort(), 2))
+    assert 1 - sure < (1 - unsure) / 3
     assert right[:, 0].mean() > least_hit_rate
     np.testing.assert_allclose(probabilities.mean(axis=0), right.mean(axis=0), atol=0.04)
     for half in np.array_split(probabilities[:, 0].argsort(), 2):

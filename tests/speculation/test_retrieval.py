@@ -2,6 +2,7 @@
 
 import inspect
 import textwrap
+from random import Random
 
 import numpy as np
 
@@ -11,9 +12,11 @@ from relay.backend.layers import LayerRange
 from relay.ring.messages import Job
 from relay.speculation.drafters.retrieval import WINDOW, RetrievalDrafter
 from relay.speculation.interface import Candidates, Hints
+from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded, load
 from tools.simulator import Simulation
 from tools.simulator.models import toy_checkpoint
+from tools.simulator.oracle_drafter import Answers, OracleDrafter
 
 STATES = np.random.default_rng(0).standard_normal((2 * WINDOW, toy_checkpoint().config.width), np.float32)
 
@@ -98,3 +101,24 @@ def streaming_s(*, retrieving: bool) -> float:
 
 def test_retrieval_saves_trips_that_n_grams_alone_do_not():
     assert streaming_s(retrieving=True) < 0.95 * streaming_s(retrieving=False)
+
+
+def test_a_drafter_notes_a_prompt_that_is_read_in_long_chunks():
+    noted = []
+
+    class Noting(OracleDrafter):
+        note_share = 0.0
+
+        def note(self, rows, tokens, states):
+            noted.extend(rows.slots.tolist())
+
+    answers = Answers(Random(0), 64, hit_rate=0)
+    answers.by_seed[0] = [0]
+    sim = Simulation(
+        profile=Profile(hops_ms=(1,) * 4, layer_row_us=5000),
+        after_loading=lambda layers, each: each._replace(drafter=None if layers.start else Noting(answers)),
+    )
+    sim.submit_job(Job("", (1, 2, 3) * 100, 2, Sampling(0)))
+    sim.finish()
+
+    assert set(noted) >= set(range(300))
