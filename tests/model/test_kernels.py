@@ -21,9 +21,10 @@ from tests.model.steps import feed, rows_of, same_bits, some_tokens
 PROCESSORS = {
     "vnni": Processor("icelake-server", "+avx512f,+avx512bw,+avx512vnni,+avx2,+fma,+f16c"),
     "avx2": Processor("haswell", "+avx2,+fma,+f16c"),
-    "portable": Processor("x86-64", "") if platform.machine() == "x86_64" else NATIVE,
+    "neon": Processor("generic", "+neon,+dotprod"),
+    "portable": Processor("x86-64" if platform.machine() == "x86_64" else "generic", ""),
 }
-NEEDS = {"vnni": "avx512vnni", "avx2": "avx2"}
+NEEDS = {"vnni": "avx512vnni", "avx2": "avx2", "neon": "dotprod"}
 
 
 @pytest.fixture(params=PROCESSORS)

@@ -14,10 +14,10 @@ from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile
 from relay.transport.connection import Connection, Dialer, listen
-from relay.transport.link_shell import HAS_DATAGRAMS
 from relay.transport.tls import Credentials
+from relay.transport.udp import IS_AVAILABLE
 
-pytestmark = [pytest.mark.anyio, pytest.mark.skipif(not HAS_DATAGRAMS, reason="only Linux sends datagrams")]
+pytestmark = [pytest.mark.anyio, pytest.mark.skipif(not IS_AVAILABLE, reason="only Linux sends datagrams")]
 
 FRAMES = [Random(size).randbytes(size) for size in (0, 10, 1500, 100_000, 3_000_000, 7)] * 3
 

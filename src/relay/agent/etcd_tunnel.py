@@ -8,7 +8,7 @@ only another gateway. etcd's own TLS runs inside, and keeps out this machine's o
 import asyncio
 import hashlib
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, closing, suppress
 from ipaddress import IPv6Network
 
@@ -42,6 +42,17 @@ async def tunnel(
     context = credentials.client_context()
     context.minimum_version = ssl.TLSVersion.TLSv1_3
 
+    tasks: set[asyncio.Task[None]] = set()
+
+    def kept(carry: Callable[..., Coroutine[None, None, None]]) -> Callable[..., None]:
+        """Once its connection is lost, nothing else holds a task, and it could be collected unfinished."""
+
+        def start(*stream: *Stream) -> None:
+            tasks.add(task := asyncio.create_task(carry(*stream)))
+            task.add_done_callback(tasks.discard)
+
+        return start
+
     async def inward(*near: *Stream) -> None:
         with closing(near[1]), suppress(OSError):
             await _splice(near, await asyncio.open_connection(LOOPBACK, etcd_port))
@@ -60,11 +71,11 @@ async def tunnel(
     door = Door(
         tcp.listen_on(bind, port),
         credentials.server_context(),
-        lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), inward),
+        lambda: asyncio.StreamReaderProtocol(asyncio.StreamReader(), kept(inward)),
         CONNECTIONS_PER_GATEWAY,
         lambda: gossiper.roster.removed,
     )
-    with closing(door), closing(await asyncio.start_server(outward, LOOPBACK, proxy_port)):
+    with closing(door), closing(await asyncio.start_server(kept(outward), LOOPBACK, proxy_port)):
         yield
 
 

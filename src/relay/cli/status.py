@@ -27,6 +27,7 @@ def status(
     import msgspec
     from rich.console import Console
 
+    from relay.gateway.monitoring.links import WHY_TCP
     from relay.gateway.monitoring.status import Status
 
     document = fetch_status(url, api_key)
@@ -50,6 +51,9 @@ def status(
         console.print(prompts)
     if cluster.links:
         console.print(_link_table(cluster))
+    for link in cluster.links:
+        if why := WHY_TCP.get(link.figures["why_tcp"]):
+            console.print(f"{link.source} > {link.target} is on TCP: {why}.", markup=False)
 
 
 def fetch_status(url: str, api_key: str | None) -> bytes:
@@ -143,7 +147,7 @@ def _link_table(cluster: "Status") -> "Table":
         table.add_row(
             f"{link.source} > {link.target}",
             f"UDP, {seen['packet_bytes']} B" if seen["packet_bytes"] else "[yellow]TCP[/]",
-            f"{seen['round_trip_s'] * 1000:.0f} ms",
+            f"{seen['round_trip_s'] * 1000:.0f} ms" if seen["round_trip_s"] else "",
             f"{seen['loss']:.2%}" if seen["packet_bytes"] else "",
             f"{seen['parity_packets'] / max(seen['data_packets'], 1):.0%}",
             str(seen["lost_packets"]),

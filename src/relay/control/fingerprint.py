@@ -12,7 +12,7 @@ import msgspec
 
 from relay.model.checkpoint import Checkpoint
 
-PROTOCOL_VERSION = 7  # Raise it when a message, or what one means, changes.
+PROTOCOL_VERSION = 8  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 1  # Raise it when the same request would become another job: other tokens or settings.
 
 _GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it has no say in these.

@@ -24,7 +24,7 @@ from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.door import Door
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
-from relay.transport.link_shell import HAS_DATAGRAMS, LinkShell, Port, Route
+from relay.transport.link_shell import LinkShell, Port, Route
 from relay.transport.tls import Credentials, Holder, holder_of
 
 __all__ = ["MAX_FRAME_BYTES", "MAX_UNSENT_BYTES", "Connection", "Dialer", "Priority", "listen"]
@@ -195,10 +195,8 @@ class Listener:
         self.sockets, self._door = [sock], door
         self.route: Route | None = None
         try:
-            if HAS_DATAGRAMS:
+            if udp.IS_AVAILABLE:
                 self.route = Route(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
-            else:
-                _log.warning("links will use TCP", reason="datagrams need Linux, and pyeclib's ISA-L")
         except OSError as error:
             _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
 
@@ -231,7 +229,7 @@ async def listen(
 
 def _route_beside(stream: tcp.Stream) -> Route | None:
     """A UDP socket of our own, and where to send from it."""
-    if HAS_DATAGRAMS and stream.datagram_port is not None:
+    if udp.IS_AVAILABLE and stream.datagram_port is not None:
         with suppress(OSError):
             family, (host, _, *more) = stream.socket.family, stream.socket.getpeername()
             peer = udp.pack_address(family, (host, stream.datagram_port, *more))
@@ -247,6 +245,8 @@ class Callbacks(TypedDict):
 
 class Redialer(ABC):
     """Keeps one connection open, from now until `close`."""
+
+    wants_datagrams = False
 
     def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange) -> None:
         self._on_open = on_open
@@ -336,7 +336,7 @@ class Dialer(Redialer):
         datagrams: bool = True,
         **callbacks: Unpack[Callbacks],
     ) -> None:
-        self.address, self._proxy, self._datagrams = address, proxy, datagrams
+        self.address, self._proxy, self.wants_datagrams = address, proxy, datagrams
         self._context = credentials.client_context()
         super().__init__(**callbacks)
 
@@ -345,7 +345,7 @@ class Dialer(Redialer):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
                 stream = await tcp.connect(self.address, self._proxy)
-                route = _route_beside(stream) if self._datagrams else None
+                route = _route_beside(stream) if self.wants_datagrams else None
                 await asyncio.get_running_loop().create_connection(
                     lambda: Connection(self._opened, self._on_frame, self._ended, route),
                     sock=stream.socket,

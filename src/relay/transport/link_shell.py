@@ -9,14 +9,11 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from relay.transport import udp
-from relay.transport.datagrams import parity
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import Link
 from relay.transport.datagrams.sealing import ID_BYTES
 from relay.transport.frames import FrameError, header
-
-HAS_DATAGRAMS = udp.IS_AVAILABLE and parity.IS_AVAILABLE
 
 _STREAM_ROOM_BYTES = 64 << 10
 _TIMER_GRAIN_S = 0.001  # uvloop's. It would run a shorter timer at once, again and again.

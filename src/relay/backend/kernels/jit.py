@@ -14,6 +14,7 @@ from numba.core.types import unliteral
 
 from relay.backend.formats import BLOCK, PANEL
 from relay.backend.interface import PAGE_SLOTS
+from relay.errors import UserError
 from relay.model.disk_cache import read_checked, write_checked
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -62,10 +63,13 @@ class _KernelCache(FunctionCache):
         return (*super()._index_key(sig, codegen), _LAYOUT, *map(_digest, sorted(self.folders)))
 
 
-def _compile(function: Function, **options: bool) -> Function:
+def _compile(function: Function, nogil: bool = True, **options: bool) -> Function:
     njit: Any = numba.njit  # Its stubs lack most options.
-    dispatcher = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
-    dispatcher._cache = _KernelCache(function)
+    dispatcher = njit(nogil=nogil, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
+    try:
+        dispatcher._cache = _KernelCache(function)
+    except RuntimeError:
+        raise UserError("no folder for compiled kernels can be written; set XDG_CACHE_HOME to one") from None
     # Without this, a call with a constant argument would compile the function again for that constant.
     resolve = dispatcher.get_call_template
     dispatcher.get_call_template = lambda given, named: resolve(tuple(map(unliteral, given)), named)
@@ -75,6 +79,11 @@ def _compile(function: Function, **options: bool) -> Function:
 def kernel(function: Function) -> Function:
     """Callable from Python and from other kernels."""
     return _compile(function, _nrt=True)
+
+
+def brief(function: Function) -> Function:
+    """A kernel that keeps the GIL: winning it back from a busy thread would take longer than the call."""
+    return _compile(function, nogil=False, _nrt=True)
 
 
 def inner(function: Function) -> Function:

@@ -10,6 +10,7 @@ from llvmlite import ir
 from numba.core import cgutils
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import cpu_target
+from numpy._core._multiarray_umath import __cpu_features__
 
 from relay.backend.formats import HALF_POWER
 
@@ -33,6 +34,8 @@ class Processor(NamedTuple):
 
 
 NATIVE = Processor(*cpu_target.target_context.codegen().magic_tuple()[1:])  # It heeds NUMBA_CPU_NAME.
+if __cpu_features__.get("ASIMDDP"):  # LLVM does not list this one among an ARM host's features.
+    NATIVE = NATIVE._replace(features=f"{NATIVE.features},+dotprod".lstrip(","))
 
 
 class Code(ir.IRBuilder):  # type: ignore[misc]
@@ -108,13 +111,12 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
         kind = ir.FunctionType(result, [argument.type for argument in arguments])
         return self.call(cgutils.get_or_insert_function(self.module, kind, f"llvm.{name}"), arguments)
 
-    def x86(self, name: str, register: Any, count: int, *operands: Value) -> Value:
+    def simd(self, name: str, register: Any, count: int, *operands: Value) -> Value:
         """An instruction that yields a `register`, over operands that fill `count` of them."""
         cuts = [(operand, operand.type.count // count) for operand in operands]
+        name = f"aarch64.{name}" if name.startswith("neon.") else f"x86.{name}"
         parts = [
-            self.intrinsic(
-                f"x86.{name}", register, *(self.pick(x, x, range(i * n, i * n + n)) for x, n in cuts)
-            )
+            self.intrinsic(name, register, *(self.pick(x, x, range(i * n, i * n + n)) for x, n in cuts))
             for i in range(count)
         ]
         while len(parts) > 1:

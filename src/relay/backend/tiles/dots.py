@@ -1,6 +1,6 @@
-"""The integer dot product of a block of weights with a block of inputs, for three kinds of processor.
+"""The integer dot product of a block of weights with a block of inputs, for four kinds of processor.
 
-It is exact, so the three cannot differ. Each lane is one output, and holds a word of four unsigned levels.
+It is exact, so the four cannot differ. Each lane is one output, and holds a word of four unsigned levels.
 The matching word of four signed inputs is the same in every lane. Nothing is summed across lanes.
 """
 
@@ -14,9 +14,9 @@ def add_pairs(code: Code, sums: Value, words: Value, word: Value) -> Value:
     lanes = sums.type.count
     pairs = [code.bitcast(each, Vector(I16, 2 * lanes)) for each in (words, code.splat(word, lanes))]
     if code.processor.has("avx512vnni") and lanes % 16 == 0:
-        return code.x86("avx512.vpdpwssd.512", Vector(I32, 16), lanes // 16, sums, *pairs)
+        return code.simd("avx512.vpdpwssd.512", Vector(I32, 16), lanes // 16, sums, *pairs)
     if code.processor.has("avx2") and lanes in (8, 16):
-        return code.add(sums, code.x86("avx2.pmadd.wd", Vector(I32, 8), lanes // 8, *pairs))
+        return code.add(sums, code.simd("avx2.pmadd.wd", Vector(I32, 8), lanes // 8, *pairs))
     for half in range(2):
         a, b = (code.sext(code.pick(x, x, range(half, 2 * lanes, 2)), sums.type) for x in pairs)
         sums = code.add(sums, code.mul(a, b))
@@ -46,7 +46,23 @@ class PortableDot:
 class VnniDot(PortableDot):
     def add(self, levels: Value, inputs: Value) -> None:
         operands, registers = self._as_bytes(levels, inputs), levels.type.count // 16
-        self._sums = self._code.x86("avx512.vpdpbusd.512", Vector(I32, 16), registers, self._sums, *operands)
+        self._sums = self._code.simd("avx512.vpdpbusd.512", Vector(I32, 16), registers, self._sums, *operands)
+
+
+class NeonDot(PortableDot):
+    """ARM's instruction takes signed levels. So those of 8 bits go in 128 too low, and that is made up."""
+
+    def add(self, levels: Value, inputs: Value) -> None:
+        if self._bits == 8:
+            lowest = Vector(I32, 4)(0x80808080)  # Four levels of -128. One register's worth serves all lanes.
+            missing = self._code.extract_element(self._dot(lowest.type(0), lowest, inputs), I32(0))
+            self._sums = self._code.sub(self._sums, self._code.splat(missing, levels.type.count))
+            levels = self._code.xor(levels, levels.type(0x80808080))
+        self._sums = self._dot(self._sums, levels, inputs)
+
+    def _dot(self, sums: Value, levels: Value, inputs: Value) -> Value:
+        operands, registers = self._as_bytes(levels, inputs), levels.type.count // 4
+        return self._code.simd("neon.sdot.v4i32.v16i8", Vector(I32, 4), registers, sums, *operands)
 
 
 class Avx2Dot(PortableDot):
@@ -64,7 +80,7 @@ class Avx2Dot(PortableDot):
             parts = {1: code.and_(levels, nibbles), 16: code.and_(code.lshr(levels, levels.type(4)), nibbles)}
         for factor, part in parts.items():
             operands = self._as_bytes(part, inputs)
-            pairs = code.x86("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
+            pairs = code.simd("avx2.pmadd.ub.sw", Vector(I16, 16), levels.type.count // 8, *operands)
             self._pairs[factor] = code.add(self._pairs[factor], pairs) if self._words else pairs
         self._words += 1
         if (self._words + 1) * 2 * largest * MAX_INPUT >= 2**15:
@@ -73,7 +89,7 @@ class Avx2Dot(PortableDot):
     def sums(self) -> Value:
         code, registers = self._code, self._sums.type.count // 8
         for factor, pairs in self._pairs.items():
-            widened = code.x86("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(factor))
+            widened = code.simd("avx2.pmadd.wd", Vector(I32, 8), registers, pairs, pairs.type(factor))
             self._sums = code.add(self._sums, widened)
         self._pairs, self._words = {}, 0
         return self._sums

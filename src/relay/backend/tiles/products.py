@@ -17,7 +17,7 @@ from relay.backend.tiles.compiler import (
     Vector,
     compile_tile,
 )
-from relay.backend.tiles.dots import Avx2Dot, PortableDot, VnniDot
+from relay.backend.tiles.dots import Avx2Dot, NeonDot, PortableDot, VnniDot
 from relay.model.stored import KINDS
 
 # A block of a quantized row is its 32 inputs as int8, and then these, at these bytes.
@@ -25,6 +25,12 @@ SCALE, SUM = BLOCK, BLOCK + 4  # Floats: what the inputs were divided by, and th
 HALF_STARTS = BLOCK + 8  # Two integers: each half's sum times `-START_OFFSET`.
 INPUT_BLOCK_BYTES = BLOCK + 16
 START_OFFSET = 32
+
+_SHUFFLES = {  # The instruction that looks bytes up in a table of 16, and how many it takes at once.
+    "avx512vnni": ("avx512.pshuf.b.512", 64),
+    "avx2": ("avx2.pshuf.b", 32),
+    "dotprod": ("neon.tbl1.v16i8", 16),
+}
 
 
 class Tile(NamedTuple):
@@ -89,7 +95,7 @@ def _shape(kind: str, processor: Processor) -> _Shape:
         return _Shape(4, PANEL, VnniDot)
     if processor.has("avx2"):
         return _Shape(4, 8 if FORMATS[kind].level_bits == 8 else 16, Avx2Dot)
-    return _Shape(2, 8)
+    return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8)
 
 
 def _floats(
@@ -219,11 +225,9 @@ def _look_up(code: Code, table: tuple[int, ...], indices: Value) -> Value:
     """For each byte of a vector, one of 16."""
     count = 4 * indices.type.count
     found = given = code.bitcast(indices, Vector(I8, count))
-    if code.processor.has("avx2"):
-        name, size = ("avx512.pshuf.b.512", 64) if code.processor.has("avx512vnni") else ("avx2.pshuf.b", 32)
-        found = code.x86(
-            name, Vector(I8, size), count // size, given.type(list(table) * (count // 16)), given
-        )
+    if shuffle := next((_SHUFFLES[feature] for feature in _SHUFFLES if code.processor.has(feature)), None):
+        (name, size), tables = shuffle, given.type(list(table) * (count // 16))
+        found = code.simd(name, Vector(I8, size), count // size, tables, given)
     else:
         for index, level in enumerate(table):
             found = code.select(code.icmp_unsigned("==", given, given.type(index)), given.type(level), found)

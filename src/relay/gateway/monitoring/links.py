@@ -7,11 +7,18 @@ from msgspec import Struct
 from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from relay.ring.messages import WhyTcp
+
 if TYPE_CHECKING:
     from relay.gateway.rings import Rings
 
 Figures = dict[str, Any]  # A `LinkReport`, with every field named.
 GATEWAY = "this gateway"
+WHY_TCP = {
+    WhyTcp.UNWANTED: "--tcp-only was given, or the cluster is so large that gateways use TCP",
+    WhyTcp.UNAVAILABLE: "the sender has no UDP socket: it is not on Linux, or it dials through a proxy",
+    WhyTcp.UNANSWERED: "no datagram is answered; open that node's port for UDP, with an MTU of 1,280 or more",
+}
 
 _METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
     (GaugeMetricFamily, "round_trip_seconds", "round_trip_s", "A link's round trip, with its queue."),
@@ -34,7 +41,6 @@ class LinkSummary(Struct, frozen=True):
 
 
 def list_links(cluster: "Rings") -> Iterator[LinkSummary]:
-    """With `--tcp-only` there are none to list: the kernel keeps its counts to itself."""
     for ring, plan in sorted(cluster.view.plans.items()):
         if not (workers := [spec.worker for spec in plan.stages]):
             continue

@@ -1,35 +1,52 @@
-"""Reed-Solomon parity, by Intel's ISA-L: any `count` different shards rebuild a block of `count` shards.
+"""Reed-Solomon parity: any `count` different shards rebuild a block of `count` shards.
 
 Shards below `count` are the block itself, and those from MAX_DATA_SHARDS on are parity. Any parity shard
 can be made at any time, so a repair need not know which packets were lost, only how many.
 
-ISA-L comes in the wheel of `pyeclib`. That package's own interface fixes the parity in advance, adds 80
-bytes to a shard, and takes 2 ms to mend a batch. So we call the library, and keep the GIL
-meanwhile: a call takes tens of microseconds, and winning the lock back from the engine takes hundreds.
+A byte is an element of the field GF(256), in which adding is XOR.
 """
 
-import ctypes
-from array import array
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
-from functools import cache
-from importlib import metadata
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relay.backend.kernels.jit import brief
 
 MAX_DATA_SHARDS = 144
 MAX_SHARDS = 256  # The size of the field.
-_TABLE_BYTES = 32  # For each coefficient.
+_OVERFLOW = 0x1D  # What 256 is equal to.
+
+Bytes = NDArray[np.uint8]
 
 
-def _load() -> ctypes.PyDLL | None:
-    with suppress(metadata.PackageNotFoundError):
-        for file in metadata.files("pyeclib") or ():
-            if file.name.startswith("libisal"):
-                return ctypes.PyDLL(str(file.locate()))
-    return None
+@brief
+def _combine(rows: Bytes, shards: Bytes, totals: Bytes) -> None:
+    """Horner's rule over the coefficients' bits. It only doubles and adds, which any vector unit can do."""
+    for row in range(len(rows)):
+        total = totals[row]
+        for bit in range(7, -1, -1):
+            for at in range(len(total)):
+                total[at] = (total[at] << 1) ^ (_OVERFLOW if total[at] >> 7 else 0)
+            for index in range(len(shards)):
+                if rows[row, index] >> bit & 1:
+                    for at in range(len(total)):
+                        total[at] ^= shards[index, at]
 
 
-_isal = _load()
-IS_AVAILABLE = _isal is not None
+def _multiply(rows: list[bytes], shards: bytes, size: int) -> list[bytes]:
+    """For each row of coefficients, that combination of the shards, which lie end to end."""
+    matrix = np.frombuffer(shards, np.uint8).reshape(-1, size)
+    totals = np.zeros((len(rows), size), np.uint8)
+    _combine(np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), len(matrix)), matrix, totals)
+    return [total.tobytes() for total in totals]
+
+
+# Making this table also loads the kernel, before any link could be kept waiting for that.
+_PRODUCTS = _multiply([bytes([factor]) for factor in range(256)], bytes(range(256)), 256)
+_INVERSES = [0, *(products.index(1) for products in _PRODUCTS[1:])]
+# Each shard's coefficients: a Cauchy matrix, so every square part of the parity's rows has an inverse.
+_CAUCHY = [bytes(_INVERSES[shard ^ data] for data in range(MAX_DATA_SHARDS)) for shard in range(MAX_SHARDS)]
 
 
 def shard_bytes(block_bytes: int, count: int) -> int:
@@ -39,7 +56,7 @@ def shard_bytes(block_bytes: int, count: int) -> int:
 def shards_of(block: bytes, count: int, indices: Sequence[int]) -> list[bytes]:
     size = shard_bytes(len(block), count)
     padded = block.ljust(count * size, b"\0")
-    rows = [_cauchy()[index][:count] for index in indices if index >= count]
+    rows = [_CAUCHY[index][:count] for index in indices if index >= count]
     parity = iter(_multiply(rows, padded, size))
     return [padded[index * size : (index + 1) * size] if index < count else next(parity) for index in indices]
 
@@ -53,7 +70,7 @@ def rebuild(shards: Mapping[int, bytes], count: int, block_bytes: int) -> bytes:
     if spare := [index for index in shards if index >= count]:
         lost = [index for index in range(count) if index not in shards]
         # Take out of each parity shard what the data that came put into it. The lost data made the rest.
-        rows = [_cauchy()[index][:count] + bytes(index == other for other in spare) for index in spare]
+        rows = [_CAUCHY[index][:count] + bytes(index == other for other in spare) for index in spare]
         rests = _multiply(rows, b"".join([*data, *(shards[index] for index in spare)]), size)
         inverse = _invert([bytes(row[index] for index in lost) for row in rows])
         for index, shard in zip(lost, _multiply(inverse, b"".join(rests), size), strict=True):
@@ -61,42 +78,13 @@ def rebuild(shards: Mapping[int, bytes], count: int, block_bytes: int) -> bytes:
     return b"".join(data)[:block_bytes]
 
 
-@cache
-def _cauchy() -> list[bytes]:
-    """Each shard's coefficients. Every square part of the parity's rows has an inverse."""
-    assert _isal
-    matrix = ctypes.create_string_buffer(MAX_SHARDS * MAX_DATA_SHARDS)
-    _isal.gf_gen_cauchy1_matrix(matrix, MAX_SHARDS, MAX_DATA_SHARDS)
-    return _split(matrix.raw, MAX_DATA_SHARDS)
-
-
 def _invert(rows: list[bytes]) -> list[bytes]:
-    assert _isal
-    inverse = ctypes.create_string_buffer(len(rows) ** 2)
-    is_singular = _isal.gf_invert_matrix(ctypes.create_string_buffer(b"".join(rows)), inverse, len(rows))
-    assert not is_singular
-    return _split(inverse.raw, len(rows))
-
-
-def _multiply(rows: list[bytes], shards: bytes, size: int) -> list[bytes]:
-    """For each row of coefficients, that combination of the shards, which lie end to end."""
-    if not rows:
-        return []
-    count = len(rows[0])
-    assert _isal and len(shards) == count * size > 0
-    tables = ctypes.create_string_buffer(_TABLE_BYTES * count * len(rows))
-    results = ctypes.create_string_buffer(size * len(rows))
-    sources = _pointers(ctypes.cast(ctypes.c_char_p(shards), ctypes.c_void_p).value or 0, count, size)
-    _isal.ec_init_tables(count, len(rows), b"".join(rows), tables)
-    _isal.ec_encode_data(
-        size, count, len(rows), tables, sources, _pointers(ctypes.addressof(results), len(rows), size)
-    )
-    return _split(results.raw, size)
-
-
-def _pointers(address: int, count: int, size: int) -> bytes:
-    return array("Q", range(address, address + count * size, size)).tobytes()
-
-
-def _split(data: bytes, size: int) -> list[bytes]:
-    return [data[start : start + size] for start in range(0, len(data), size)]
+    """Gauss-Jordan elimination. In a Cauchy matrix no pivot is zero."""
+    size = len(rows)
+    rows = [row + bytes(index == column for column in range(size)) for index, row in enumerate(rows)]
+    for pivot in range(size):
+        unit = rows[pivot].translate(_PRODUCTS[_INVERSES[rows[pivot][pivot]]])
+        sums = (int.from_bytes(row) ^ int.from_bytes(unit.translate(_PRODUCTS[row[pivot]])) for row in rows)
+        rows = [each.to_bytes(2 * size) for each in sums]
+        rows[pivot] = unit
+    return [row[size:] for row in rows]
