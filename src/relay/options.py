@@ -64,6 +64,10 @@ class ServingOptions:
         int | None,
         Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's"),
     ] = None
+    override_generation_config: Annotated[
+        str | None,
+        Option(help='Sampling defaults, such as {"temperature": 0.7}.', show_default="the model's"),
+    ] = None
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,

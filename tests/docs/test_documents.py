@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 import typer
 
-from relay.cli import app
+from relay.cli import build_app
 from relay.placement.states import POLICIES, TRANSITIONS, Seen
 from tools.__main__ import app as tools
 
@@ -42,7 +42,7 @@ def missing_sections(text: str, page: Path) -> list[str]:
 
 
 def unknown_options(text: str) -> list[str]:
-    programs, unknown = {"relay": app, "-m tools": tools}, []
+    programs, unknown = {"relay": build_app(), "-m tools": tools}, []
     uses = re.findall(r"(\brelay|-m tools) ([a-z]+)\b([^`#\n]*)", text.replace("\\\n", " "))
     for program, name, arguments in uses:
         commands = typer.main.get_command(programs[program]).commands

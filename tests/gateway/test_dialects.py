@@ -338,6 +338,51 @@ def test_infill_is_the_completion_of_the_same_gap(http):
     assert http.post("/infill", json=ask | {"n_predict": 0}).json()["content"] == ""
 
 
+def test_llama_cpps_completion_is_a_completion_under_its_defaults(http):
+    properties = http.get("/props").json()["default_generation_settings"]
+    sampling = {name: properties["params"][name] for name in ("temperature", "top_k", "top_p", "min_p")}
+    expected = http.post("/v1/completions", json={"prompt": PROMPT, "max_tokens": 30, "seed": 7, **sampling})
+
+    for prompt in (PROMPT, TOKENIZER.encode(PROMPT).ids):
+        reply = http.post("/completion", json={"prompt": prompt, "n_predict": 30, "seed": 7, "n_keep": -1})
+        assert reply.json()["content"] == expected.json()["choices"][0]["text"]
+    assert properties["n_ctx"] == http.get("/v1/models").json()["data"][0]["max_model_len"]
+
+
+def test_llama_cpps_form_of_tokenize_gives_pieces_and_can_leave_special_tokens_as_text(http):
+    def tokens(content, **fields):
+        return http.post("/tokenize", json={"content": content, **fields}).json()["tokens"]
+
+    pieces = [each["piece"] for each in tokens("a = '☃'", with_pieces=True)]
+    end = http.get("/tokenizer_info").json()["eos_token"]
+
+    assert b"".join(p.encode() if isinstance(p, str) else bytes(p) for p in pieces).decode() == "a = '☃'"
+    assert tokens(end) == [TOKENIZER.token_to_id(end)]
+    assert (
+        http.post("/detokenize", json={"tokens": tokens(end, parse_special=False)}).json()["content"] == end
+    )
+    assert len(tokens(end, parse_special=False)) > 1
+
+
+def test_allowed_token_ids_are_the_only_ones_drawn_with_speculation_on_or_off(http):
+    allowed = [*range(300, 340)]
+    ask = request(allowed_token_ids=allowed, max_tokens=40)
+    on, off = (
+        http.post("/v1/completions", json=ask | {"speculation": mode}).json()["choices"][0]["token_ids"]
+        for mode in ("on", "off")
+    )
+
+    assert on == off and len(set(on)) > 1 and set(on) <= set(allowed)
+
+
+def test_fields_that_vllm_sends_as_null_are_there(http):
+    reply = http.post("/v1/chat/completions", json={"messages": HELLO, "max_tokens": 1}).json()
+    [choice] = reply["choices"]
+
+    assert reply["prompt_logprobs"] is reply["prompt_token_ids"] is reply["service_tier"] is None
+    assert choice["stop_reason"] is choice["token_ids"] is choice["message"]["function_call"] is None
+
+
 def test_vllms_fields_do_what_they_do_there(http):
     def choice(**fields):
         return http.post("/v1/completions", json=request(**fields)).raise_for_status().json()["choices"][0]

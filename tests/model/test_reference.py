@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 
 from relay.backend.interface import Draw, Sampling
 from relay.backend.reference import decode, whole_model
-from relay.cli import app
+from relay.cli import build_app
 from relay.errors import UserError
 from tests.model.steps import alone
 
@@ -17,7 +17,7 @@ def run_reference(tmp_path, checkpoint, requests):
     workload, out = tmp_path / "workload.jsonl.gz", tmp_path / "out.jsonl"
     workload.write_bytes(gzip.compress("".join(json.dumps(request) + "\n" for request in requests).encode()))
     arguments = ["reference", workload, "--out", out, "--model", checkpoint.path, "--processes", 2]
-    CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    CliRunner().invoke(build_app(), list(map(str, arguments)), catch_exceptions=False)
     return [json.loads(line) for line in out.read_text().splitlines()]
 
 

@@ -9,7 +9,7 @@ from safetensors.numpy import load_file
 from typer.testing import CliRunner
 
 from relay.backend.layers import LayerRange
-from relay.cli import app
+from relay.cli import build_app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
@@ -90,7 +90,7 @@ def test_a_corpus_without_text_is_refused(tmp_path: Path) -> None:
 
 def test_the_shipped_drafter_is_not_overwritten_by_default() -> None:
     with pytest.raises(UserError, match="--out"):
-        CliRunner().invoke(app, ["distill"], catch_exceptions=False)
+        CliRunner().invoke(build_app(), ["distill"], catch_exceptions=False)
 
 
 def test_a_model_too_small_for_a_drafter_is_refused(tmp_path: Path) -> None:
@@ -114,7 +114,9 @@ def test_distill_leaves_a_trained_drafter_where_a_worker_finds_it(tmp_path: Path
         "cores": 1,
     }
 
-    result = CliRunner().invoke(app, ["distill", *(f"--{name}={value}" for name, value in options.items())])
+    result = CliRunner().invoke(
+        build_app(), ["distill", *(f"--{name}={value}" for name, value in options.items())]
+    )
 
     assert result.exit_code == 0, result.exception
     checkpoint = open_checkpoint(folder)

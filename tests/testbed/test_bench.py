@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from relay.cli import app
+from relay.cli import build_app
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.oracle import prepared_oracle
@@ -19,7 +19,7 @@ SMALL = ["--workload=storm", "--streams=3", "--concurrency=2", "--max-tokens=40"
 
 
 def test_a_run_is_measured_and_its_record_can_be_judged_alone(cluster: LocalCluster, tmp_path: Path) -> None:
-    result = CliRunner().invoke(app, ["bench", *SMALL, f"--url={cluster.url}", f"--out={tmp_path}"])
+    result = CliRunner().invoke(build_app(), ["bench", *SMALL, f"--url={cluster.url}", f"--out={tmp_path}"])
 
     assert result.exit_code == 0, result.output
     assert "exact 3/3" in result.stdout.splitlines()[-1]
@@ -39,7 +39,7 @@ def test_one_output_that_differs_fails_the_run(cluster: LocalCluster, tmp_path: 
     reference.write_text(json.dumps({"id": "storm-0001-table", "token_ids": [1] * 40}))
     arguments = [*SMALL, f"--url={cluster.url}", f"--reference={reference}", f"--out={tmp_path}"]
 
-    result = CliRunner().invoke(app, ["bench", *arguments])
+    result = CliRunner().invoke(build_app(), ["bench", *arguments])
 
     assert result.exit_code == 1
     assert "wrong_token: storm-0001-table" in result.stdout
@@ -56,7 +56,7 @@ def test_behind_api_keys_each_tenant_is_still_its_own(tmp_path: Path) -> None:
         Options(profile="lan", stages=1, spares=0, suspect_after_s=30, api_keys=keys)
     ) as guarded:
         arguments = [*SMALL, f"--url={guarded.url}", f"--api-keys={keys}", f"--out={tmp_path}"]
-        result = CliRunner().invoke(app, ["bench", *arguments])
+        result = CliRunner().invoke(build_app(), ["bench", *arguments])
         log = guarded.log(guarded.gateway()).read_text()
 
     assert result.exit_code == 0, result.output

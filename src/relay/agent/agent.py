@@ -12,11 +12,13 @@ from relay.agent.child import Child
 from relay.agent.gateway_services import Chore, GatewayServices
 from relay.agent.machine import Machine
 from relay.agent.model_files import ModelFiles
+from relay.agent.network import own_host
 from relay.agent.polling import RETRY_S, NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.errors import UserError
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
+from relay.transport.tcp import is_loopback
 
 DRAIN_LIMIT_S = 600.0
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
@@ -134,7 +136,7 @@ class Agent:
 def _announcement(machine: Machine) -> str:
     if machine.api is None:
         return "The cluster is serving. Ctrl-C takes this machine out of it."
-    url = machine.api.url(machine.listeners.advertise)
+    url = machine.api.url(own_host() if is_loopback(host := machine.listeners.advertise) else host)
     return f"Serving at {url} (a live page at /, the OpenAI API at /v1). Ctrl-C stops it."
 
 

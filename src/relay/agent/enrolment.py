@@ -135,7 +135,8 @@ def _retrying(call: Callable[[], Result], terminal: Terminal) -> Result:
         except NoAnswerError as error:
             problem = (
                 f"no gateway in this token has admitted us ({error}); check that Relay is running there, and "
-                "that port is open; or, if that machine is gone, run `relay token` on a gateway that is left"
+                "that port is open; if it is reached by another address, as behind NAT or a VPN, give it "
+                "that one with --advertise; or, if it is gone, run `relay token` on a gateway that is left"
             )
             if time.monotonic() > deadline_s:
                 raise UserError(problem) from None

@@ -61,7 +61,9 @@ class GatewayServices:
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._outside_etcd = model_files.replica.spec.layout.etcd
-        self._readiness = Readiness(api.url(LOOPBACK), self.gossiper, self.etcd, self._outside_etcd)
+        self._readiness = Readiness(
+            api.url(LOOPBACK), self.gossiper, self.etcd, self._outside_etcd, terminal.say
+        )
 
     @property
     def replica(self) -> Replica:

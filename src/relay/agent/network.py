@@ -29,6 +29,17 @@ def own_host(towards: str = ANYWHERE) -> str:
     return next((host for host in hosts if not is_loopback(host)), LOOPBACK)
 
 
+def overlay_hosts() -> dict[str, str]:
+    """This machine's addresses in WireGuard, Tailscale and their like, each with its interface."""
+    links = psutil.net_if_stats()
+    return {
+        each.address: name
+        for name, addresses in psutil.net_if_addrs().items()
+        for each in addresses
+        if each.family == socket.AF_INET and name in links and "pointopoint" in links[name].flags
+    }
+
+
 def own_site() -> str:
     """What a machine's site is called when nobody has said."""
     return re.sub(r"[^A-Za-z0-9]+", "-", socket.gethostname().partition(".")[0]).strip("-")[:32] or "site"

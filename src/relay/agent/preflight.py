@@ -6,6 +6,7 @@ from dataclasses import fields
 from pathlib import Path
 
 from relay.errors import UserError
+from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model
@@ -51,6 +52,7 @@ def check_serving(
         raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
     if (serving.max_model_len or 0) > (context := checkpoint.config.context):
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
+    _tell_defaults(sampling_defaults(checkpoint, serving.override_generation_config), tell)
     speculation = SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
@@ -72,6 +74,11 @@ def check_serving(
         tell(f"Drafter: {draft.describe()}.")
     elif drafts:
         tell(_about_the_drafter(checkpoint, serving.drafter))
+
+
+def _tell_defaults(defaults: dict[str, float], tell: Callable[[str], None]) -> None:
+    if defaults:
+        tell(f"Sampling defaults: {', '.join(f'{name} {value:g}' for name, value in defaults.items())}.")
 
 
 def _about_the_drafter(checkpoint: Checkpoint, path: Path | None) -> str:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import httpx
 
@@ -16,12 +16,21 @@ EVERY_S = 0.25
 TIMEOUT_S = 5.0
 GRACE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
 STARTING = "the gateway is starting"
+ABOUT_CONTEXT = "Context: {:,} tokens, for a prompt and its output together."
 
 
 class Readiness:
-    def __init__(self, url: str, gossiper: Gossiper, etcd: Child, outside_etcd: Sequence[str]) -> None:
+    def __init__(
+        self,
+        url: str,
+        gossiper: Gossiper,
+        etcd: Child,
+        outside_etcd: Sequence[str],
+        tell: Callable[[str], None],
+    ) -> None:
         self.problem: str | None = STARTING
         self._url, self._gossiper, self._etcd, self._outside_etcd = url, gossiper, etcd, outside_etcd
+        self._tell, self._context = tell, 0
 
     async def watch(self, connection: EtcdConnection) -> None:
         """For ever."""
@@ -40,6 +49,9 @@ class Readiness:
     async def _ask_gateway(self, http: httpx.AsyncClient) -> str | None:
         try:
             if (response := await http.get(f"{self._url}/health")).is_success:
+                if (context := response.json()["max_model_len"]) != self._context:
+                    self._context = context
+                    self._tell(ABOUT_CONTEXT.format(context))
                 return None
             return str(response.json()["error"]["message"]).removeprefix(NOT_SERVING)
         except (httpx.HTTPError, ValueError, LookupError):

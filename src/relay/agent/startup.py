@@ -17,7 +17,7 @@ from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_files
-from relay.agent.network import Listeners, own_host, own_site
+from relay.agent.network import Listeners, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import ClusterSpec, Layout
@@ -29,7 +29,7 @@ from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
-from relay.processes import ProcessGroup
+from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.tcp import join_address, listen_on, split_address
 from relay.transport.tls import Credentials
@@ -48,7 +48,8 @@ def serve(
     group: ProcessGroup,
 ) -> Iterator[Agent]:
     with ExitStack() as stack:
-        listeners = Listeners(node.advertise or own_host(), stack)
+        wanted = layout.stages * (layout.rings or 1) * (2 if serving.standby else 1) - (1 if compute else 0)
+        listeners = Listeners(node.advertise or (own_host() if wanted else LOOPBACK), stack)
         hold_api_port(listeners, api.host, layout.port)
         folder = stack.enter_context(claimed_folder(node.state_dir, f"serve-{layout.port}"))
         identity = folder.identity
@@ -66,11 +67,12 @@ def serve(
             for path in (etcd_credentials.authority, etcd_credentials.certificate, etcd_credentials.key):
                 write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
         _introduce(identity, listeners, folder, terminal)
+        if not node.advertise:
+            _suggest_addresses(listeners.advertise, terminal)
         own_api = HttpApi(ensure_keys(api, folder.api_keys, terminal.say), layout.port, api.api_keys)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
-        wanted = layout.stages * (2 if serving.standby else 1) - (1 if compute else 0)
         invite = partial(_invite, folder, wanted, terminal)
         yield Agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, group, invite)
 
@@ -153,6 +155,15 @@ def _check_site(identity: Identity | None, site: str | None, folder: StateFolder
 
 def _introduce(identity: Identity, listeners: Listeners, folder: StateFolder, terminal: Terminal) -> None:
     terminal.say(f"This machine is {identity.name}, at {listeners.advertise}. Its state is in {folder.path}")
+
+
+def _suggest_addresses(found: str, terminal: Terminal) -> None:
+    """A joiner knows which way its cluster lies. The first machine can only guess."""
+    if found == LOOPBACK:
+        terminal.say("Its ports are closed to other machines. To let them join, add --advertise HOST.")
+    for host, interface in overlay_hosts().items():
+        if host != found:
+            terminal.say(f"If the other machines reach it through {interface}, add --advertise {host}")
 
 
 def _invite(folder: StateFolder, wanted: int, terminal: Terminal) -> None:

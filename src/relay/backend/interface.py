@@ -41,6 +41,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     frequency_penalty: float = 0.0
     repetition_penalty: float = 1.0
     logit_bias: tuple[tuple[int, float], ...] = ()
+    allowed_tokens: tuple[int, ...] = ()  # If there are any, no other is drawn. Never beside a grammar.
     logprobs: int | None = None  # How many of the likeliest tokens to report beside the drawn one.
     reports_states: bool = False  # Each of those reports also has the final hidden state.
     prompt_logprobs: int | None = None  # As `logprobs`, for each token of the prompt but its first.

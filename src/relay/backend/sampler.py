@@ -129,9 +129,11 @@ def adjust(logits: Floats, draws: Sequence[Draw]) -> None:
 def allowed_tokens(draw: Draw, vocabulary: int) -> NDArray[np.bool_] | None:
     """Which tokens may be drawn. None if all may."""
     too_soon = draw.position < draw.sampling.stop_from
-    if draw.allowed is None and not too_soon:
+    if draw.allowed is None and not too_soon and not draw.sampling.allowed_tokens:
         return None
     mask = np.ones(vocabulary, bool) if draw.allowed is None else unpack_mask(draw.allowed, vocabulary)
+    if draw.sampling.allowed_tokens:
+        mask = np.bincount(draw.sampling.allowed_tokens, minlength=vocabulary) > 0
     if too_soon:
         going_on = mask.copy()
         going_on[list(draw.sampling.stop_tokens)] = False

@@ -1,25 +1,21 @@
-"""The `relay` command. Each subcommand has a module, and imports what is heavy only when it runs."""
+"""The `relay` command. Only the subcommand that runs is imported, so no node ever loads the testbed."""
 
 import sys
+from collections.abc import Iterable
+from importlib import import_module
 from importlib.metadata import version
 from typing import Annotated
 
 import typer
 
-from relay.cli.bench import bench
-from relay.cli.distill import distill
-from relay.cli.fault import fault
-from relay.cli.gateway import gateway
-from relay.cli.join import join, remove, token
-from relay.cli.reference import reference
-from relay.cli.serve import serve
-from relay.cli.status import status
-from relay.cli.talk import chat, complete
-from relay.cli.up import up
-from relay.cli.worker import worker
 from relay.errors import UserError
 
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+_FOR_OPERATORS = ("serve", "join", "token", "remove", "up", "status", "complete", "chat")
+_NODES = ("worker", "gateway")  # Agents start these.
+COMMANDS = (*_FOR_OPERATORS, "reference", "distill", "bench", "fault", *_NODES)
+_MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.
+# Children get only flags, so these alone read the environment: `--state-dir` is RELAY_STATE_DIR.
+_READ_THE_ENVIRONMENT = ("serve", "join")
 
 
 def _show_version(asked: bool) -> None:
@@ -28,34 +24,31 @@ def _show_version(asked: bool) -> None:
         raise typer.Exit
 
 
-@app.callback()
 def relay(
     _: Annotated[bool, typer.Option("--version", callback=_show_version, help="Show the version.")] = False,
 ) -> None:
     """One language model, split across cities, made fast by speculative decoding."""
 
 
-app.command()(serve)
-app.command()(join)
-app.command()(token)
-app.command()(remove)
-app.command()(up)
-app.command(hidden=True)(worker)
-app.command(hidden=True)(gateway)
-app.command()(status)
-app.command()(complete)
-app.command()(chat)
-app.command()(reference)
-app.command()(distill)
-app.command()(bench)
-app.add_typer(fault, name="fault")
+def build_app(names: Iterable[str] = COMMANDS) -> typer.Typer:
+    app = typer.Typer(
+        callback=relay, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
+    )
+    for name in names:
+        command = getattr(import_module(f"relay.cli.{_MODULES.get(name, name)}"), name)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name)
+        else:
+            settings = {"auto_envvar_prefix": "RELAY"} if name in _READ_THE_ENVIRONMENT else None
+            app.command(hidden=name in _NODES, context_settings=settings)(command)
+    return app
 
 
-def main(commands: typer.Typer = app, name: str = "relay") -> None:
+def main(commands: typer.Typer | None = None, name: str = "relay") -> None:
     from relay.model.errors import CheckpointError
     from relay.transport.tls import CredentialsError
 
     try:
-        commands(prog_name=name)
+        (commands or build_app(set(sys.argv[1:2]).intersection(COMMANDS) or COMMANDS))(prog_name=name)
     except (UserError, CheckpointError, CredentialsError) as error:
         sys.exit(f"relay: {error}")

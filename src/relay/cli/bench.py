@@ -9,6 +9,7 @@ from typing import Annotated
 from typer import Exit, Option
 
 from relay.cli import load_options
+from relay.cli.client_options import tidied
 from relay.cli.groups import with_groups
 from relay.errors import UserError
 from relay.testbed.cluster.options import ClusterOptions, Options
@@ -64,11 +65,16 @@ def bench(
             raise UserError(
                 "--profile, --speculation, --parallel and --packets start clusters; leave out --url"
             )
-        target, profile, speculation = Gateways.at(url, api_key, api_keys), ["url"], ["served"]
+        target, profile, speculation = (
+            Gateways.at(list(map(tidied, url)), api_key, api_keys),
+            ["url"],
+            ["served"],
+        )
     else:
         target = Options.of(cluster)
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
-    oracle = prepared_oracle(cluster.model, [r for load in loads.values() for r in load.requests], reference)
+    requests = [request for load in loads.values() for request in load.requests]
+    oracle = prepared_oracle(cluster.model, requests, reference, cluster.override_generation_config)
     for name, load in loads.items():
         loads[name] = replace(load, requests=list(map(oracle.until_its_end, load.requests)))
         if (forced := oracle.forced_share(loads[name].requests)) is not None:

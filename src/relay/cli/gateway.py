@@ -50,6 +50,12 @@ def gateway(
     ) as listener:
         checkpoint = open_replica(replica) if replica else open_checkpoint(model)
         names = options.listed(serving.served_model_name)
-        served = ServedModel(checkpoint, names, serving.chat_template, serving.max_model_len)
+        served = ServedModel(
+            checkpoint,
+            names,
+            serving.chat_template,
+            serving.max_model_len,
+            serving.override_generation_config,
+        )
         host = RealHost(Credentials.load(tls_dir, name), [], proxy, datagrams=not serving.tcp_only)
         uvloop.run(serve(listener, host, settings, checkpoint, served, keys, api, drain_s))

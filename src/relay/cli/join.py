@@ -15,7 +15,8 @@ from relay.errors import UserError
 from relay.terminal import open_terminal
 
 GatewaysFolder = Annotated[
-    Path | None, Option(help="As given to `relay serve`, or to a `relay join --gateway`, on this machine.")
+    Path | None,
+    Option(envvar="RELAY_STATE_DIR", help="As given to this machine's `serve` or `join --gateway`."),
 ]
 
 
@@ -87,13 +88,16 @@ def token(
     from relay.agent import admin
     from relay.agent.state_folder import gateways_folder
     from relay.control.joining.token import parse_token
+    from relay.transport.tcp import is_loopback, split_address
 
     folder = gateways_folder(state_dir)
     if revoke:
         admin.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
-        typer.echo(admin.new_token(folder, hours, gateway=gateway, via=via or ()))
+        typer.echo(made := admin.new_token(folder, hours, gateway=gateway, via=via or ()))
+        if all(is_loopback(split_address(address)[0]) for address in made.addresses):
+            typer.echo("Only this machine can join. For others, serve with --advertise HOST.", err=True)
 
 
 def remove(

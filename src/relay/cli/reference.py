@@ -40,12 +40,14 @@ def reference(
     from rich.progress import track
 
     from relay.backend.reference import decode_all
+    from relay.gateway.api.sampling_defaults import sampling_defaults
     from relay.model.checkpoint import open_checkpoint
 
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()
+    defaults = sampling_defaults(checkpoint)
     try:
-        tasks = [_task(fields, tokenizer, checkpoint.config.context) for fields in lines]
+        tasks = [_task(defaults | fields, tokenizer, checkpoint.config.context) for fields in lines]
     except msgspec.ValidationError as error:
         raise UserError(f"{workload} is not a workload: {error}") from None
     outputs = track(

@@ -9,16 +9,20 @@ from typer import Argument, Option
 
 from relay import options
 from relay.cli.groups import with_groups
+from relay.errors import UserError
 from relay.terminal import open_terminal
 
 
 @with_groups
 def serve(
-    model: Annotated[str, Argument(help="`toy`, a GGUF file, a Hugging Face folder, or a Hub id.")],
     serving: options.ServingOptions,
     api: options.ApiOptions,
     node: options.NodeOptions,
     compute: options.ComputeOptions,
+    served: Annotated[
+        str | None, Argument(metavar="MODEL", help="`toy`, a GGUF file, a Hugging Face folder, or a Hub id.")
+    ] = None,
+    model: Annotated[str | None, Option(help="Another way to give MODEL.")] = None,
     stages: Annotated[
         int | None, Option(min=1, help="Machines to split the model across.", show_default="1, or one a site")
     ] = None,
@@ -32,6 +36,8 @@ def serve(
     ] = None,
 ) -> None:
     """Serve a model from this machine, or with --stages from this one and those that join it."""
+    if not (model := served or model):
+        raise UserError("say which model to serve: `toy`, a GGUF file, a Hugging Face folder, or a Hub id")
     with open_terminal() as terminal:
         terminal.wait(f"Opening {model}")
         from relay.agent import startup

@@ -73,7 +73,7 @@ def fetch_status(url: str, api_key: str | None) -> bytes:
     if response.status_code in (401, 403):
         raise UserError("The gateway wants an operator's API key. Pass --api-key, or set RELAY_API_KEY.")
     if response.status_code != 200:
-        raise UserError(f"{url}/status answered {response.status_code}. Is --url a gateway's, without /v1?")
+        raise UserError(f"{url}/status answered {response.status_code}. Is --url a gateway's?")
     return response.content
 
 

@@ -17,11 +17,14 @@ def up(
     """Run a whole cluster on this machine, with emulated links between its cities."""
     with open_terminal() as terminal:
         terminal.wait("Starting")
+        from relay.agent.readiness import ABOUT_CONTEXT
+        from relay.testbed.cluster import probes
         from relay.testbed.cluster.demo import show
         from relay.testbed.cluster.supervisor import supervise
 
         with supervise(options, terminal) as cluster:
             terminal.say(f"Healthy. Logs are in {cluster.logs}")
+            terminal.say(ABOUT_CONTEXT.format(probes.context(cluster.urls[0])))
             if demo:
                 show(terminal.console, cluster.urls[0], cluster.options.api_keys)
             urls = " and ".join(cluster.urls)

@@ -15,7 +15,7 @@ from relay.model.checkpoint import Checkpoint
 PROTOCOL_VERSION = 8  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 1  # Raise it when the same request would become another job: other tokens or settings.
 
-_GATEWAY_PARTS = ("template", "prompting")  # A worker never sees text, so it has no say in these.
+_GATEWAY_PARTS = ("template", "sampling", "prompting")  # These decide only how a request becomes a job.
 
 
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
@@ -27,9 +27,10 @@ def worker_fingerprint(checkpoint: Checkpoint) -> str:
     return f"protocol={PROTOCOL_VERSION} {model} llguidance={version('llguidance')}"
 
 
-def gateway_fingerprint(checkpoint: Checkpoint, chat_template: str | None) -> str:
+def gateway_fingerprint(checkpoint: Checkpoint, chat_template: str | None, sampling: object = None) -> str:
     template = _digest([chat_template, sorted(checkpoint.special_tokens.items())])
-    return f"{worker_fingerprint(checkpoint)} template={template} prompting={PROMPTING_VERSION}"
+    prompting = f"template={template} sampling={_digest(sampling)} prompting={PROMPTING_VERSION}"
+    return f"{worker_fingerprint(checkpoint)} {prompting}"
 
 
 def workers_share(fingerprint: str) -> str:

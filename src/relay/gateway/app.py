@@ -11,6 +11,7 @@ from pydantic.json_schema import models_json_schema
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
+from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.fairness import TurnGate
 from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.routes import ROUTES, Api
@@ -47,8 +48,9 @@ def build_app(
 
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
-    app.include_router(Api(model, preprocessor, cluster, RequestMetrics(registry, model.name)).router())
-    app.include_router(monitoring_router(cluster, model.name, model.fingerprint, registry))
+    admissions = AdmissionControl(cluster, model.context)
+    app.include_router(Api(model, preprocessor, admissions, RequestMetrics(registry, model.name)).router())
+    app.include_router(monitoring_router(admissions, model.name, model.fingerprint, registry))
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.

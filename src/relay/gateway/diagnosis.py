@@ -23,6 +23,8 @@ def diagnose(view: View, settings: Settings) -> Problem:
     everyone = [member for _, member in sorted(view.members.items()) if member.role == "worker"]
     workers = [each for each in everyone if each.fingerprint == settings.fingerprint and not each.draining]
     plans = [plan for _, plan in sorted(view.plans.items()) if plan.stages]
+    if settings.stages == 1 and not everyone:
+        return Problem("waiting for a worker to start, or after --no-worker to join")
     if len(workers) < settings.stages:
         return _too_few(everyone, workers, settings)
     if plans:

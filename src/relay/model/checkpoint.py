@@ -11,7 +11,7 @@ from tokenizers import Tokenizer
 from relay.model.config import Config
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.gguf_file import model_name, read_gguf
+from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
 from relay.model.hugging_face import read_folder
 from relay.model.stored import KINDS, Extent, Source
 
@@ -28,7 +28,7 @@ class Checkpoint:
         self.config = source.config
         self.tensors = source.tensors
         self.header_extents = source.header_extents
-        self.chat_template = source.chat_template
+        self.chat_template, self.generation = source.chat_template, source.generation
         self.special_tokens, self.has_head = source.special_tokens, source.has_head
         # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
         self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
@@ -97,6 +97,8 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
     """
     path = TOY if path is None else path.expanduser().absolute()
     with reading(path):
+        if path.is_dir() and not (path / "config.json").exists():
+            path = only_gguf_in(path) or path
         return Checkpoint(path, _read(path), digests)
 
 

@@ -30,6 +30,7 @@ END_OF_TURN = {
     "<|call|>",
 }
 ROPE_DIVISORS = "rope_freqs.weight"
+SAMPLING_NAMES = {"temp": "temperature", "penalty_repeat": "repetition_penalty"}
 BLOCK_TENSOR = re.compile(r"blk\.(\d+)\.(\w+)(.*)")
 PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 
@@ -37,6 +38,13 @@ PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 def model_name(path: Path) -> str:
     """The same for each of its parts."""
     return match[1] if (match := PART_NAME.fullmatch(path.name)) else path.name.removesuffix(".gguf")
+
+
+def only_gguf_in(folder: Path) -> Path | None:
+    models = {model_name(file): file for file in sorted(folder.glob("*.gguf")) if "mmproj" not in file.name}
+    if len(models) > 1:
+        raise CheckpointError(f"{folder} holds several models ({', '.join(models)}); name one's file")
+    return next(iter(models.values()), None)
 
 
 def read_gguf(path: Path) -> Source:
@@ -64,10 +72,16 @@ def read_gguf(path: Path) -> Source:
         # Read again: a vocabulary is tens of megabytes of strings, and workers never need it.
         return build_tokenizer(under("tokenizer.ggml.", read_header(header_extents[0].file).fields))
 
-    template = fields.get("tokenizer.chat_template")
-    return Source(
-        config, tensors, header_extents, tokenizer, template, special_tokens(tokenizer_fields), has_head
-    )
+    template, specials = fields.get("tokenizer.chat_template"), special_tokens(tokenizer_fields)
+    return Source(config, tensors, header_extents, tokenizer, template, specials, has_head, _sampling(fields))
+
+
+def _sampling(fields: Fields) -> Fields:
+    """As in the `generation_config.json` that they came from, before they were rounded to float32."""
+    return {
+        SAMPLING_NAMES.get(name, name): round(value, 6) if isinstance(value, float) else value
+        for name, value in under("general.sampling.", fields).items()
+    }
 
 
 def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) -> Config:

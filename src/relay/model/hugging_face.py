@@ -47,8 +47,8 @@ def read_folder(folder: Path) -> Source:
     if not fields:
         raise unsupported(f"{folder}, which has no config.json,")
     architecture = for_hugging_face(fields.get("model_type"))
-    ends = _end_of_text(fields, fields.get("text_config", {}), read_json(folder / "generation_config.json"))
-    config = read_config(fields, ends)
+    generation = read_json(folder / "generation_config.json")
+    config = read_config(fields, _end_of_text(fields, fields.get("text_config", {}), generation))
     is_kimi = fields["model_type"] == "kimi_k2" and not (folder / "tokenizer.json").is_file()
     listing = list_folder(folder, TIKTOKEN if is_kimi else "tokenizer.json")
     added = tokenizer_fields.get("added_tokens_decoder", {})
@@ -65,6 +65,7 @@ def read_folder(folder: Path) -> Source:
         _chat_template(folder, tokenizer_fields),
         {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
         has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
+        generation=generation,
     )
 
 

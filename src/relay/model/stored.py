@@ -2,7 +2,7 @@
 
 import math
 import mmap
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -158,3 +158,4 @@ class Source(NamedTuple):
     chat_template: str | None
     special_tokens: dict[str, str]  # Such as `eos_token`: the variables that a chat template expects.
     has_head: bool = False  # Its files also hold an MTP head: see `draft_model`.
+    generation: Mapping[str, object] = {}  # Its `generation_config.json`, or the like. Not yet checked.

@@ -84,9 +84,10 @@ def _check_sampling(sampling: Sampling, layers: Layers) -> None:
         and (sampling.top_k is None or 0 < sampling.top_k < 2**63)
         and 0 < sampling.repetition_penalty < math.inf
         and math.isfinite(sampling.presence_penalty + sampling.frequency_penalty)
-        and max(len(sampling.logit_bias), len(sampling.stop_tokens)) <= layers.vocabulary
+        and max(map(len, (sampling.logit_bias, sampling.stop_tokens, sampling.allowed_tokens)))
+        <= layers.vocabulary
         and all(0 <= token < layers.vocabulary and math.isfinite(b) for token, b in sampling.logit_bias)
-        and all(0 <= token < layers.vocabulary for token in sampling.stop_tokens)
+        and all(0 <= token < layers.vocabulary for token in sampling.stop_tokens + sampling.allowed_tokens)
         and all(0 <= (count or 0) <= MAX_LOGPROBS for count in (sampling.logprobs, sampling.prompt_logprobs)),
         "a sampling setting is out of range",
     )

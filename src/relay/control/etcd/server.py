@@ -24,8 +24,8 @@ State = Literal["new", "existing"]
 
 @cache
 def binary() -> str:
-    """That which `RELAY_ETCD` names; or one on the path, if it is newer than the one that Relay brings."""
-    if chosen := os.environ.get("RELAY_ETCD"):
+    """That which `RELAY_ETCD_BINARY` names; or one on the path, if it is newer than Relay's own."""
+    if chosen := os.environ.get("RELAY_ETCD_BINARY"):
         return chosen
     # The bundled one's `etcd` command is a Python wrapper, which would take our signals instead.
     folders = (each for each in os.get_exec_path() if each != sysconfig.get_path("scripts"))

@@ -31,6 +31,7 @@ _HARMLESS = frozenset(
         "inference_geo",
         "max_tool_calls",  # It counts only calls of hosted tools.
         "metadata",
+        "n_keep",  # No prompt is ever shortened to make room.
         "parallel_tool_calls",
         "priority",
         "prompt_cache_key",
@@ -53,6 +54,7 @@ _NEUTRAL: dict[str, tuple[object, ...]] = {
     "functions": ([],),
     "length_penalty": (1,),
     "mcp_servers": ([],),
+    "mirostat": (0,),
     "modalities": (["text"],),
     "n": (1,),
     "n_probs": (0,),
@@ -110,6 +112,10 @@ class Body(BaseModel):
             if value is not None
             and (name in known or not (name in _HARMLESS or value in _NEUTRAL.get(name, ())))
         }
+
+    def asked(self) -> JsonObject:
+        """The fields that the client set."""
+        return {name: getattr(self, name) for name in self.model_fields_set}
 
     def given(self, part: type["Body"]) -> JsonObject:
         """Those of this body's fields that `part` defines too, for building another dialect's body."""
@@ -265,6 +271,7 @@ class SamplingBody(ModelBody):
     frequency_penalty: Penalty = 0.0
     repetition_penalty: Annotated[float, Field(ge=0.01, le=100)] = 1.0
     logit_bias: Annotated[Biases, Field(max_length=MAX_BIASED_TOKENS)] = {}
+    allowed_token_ids: Annotated[TokenIds, Field(min_length=1, max_length=MAX_BIASED_TOKENS)] | None = None
     min_tokens: Annotated[int, Field(ge=0)] = 0
     ignore_eos: bool = False
     structured_outputs: StructuredOutputs | None = None

@@ -72,3 +72,7 @@ class DirectReply(Struct, frozen=True, tag=True):
     """The whole reply to a request that needs no ring, such as `/tokenize`."""
 
     json: bytes
+    tells_context: bool = False  # It lacks `max_model_len`, which only the event loop knows.
+
+    def completed(self, context: int) -> bytes:
+        return b'{"max_model_len":%d,%b' % (context, self.json[1:]) if self.tells_context else self.json

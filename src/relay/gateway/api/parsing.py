@@ -63,6 +63,9 @@ def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> 
     model.check_name(body.model)
     model.check_tokens("logit_bias", map(int, body.logit_bias))
     model.check_tokens("stop_token_ids", body.stop_token_ids)
+    model.check_tokens("allowed_token_ids", body.allowed_token_ids or ())
+    if body.allowed_token_ids and dialect.constraint:
+        raise bad_field("allowed_token_ids", f"cannot be combined with {dialect.constraint.field}")
     for prompt in dialect.prompts:
         model.check_tokens(dialect.prompt_field, prompt)
     choices = len(dialect.prompts) * body.n
@@ -141,6 +144,7 @@ def _sampling(
         frequency_penalty=body.frequency_penalty,
         repetition_penalty=body.repetition_penalty,
         logit_bias=tuple(sorted(biases.items())),
+        allowed_tokens=tuple(sorted(set(body.allowed_token_ids or ()))),
         logprobs=dialect.logprobs,
         prompt_logprobs=_prompt_logprobs(body, dialect, prompt_tokens),
         grammar=dialect.constraint.grammar if dialect.constraint else None,

@@ -87,7 +87,8 @@ class Preprocessor:
 
     def _check_room(self, lane: _Lane, body_bytes: int) -> None:
         if body_bytes > self._limit_bytes:
-            raise ApiError(413, "body_too_large", f"A body may have {self._limit_bytes} bytes at most.")
+            problem = f"The prompt is too long: a body may have {self._limit_bytes} bytes at most."
+            raise ApiError(413, "body_too_large", problem)
         if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
             raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
 

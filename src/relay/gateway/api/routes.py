@@ -9,9 +9,17 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
 
 from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.bodies import Body
+from relay.gateway.api.bodies import Body, SamplingBody
 from relay.gateway.api.choice import make_choices
-from relay.gateway.api.dialects import chat, completions, infill, messages, response_events, responses, tokens
+from relay.gateway.api.dialects import (
+    chat,
+    completions,
+    llama_cpp,
+    messages,
+    response_events,
+    responses,
+    tokens,
+)
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.preprocessor import Preprocessor
 from relay.gateway.api.replies import Json, Reply
@@ -19,7 +27,6 @@ from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.monitoring.request_metrics import RequestMetrics
-from relay.gateway.rings import Rings
 
 
 class Route(NamedTuple):
@@ -28,7 +35,9 @@ class Route(NamedTuple):
     reply: type[Reply] | None = None  # None if `parse` returns a `DirectReply`.
 
     def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> ParsedRequest | DirectReply:
-        return self.parse(self.body.parse(content), model, tenant)
+        if isinstance(body := self.body.parse(content), SamplingBody):
+            body = body.model_copy(update=model.sampling_defaults | body.asked())
+        return self.parse(body, model, tenant)
 
 
 ROUTES = {
@@ -40,7 +49,8 @@ ROUTES = {
     "/v1/responses/input_tokens": Route(responses.InputTokensBody, responses.count_input_tokens),
     "/v1/messages": Route(messages.MessagesBody, messages.parse_message, messages.MessageReply),
     "/v1/messages/count_tokens": Route(messages.CountTokensBody, messages.count_tokens),
-    "/infill": Route(infill.InfillBody, infill.parse_infill, infill.InfillReply),
+    "/completion": Route(llama_cpp.PlainBody, llama_cpp.parse_plain, llama_cpp.PlainReply),
+    "/infill": Route(llama_cpp.InfillBody, llama_cpp.parse_infill, llama_cpp.PlainReply),
     "/tokenize": Route(tokens.TokenizeBody, tokens.tokenize),
     "/detokenize": Route(tokens.DetokenizeBody, tokens.detokenize),
 }
@@ -53,16 +63,22 @@ def open_preprocessor(model: ServedModel) -> Preprocessor:
 
 class Api:
     def __init__(
-        self, model: ServedModel, preprocessor: Preprocessor, cluster: Rings, metrics: RequestMetrics
+        self,
+        model: ServedModel,
+        preprocessor: Preprocessor,
+        admissions: AdmissionControl,
+        metrics: RequestMetrics,
     ) -> None:
         self._model, self._preprocessor, self._metrics = model, preprocessor, metrics
-        self._admissions = AdmissionControl(cluster, model.context)
+        self._admissions = admissions
         self._started = int(time.time())
 
     def router(self) -> APIRouter:
         router = APIRouter()
         router.get("/v1/models")(self.models)
         router.get("/v1/models/{name:path}")(self.model)
+        router.get("/props")(self.properties)
+        router.get("/tokenizer_info")(self.tokenizer_info)
         for path, route in ROUTES.items():
             name = route.parse.__name__
             router.post(path, name=name, openapi_extra=_takes(route.body))(self._handler(path, route))
@@ -76,6 +92,13 @@ class Api:
     async def model(self, name: str) -> Response:
         self._model.check_name(name)
         return JSONResponse(self._card(name))
+
+    async def properties(self) -> Response:
+        return JSONResponse(llama_cpp.properties(self._model, self._admissions.context))
+
+    async def tokenizer_info(self) -> Response:
+        limits = {"model_max_length": self._admissions.context, "chat_template": self._model.template_source}
+        return JSONResponse({"eos_token": None} | self._model.special_tokens | limits)
 
     def _card(self, name: str) -> Json:
         card = {"id": name, "object": "model", "created": self._started, "owned_by": "relay"}
@@ -93,9 +116,8 @@ class Api:
             arrived_s = time.monotonic()
             parsed = await self._preprocessor.take(path, request)
             if isinstance(parsed, DirectReply):
-                return DirectResponse(
-                    parsed.json, self._admissions.unsent_bytes, request.scope.get("tenant", "")
-                )
+                json = parsed.completed(self._admissions.context)
+                return DirectResponse(json, self._admissions.unsent_bytes, request.scope.get("tenant", ""))
             assert route.reply is not None
             self._admissions.check_share(parsed)
             self._admissions.check_room(parsed)

@@ -6,6 +6,7 @@ from pathlib import Path
 from relay.backend.grammar import grammars_of
 from relay.control.fingerprint import gateway_fingerprint, system_fingerprint
 from relay.gateway.api.chat_template import ChatTemplate
+from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.special_tokens import SpecialTokens
 from relay.gateway.errors import ApiError, bad_field, context_exceeded
 from relay.model.checkpoint import Checkpoint
@@ -22,6 +23,7 @@ class ServedModel:
         names: Sequence[str] = (),
         template: Path | None = None,
         context: int | None = None,
+        sampling_override: str | None = None,
     ) -> None:
         self.names = names or [checkpoint.name]
         self.name = self.names[0]
@@ -37,7 +39,9 @@ class ServedModel:
         self.grammars = grammars_of(checkpoint)
         source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
         self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
-        self.fingerprint = gateway_fingerprint(checkpoint, source)
+        self.template_source, self.special_tokens = source, checkpoint.special_tokens
+        self.sampling_defaults = sampling_defaults(checkpoint, sampling_override)
+        self.fingerprint = gateway_fingerprint(checkpoint, source, self.sampling_defaults)
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def check_name(self, name: str | None) -> None:

@@ -1,6 +1,6 @@
 // A conversation with the model, and what a client of one's own would send.
 
-const CHAT_TOKENS = 200;
+const CHAT_TOKENS = 1000;
 
 const conversation = [];
 let currentReply = new AbortController();
@@ -30,6 +30,7 @@ async function chat(message) {
       extend(choice.delta.content ?? "");
       tokens += choice.token_ids?.length ?? 0;
       byId("chat-note").value = `${tokens} tokens, ${((1000 * tokens) / (performance.now() - startedMs)).toFixed(1)} a second`;
+      if (choice.finish_reason === "length") byId("chat-note").value += ". Cut off at the limit on length.";
     }
   } catch (error) {
     if (!signal.aborted) byId("chat-note").value = error.message;

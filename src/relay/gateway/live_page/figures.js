@@ -29,7 +29,8 @@ function sample(status) {
   while (samples[0].atS < atS - HISTORY_S) samples.shift();
   const [tokens, trips] = ["committed", "trips"].map((count) => since(GAIN_OVER_S, count) - since(GAIN_OVER_S, "plainTrips"));
   const isSpeculating = sum(reporting.map(decoding)) > plainStreams;
-  if (isSpeculating && trips >= MIN_TRIPS) byId("gain").value = (tokens / trips).toFixed(1);
+  // Trips are reckoned from the time, so a stream that waits seems to make some. A true trip gives at least one token.
+  if (isSpeculating && trips >= MIN_TRIPS) byId("gain").value = Math.max(1, tokens / trips).toFixed(1);
 }
 
 function drawThroughput() {

@@ -23,6 +23,10 @@ def is_healthy(url: str) -> bool:
     return _get(url, "/health") is not None
 
 
+def context(url: str) -> int:
+    return int(reply.json()["max_model_len"]) if (reply := _get(url, "/health")) else 0
+
+
 def status(url: str) -> Status | None:
     reply = _get(url, "/status")
     return None if reply is None else msgspec.json.decode(reply.content, type=Status)

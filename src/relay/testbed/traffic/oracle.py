@@ -4,7 +4,6 @@ Answers are kept on disk under the model's fingerprint, so other weights or arit
 """
 
 import hashlib
-import os
 import sqlite3
 from collections.abc import Iterable, Sequence
 from contextlib import closing
@@ -22,8 +21,10 @@ from relay.backend.reference import Task, decode_all
 from relay.errors import UserError
 from relay.gateway.api.bodies import Conversation
 from relay.gateway.api.conversation import render
+from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import open_checkpoint
+from relay.model.disk_cache import cache_folder
 from relay.testbed.traffic.promises import Expected
 from relay.testbed.traffic.workload import Request
 
@@ -38,10 +39,12 @@ class _Line(Struct):
 
 
 class Oracle:
-    def __init__(self, model: Path | None) -> None:
+    def __init__(self, model: Path | None, sampling_override: str | None = None) -> None:
         self._model = model
         self._checkpoint = open_checkpoint(model)
         self._tokenizer = self._checkpoint.tokenizer()
+        defaults = sampling_defaults(self._checkpoint, sampling_override)
+        self._unasked = {name: defaults[name] for name in sorted(defaults.keys() - {"temperature", "top_p"})}
         self._answers: dict[str, list[int]] = {}
 
     def read(self, reference: Path, requests: Iterable[Request]) -> None:
@@ -58,7 +61,8 @@ class Oracle:
         missing = {_key(request): request for request in requests if not self._knows(request)}
         if not missing:
             return
-        with closing(_open_cache(fingerprint(self._checkpoint))) as cache:
+        name = "-".join([fingerprint(self._checkpoint), *(f"{k}={v}" for k, v in self._unasked.items())])
+        with closing(_open_cache(name)) as cache:
             for key in missing:
                 for (tokens,) in cache.execute("SELECT tokens FROM answers WHERE key = ?", (key,)):
                     self._answers[key] = msgspec.json.decode(tokens)
@@ -107,12 +111,18 @@ class Oracle:
             cache.execute("REPLACE INTO answers VALUES (?, ?)", (_key(request), msgspec.json.encode(tokens)))
 
     def _task(self, request: Request) -> Task:
-        return Task(self.prompt_tokens(request), request.sampling, request.max_tokens)
+        sampling = msgspec.structs.replace(request.sampling, **self._unasked)
+        return Task(self.prompt_tokens(request), sampling, request.max_tokens)
 
 
-def prepared_oracle(model: Path | None, requests: Sequence[Request], reference: Path | None = None) -> Oracle:
+def prepared_oracle(
+    model: Path | None,
+    requests: Sequence[Request],
+    reference: Path | None = None,
+    sampling_override: str | None = None,
+) -> Oracle:
     """Has every answer at hand, so that no decoding competes with a timed run."""
-    oracle = Oracle(model)
+    oracle = Oracle(model, sampling_override)
     if reference:
         oracle.read(reference, requests)
     oracle.prepare(requests)
@@ -132,7 +142,7 @@ def _key(request: Request) -> str:
 
 
 def _open_cache(fingerprint: str) -> sqlite3.Connection:
-    folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "relay")
+    folder = cache_folder("")
     folder.mkdir(parents=True, exist_ok=True)
     cache = sqlite3.connect(folder / f"reference-{fingerprint}.sqlite", MAX_LOCK_WAIT_S, isolation_level=None)
     cache.execute("CREATE TABLE IF NOT EXISTS answers (key TEXT PRIMARY KEY, tokens BLOB)")

@@ -165,7 +165,8 @@ class ChatReply(ChunkedReply):
         said: Json = {"role": "assistant", "content": blocks.joined("text"), "refusal": None}
         if calls := [_call(choice, block.call, block.name, block.content) for block in blocks.of("call")]:
             said |= {"content": said["content"] or None, "tool_calls": calls}
-        return {"message": said | self._reasoning(blocks.joined("reasoning"))}
+        unused = dict.fromkeys(("annotations", "audio", "function_call", "reasoning", "reasoning_content"))
+        return {"message": unused | said | self._reasoning(blocks.joined("reasoning"))}
 
     def _reasoning(self, text: str) -> Json:
         """Under both of the names that clients look for."""

@@ -86,7 +86,7 @@ class ChunkedReply(Reply):
         return kept_bytes
 
     def whole(self) -> Iterator[bytes]:
-        yield _left_open({**self._heading, "usage": self._usage()})
+        yield _left_open({**self._heading, "service_tier": None, "usage": self._usage()})
         yield from self._prompt_fields(self._choices[0]) if self.prompt_is_shared else ()
         yield b',"choices":['
         for choice in self._choices:
@@ -109,22 +109,19 @@ class ChunkedReply(Reply):
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
         if choice.finish_reason == "stop" and choice.calls:
             fields["finish_reason"] = "tool_calls"
-        if choice.output.stop_string is not None:
-            fields["stop_reason"] = choice.output.stop_string
-        if self._request.options.return_token_ids:
-            fields["token_ids"] = tokens
+        fields["stop_reason"] = choice.output.stop_string
+        fields["token_ids"] = tokens if self._request.options.return_token_ids else None
         if len(self._request.seeds) > 1:
             fields["seed"] = choice.seed
         return fields
 
     def _prompt_ids(self, choice: Choice) -> Json:
-        return {"prompt_token_ids": choice.job.prompt} if self._request.options.return_token_ids else {}
+        return {"prompt_token_ids": choice.job.prompt if self._request.options.return_token_ids else None}
 
     def _prompt_fields(self, choice: Choice) -> Iterator[bytes]:
-        if ids := self._prompt_ids(choice):
-            yield b"," + encode(ids)[1:-1]
-        if self._request.options.prompt_logprobs is not None:
-            yield from (b',"prompt_logprobs":', *self._kept_prompt_logprobs.pop(choice.index).parts())
+        yield b',%b,"prompt_logprobs":' % encode(self._prompt_ids(choice))[1:-1]
+        is_scored = self._request.options.prompt_logprobs is not None
+        yield from self._kept_prompt_logprobs.pop(choice.index).parts() if is_scored else [b"null"]
 
     def _ranked(self, token: int, logprobs: Logprobs | None) -> Json | None:
         """One position of vLLM's `prompt_logprobs`. A token outside the likeliest has no known rank."""

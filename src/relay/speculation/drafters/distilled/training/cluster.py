@@ -59,6 +59,7 @@ class ClusterTeacher:
 
     def _complete(self, prompt: list[int], sampling: Sampling) -> Any:
         body = {name: getattr(sampling, name) for name in ("seed", "temperature", "top_p", "min_p")}
+        body |= {"top_k": sampling.top_k or 0, "repetition_penalty": 1, "presence_penalty": 0}
         body |= {"prompt": prompt, "max_tokens": ROWS, "ignore_eos": True, "user": TENANT, "logprobs": 0}
         body |= {"return_token_ids": True, "return_hidden_states": True}
         for _ in range(ATTEMPTS):

@@ -1,4 +1,4 @@
-"""llama.cpp's `/infill`, which editors' plug-ins call, as a completion. Its defaults are llama.cpp's."""
+"""llama.cpp's `/completion` and `/infill`, as completions. Defaults are llama.cpp's, beneath the model's."""
 
 import time
 from collections.abc import Iterable, Sequence
@@ -9,12 +9,13 @@ from pydantic import Field
 
 from relay.gateway.api import fim
 from relay.gateway.api.blocks import Blocks
-from relay.gateway.api.bodies import Body, JsonObject, SamplingBody, Stops
+from relay.gateway.api.bodies import Body, JsonObject, SamplingBody, Stops, TokenIds
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.dialects.completions import CompletionBody
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, Reply, encode, event
+from relay.gateway.api.sampling_defaults import SETTINGS
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
@@ -28,11 +29,8 @@ class ExtraFile(Body):
     time: object = None  # llama.vim sends its own note of when it saw the text.
 
 
-class InfillBody(SamplingBody):
-    input_prefix: str
-    input_suffix: str
-    input_extra: Annotated[list[ExtraFile], Field(fail_fast=True)] = []
-    prompt: str = ""  # It follows the prefix.
+class PlainBody(SamplingBody):
+    prompt: str | TokenIds
     n_predict: Annotated[int, Field(ge=-1)] = -1
     max_tokens: Annotated[int, Field(ge=0)] | None = None
     n_indent: Annotated[int, Field(ge=0, le=256)] = 0
@@ -54,29 +52,43 @@ class InfillBody(SamplingBody):
     t_max_predict_ms: float = 0
 
 
+class InfillBody(PlainBody):
+    input_prefix: str
+    input_suffix: str
+    input_extra: Annotated[list[ExtraFile], Field(fail_fast=True)] = []
+    prompt: str = ""  # It follows the prefix.
+
+
+def parse_plain(body: PlainBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
+    return _parse(body, body.prompt, "prompt", [], model, tenant)
+
+
 def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     fim_tokens = fim.required_fim_tokens(model, "input_suffix")
     files = [fim.OtherFile(*model.escape_special([file.filename, file.text])) for file in body.input_extra]
     sides = model.escape_special([body.input_prefix + body.prompt, body.input_suffix])
     text = fim.repository(fim_tokens, files) + fim.gap(fim_tokens, *sides)
+    ends = [each for each in (fim_tokens.repository, fim_tokens.file, fim_tokens.padding) if each]
+    return _parse(body, text, "input_prefix", ends, model, tenant)
+
+
+def _parse(
+    body: PlainBody, text: str | TokenIds, field: str, ends: list[str], model: ServedModel, tenant: str | None
+) -> ParsedRequest:
     fields = {
         "prompt": text,
         "seed": None if body.seed in _ANY_SEED else body.seed,
         "repetition_penalty": body.repeat_penalty or body.repetition_penalty,
         "stop": body.stop,
-        "stop_token_ids": [
-            model.token_named(m) for m in (fim_tokens.repository, fim_tokens.file, fim_tokens.padding) if m
-        ],
+        "stop_token_ids": list(map(model.token_named, ends)),
         "json_schema": body.json_schema,
         "grammar": body.grammar,
         "return_token_ids": body.return_tokens or body.stream,
     }
     completion = CompletionBody.of(body.given(SamplingBody) | fields)
     limit = body.max_tokens if body.n_predict == -1 else body.n_predict
-    prompt = model.encode(text, add_special_tokens=True)
-    dialect = DialectFields(
-        [prompt], "input_prefix", limit, None, constraint_of(completion), cuts_to_fit=True
-    )
+    prompt = model.encode(text, add_special_tokens=True) if isinstance(text, str) else text
+    dialect = DialectFields([prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True)
     request = parse_generation(completion, dialect, model, tenant)
     ignored = tuple(
         name for name in ("samplers", "t_max_prompt_ms", "t_max_predict_ms") if getattr(body, name)
@@ -85,8 +97,22 @@ def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> Pa
     return replace(request, syntax=syntax).with_options(ignored=ignored)
 
 
-class InfillReply(Reply):
-    id_prefix = "infill-"
+def properties(model: ServedModel, context: int) -> Json:
+    """For `/props`."""
+    body = PlainBody(prompt="", **model.sampling_defaults)
+    settings = body.model_dump(include={*SETTINGS, "n_predict"}) | {"repeat_penalty": body.repetition_penalty}
+    return model.special_tokens | {
+        "default_generation_settings": {"n_ctx": context, "params": settings},
+        "total_slots": 1,  # There are no slots: any request may use the whole context.
+        "model_path": model.name,
+        "model_alias": model.name,
+        "chat_template": model.template_source or "",
+        "modalities": {"vision": False, "audio": False},
+    }
+
+
+class PlainReply(Reply):
+    id_prefix = "cmpl-"
 
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
         super().__init__(request, choices, model)

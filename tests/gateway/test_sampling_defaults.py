@@ -1,0 +1,108 @@
+"""A request's settings come first, then the operator's, then the model's."""
+
+import json
+import shutil
+from pathlib import Path
+
+import gguf
+import pytest
+from typer.testing import CliRunner
+
+from relay.cli import build_app
+from relay.errors import UserError
+from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.sampling_defaults import sampling_defaults
+from relay.gateway.api.served_model import ServedModel
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
+from relay.testbed.traffic.oracle import prepared_oracle
+from relay.testbed.traffic.workload import read_workload
+from tests.gateway.readings import PROMPT, connect
+
+OWN = {"temperature": 0.6, "top_k": 2, "repetition_penalty": 1.3}
+HELLO = [{"role": "user", "content": "hi"}]
+BODIES = {
+    "/v1/completions": {"prompt": "a"},
+    "/v1/chat/completions": {"messages": HELLO},
+    "/v1/responses": {"input": "hi"},
+    "/v1/messages": {"messages": HELLO, "max_tokens": 5},
+    "/completion": {"prompt": "a"},
+}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = shutil.copytree(TOY, tmp_path_factory.mktemp("defaults") / "model")
+    useless = {"top_p": 0, "min_p": "high", "do_sample": True, "seed": 3}
+    (folder / "generation_config.json").write_text(json.dumps(OWN | useless))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def overridden(folder):
+    return ServedModel(open_checkpoint(folder), sampling_override='{"top_k": 9, "temperature": 0.3}')
+
+
+@pytest.mark.parametrize("path", BODIES)
+def test_every_dialect_takes_each_setting_from_the_first_who_gives_it(overridden, path):
+    parsed = ROUTES[path].prepare(json.dumps(BODIES[path] | {"temperature": 1}).encode(), overridden, None)
+    sampling = parsed.prompts[0].job.sampling
+
+    assert (sampling.temperature, sampling.top_k, sampling.repetition_penalty) == (1, 9, 1.3)
+
+
+def test_the_toy_has_none_and_a_value_that_makes_no_sense_is_passed_over(folder):
+    assert sampling_defaults(open_checkpoint()) == {}
+    assert sampling_defaults(open_checkpoint(folder)) == OWN
+
+
+def test_they_are_part_of_the_fingerprint(folder, overridden):
+    models = [ServedModel(open_checkpoint()), ServedModel(open_checkpoint(folder)), overridden]
+
+    assert len({model.system_fingerprint for model in models}) == 3
+
+
+@pytest.mark.parametrize("override", ["hot", '{"top_p": 2}', '{"seed": 1}', '{"heat": 1}'])
+def test_a_bad_override_gets_one_line_of_advice(override):
+    with pytest.raises(UserError, match="--override-generation-config"):
+        sampling_defaults(open_checkpoint(), override)
+
+
+def test_a_gguf_file_has_them_too_and_is_found_in_its_folder(tmp_path):
+    reader = gguf.GGUFReader(min((Path(__file__).parents[1] / "model/converted").rglob("*.gguf")))
+    fields = {name: field for name, field in reader.fields.items() if not name.startswith("GGUF.")}
+    writer = gguf.GGUFWriter(tmp_path / "a.gguf", fields.pop("general.architecture").contents())
+    for name, field in fields.items():
+        writer.add_key_value(name, field.contents(), *field.types[:2])
+    writer.add_sampling_temp(0.6)
+    writer.add_sampling_top_k(2)
+    writer.add_sampling_penalty_repeat(1.3)
+    for tensor in reader.tensors:
+        writer.add_tensor(tensor.name, tensor.data, raw_dtype=tensor.tensor_type)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+
+    assert sampling_defaults(open_checkpoint(tmp_path)) == OWN
+    shutil.copy(tmp_path / "a.gguf", tmp_path / "b.gguf")
+    with pytest.raises(CheckpointError, match=r"several models \(a, b\)"):
+        open_checkpoint(tmp_path)
+
+
+def test_the_reference_the_benchmarks_oracle_and_a_cluster_agree_under_them(folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    ask = {"prompt": PROMPT, "max_tokens": 30, "temperature": 1.0, "top_p": 1.0, "seed": 5}
+    workload, out = tmp_path / "workload.jsonl", tmp_path / "out.jsonl"
+    workload.write_text(json.dumps(ask | {"id": "a", "tenant": "t", "at": 0}))
+    [request] = read_workload(workload)
+
+    CliRunner().invoke(build_app(), ["reference", str(workload), f"--out={out}", f"--model={folder}"])
+    plain, own = (prepared_oracle(model, [request]).expected(request).token_ids for model in (None, folder))
+    with local_cluster(Options(profile="lan", stages=2, spares=0, model=folder)) as cluster:
+        ask |= {"ignore_eos": True, "return_token_ids": True}
+        with connect(cluster.urls[0]) as http:
+            served = http.post("/v1/completions", json=ask).json()["choices"][0]["token_ids"]
+
+    assert served == own == json.loads(out.read_text())["token_ids"] != plain
