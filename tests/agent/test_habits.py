@@ -1,6 +1,8 @@
 """What an operator expects of any server: options from the environment, closed ports, and plain answers."""
 
+import json
 import os
+import shutil
 import subprocess
 import sys
 from contextlib import closing
@@ -13,6 +15,7 @@ import typer
 
 from relay.agent.state_folder import StateFolder
 from relay.cli import build_app
+from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, PORT_BLOCKS, RELAY, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster import probes
 from relay.testbed.cluster.local import local_cluster
@@ -26,17 +29,24 @@ def relay(*arguments: str, **environment: str) -> subprocess.CompletedProcess[st
 
 
 def test_one_machine_serves_by_its_environment_alone_says_what_fits_and_opens_no_port(tmp_path: Path) -> None:
+    config = shutil.copytree(TOY, tmp_path / "model") / "config.json"
+    config.write_text(json.dumps(json.loads(config.read_text()) | {"max_position_embeddings": 2**17}))
     with closing(Ports()) as ports, closing(ProcessGroup()) as group:
         port, log, folder = ports.reserve(), tmp_path / "log", StateFolder(tmp_path / "state")
-        options = {"MODEL": "toy", "PORT": port, "NODE_PORT": ports.reserve(PORT_BLOCKS) + 1, "THREADS": 1}
-        options |= {"STATE_DIR": folder.path, "MEMORY_GB": 0.05}
+        options = {
+            "MODEL": config.parent,
+            "PORT": port,
+            "NODE_PORT": ports.reserve(PORT_BLOCKS) + 1,
+            "THREADS": 1,
+        }
+        options |= {"STATE_DIR": folder.path, "MEMORY_GB": 0.7}
         environment = {f"RELAY_{name}": str(value) for name, value in options.items()}
         agent = psutil.Process(group.spawn([*RELAY, "serve"], log, environment).pid)
         assert wait_until(lambda: "Serving at" in log.read_text(), WAIT_TIMEOUT_S), log.read_text()
 
         with httpx.Client(base_url=f"http://{LOOPBACK}:{port}", timeout=TIMEOUT_S) as http:
             context = http.get("/v1/models").json()["data"][0]["max_model_len"]
-            assert http.post("/tokenize", json={"prompt": "a"}).json()["max_model_len"] == context < 8192
+            assert http.post("/tokenize", json={"prompt": "a"}).json()["max_model_len"] == context < 2**17
         assert f"Context: {context:,} tokens" in log.read_text()
         assert "more machine" not in log.read_text()
         sockets = [each for one in (agent, *agent.children(recursive=True)) for each in one.net_connections()]
@@ -84,8 +94,8 @@ def test_nothing_that_serves_loads_the_testbed(command: str) -> None:
 )
 def test_the_status_says_why_each_link_is_on_tcp(options: dict, reason: str) -> None:
     with local_cluster(Options(**{"profile": "lan", "stages": 2, "spares": 0} | options)) as cluster:
-        assert wait_until(lambda: len(probes.status(cluster.urls[0]).links) == 3, WAIT_TIMEOUT_S)
+        assert wait_until(lambda: len(probes.status(cluster.url).links) == 3, WAIT_TIMEOUT_S)
 
-        said = relay("status", f"--url={cluster.urls[0]}").stdout
+        said = relay("status", f"--url={cluster.url}").stdout
 
     assert f"sydney-1 > melbourne-1 is on TCP: {reason}" in said

@@ -239,7 +239,10 @@ def test_text_becomes_tokens_and_back(http):
     tokenized = http.post("/tokenize", json={"prompt": text}).json()
 
     assert tokenized["tokens"] == TOKENIZER.encode(text).ids
-    assert http.post("/detokenize", json={"tokens": tokenized["tokens"]}).json() == {"prompt": text}
+    assert http.post("/detokenize", json={"tokens": tokenized["tokens"]}).json() == {
+        "prompt": text,
+        "content": text,
+    }
 
 
 @pytest.mark.parametrize(

@@ -102,7 +102,7 @@ def test_the_reference_the_benchmarks_oracle_and_a_cluster_agree_under_them(fold
     plain, own = (prepared_oracle(model, [request]).expected(request).token_ids for model in (None, folder))
     with local_cluster(Options(profile="lan", stages=2, spares=0, model=folder)) as cluster:
         ask |= {"ignore_eos": True, "return_token_ids": True}
-        with connect(cluster.urls[0]) as http:
+        with connect(cluster.url) as http:
             served = http.post("/v1/completions", json=ask).json()["choices"][0]["token_ids"]
 
     assert served == own == json.loads(out.read_text())["token_ids"] != plain

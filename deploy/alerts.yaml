@@ -1,0 +1,82 @@
+# Warning signs for the promises in docs/promises.md. Every gateway reports every ring, hence each `max`.
+groups:
+  - name: Output is exactly the unsplit model's
+    rules:
+      - alert: RelayRingsDisagree
+        expr: increase(relay:disagreements_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two rings gave different tokens for one stream, so a machine is broken. The gateway's log names the rings.
+      - alert: RelayStageGivesNaN
+        expr: max by (ring, stage) (delta(relay:stage_non_finite_steps[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Stage {{ $labels.stage }} of ring {{ $labels.ring }} computed a NaN. Suspect its memory.
+
+  - name: Streams go on through any failure
+    rules:
+      - alert: RelayGatewayDown
+        expr: up{job="relay"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The gateway at {{ $labels.instance }} does not answer.
+      - alert: RelayNoRing
+        expr: up{job="relay"} == 1 unless on (instance) relay:ring_up == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no ring, and its streams will soon end as stalled. `relay status` says why."
+      - alert: RelayRingDown
+        expr: max by (ring) (relay:ring_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Ring {{ $labels.ring }} has not been mended. It may need a spare.
+      - alert: RelayRingKeepsChanging
+        expr: max by (ring) (changes(relay:ring_generation[15m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: Ring {{ $labels.ring }} changes its machines again and again.
+
+  - name: Every accepted request ends complete, or says why not
+    rules:
+      # An outcome's counter is born at its first request, which `increase` alone would miss.
+      - alert: RelayStreamsFail
+        expr: >
+          increase(relay:requests_total{outcome=~"stalled|non_finite|harmful|internal_error"}[10m]) > 0
+          or (relay:requests_total{outcome=~"stalled|non_finite|harmful|internal_error"}
+          unless relay:requests_total offset 10m)
+        labels: {severity: warning}
+        annotations:
+          summary: Streams have ended as {{ $labels.outcome }}.
+      - alert: RelayOverloaded
+        expr: sum(relay:queued_requests) > 0 or sum(rate(relay:requests_total{outcome="full"}[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests have been queued or refused for ten minutes. Add a ring.
+      - alert: RelayGatewayLags
+        expr: histogram_quantile(0.99, rate(relay:event_loop_lag_seconds_bucket[5m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Every stream at {{ $labels.instance }} is being delayed. Add a gateway.
+
+  - name: Speculation is never slower than off
+    rules:
+      - alert: RelayDraftsAreWasted
+        expr: >
+          max by (ring) (rate(vllm:spec_decode_num_accepted_tokens_total[5m]))
+          < 0.02 * max by (ring) (rate(vllm:spec_decode_num_draft_tokens_total[5m]))
+          and max by (ring) (relay:stage_busy_ratio) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Ring {{ $labels.ring }} is busy with drafts that are nearly all wrong. Check that the drafter is this model's.
+      - alert: RelayLinkOnTcp
+        expr: max by (source, target) (relay:link_packet_bytes{source!="this gateway"}) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.source }} reaches {{ $labels.target }} by TCP, so each lost packet stalls it. `relay status` says why."
