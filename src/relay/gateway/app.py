@@ -50,7 +50,9 @@ def build_app(
     app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
     admissions = AdmissionControl(cluster, model.context)
     app.include_router(Api(model, preprocessor, admissions, RequestMetrics(registry, model.name)).router())
-    app.include_router(monitoring_router(admissions, model.name, model.fingerprint, registry))
+    app.include_router(
+        monitoring_router(cluster, lambda: admissions.context, model.name, model.fingerprint, registry)
+    )
     app.exception_handler(ApiError)(_refuse)
     app.exception_handler(HTTPException)(_refuse_route)
     app.add_middleware(TurnGate)  # A request meets the last of these first.

@@ -1,6 +1,7 @@
 """The routes for operators: health, status, metrics and the live page."""
 
 import asyncio
+from collections.abc import Callable
 from subprocess import DEVNULL
 
 import msgspec
@@ -8,7 +9,6 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
-from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.keys import OPERATOR
 from relay.gateway.live_page import live_page
@@ -19,17 +19,17 @@ from relay.transport.tcp import is_own
 
 
 def monitoring_router(
-    admissions: AdmissionControl, model: str, fingerprint: str, registry: CollectorRegistry
+    cluster: Rings, context: Callable[[], int], model: str, fingerprint: str, registry: CollectorRegistry
 ) -> APIRouter:
     # Each route is a coroutine because FastAPI would run a function on a thread, and `cluster` is the loop's.
-    router, cluster = APIRouter(), admissions.cluster
+    router = APIRouter()
 
     @router.get("/health")
     async def health(request: Request) -> Response:
         if problem := cluster.problem:
             is_operator = request.scope.get("tenant", OPERATOR) == OPERATOR  # With no keys, everyone is.
             return not_serving(problem, to_operator=is_operator).response()
-        return JSONResponse({"status": "ok", "max_model_len": admissions.context})
+        return JSONResponse({"status": "ok", "max_model_len": context()})
 
     @router.get("/status")
     async def status() -> Response:
