@@ -143,6 +143,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Workers do not talk to etcd](guarding-etcd.md). etcd's own roles could not confine a worker, so a proxy checks each
   call.
 - [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
+- [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
+  opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
   suspicion replaces a stage.
 - [Routing](routing.md). Choose among the less loaded rings, and prefer the one that has the prompt's prefix cached.

@@ -100,7 +100,7 @@ parity, on a busy machine:
 | `pyeclib`, by its own interface | 35 µs | 1,800 µs | all that we need; 80 bytes more a shard |
 
 We take `pyeclib`'s wheel and call the ISA-L inside it. That also lets us make any parity shard at any time, so a repair
-needs only the *number* of shards missing, and an ack is one byte a block.
+needs only the *number* of shards missing, and an ack is one byte a block. ([A kernel of our own](operators.md#parity) has since replaced it.)
 
 ## The design
 

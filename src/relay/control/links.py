@@ -14,7 +14,7 @@ from relay.control import wire
 from relay.control.host import Host
 from relay.control.plan import Member, Peer, Plan
 from relay.placement.timing import HeartbeatTimer
-from relay.ring.messages import LinkReport, ProtocolError, Verdicts, WhyTcp
+from relay.ring.messages import LinkReport, ProtocolError, Verdicts
 from relay.store.copies import Pages
 from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
@@ -99,8 +99,8 @@ class Links:
         if peer is None or peer not in self._open:
             return None
         if stats := (dialer := self._dialers[peer]).stats:
-            return LinkReport(*stats, why_tcp=None if stats.packet_bytes else WhyTcp.UNANSWERED)
-        return LinkReport(why_tcp=WhyTcp.UNAVAILABLE if dialer.wants_datagrams else WhyTcp.UNWANTED)
+            return LinkReport(*stats, why_tcp=None if stats.packet_bytes else "unanswered")
+        return LinkReport(why_tcp="unavailable" if dialer.wants_datagrams else "unwanted")
 
     def heartbeat(self, now_s: float) -> None:
         for peer, link in self._open.items():

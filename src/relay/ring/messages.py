@@ -7,7 +7,6 @@ A `Batch` carries windows from stage to stage, and `Verdicts` close the ring. A 
 Types and ranges are checked as a frame is decoded. The receiver checks the rest, in `checks`.
 """
 
-from enum import IntEnum
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
@@ -59,12 +58,6 @@ class Cost(Struct, frozen=True, array_like=True):
         return self.step_s + rows * self.row_s
 
 
-class WhyTcp(IntEnum):
-    UNWANTED = 1
-    UNAVAILABLE = 2
-    UNANSWERED = 3
-
-
 class LinkReport(Struct, frozen=True, array_like=True):
     """What the transport has measured of one direction of a link. Counts are since it last connected."""
 
@@ -75,7 +68,7 @@ class LinkReport(Struct, frozen=True, array_like=True):
     parity_packets: Id = 0
     lost_packets: Id = 0
     resent_blocks: Id = 0  # Parity was not enough for these, so they took another round trip.
-    why_tcp: WhyTcp | None = None
+    why_tcp: Literal["unwanted", "unavailable", "unanswered"] | None = None
 
 
 class Work(Struct, frozen=True, array_like=True):

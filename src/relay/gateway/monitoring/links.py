@@ -7,17 +7,15 @@ from msgspec import Struct
 from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from relay.ring.messages import WhyTcp
-
 if TYPE_CHECKING:
     from relay.gateway.rings import Rings
 
 Figures = dict[str, Any]  # A `LinkReport`, with every field named.
 GATEWAY = "this gateway"
 WHY_TCP = {
-    WhyTcp.UNWANTED: "--tcp-only was given, or the cluster is so large that gateways use TCP",
-    WhyTcp.UNAVAILABLE: "the sender has no UDP socket: it is not on Linux, or it dials through a proxy",
-    WhyTcp.UNANSWERED: "no datagram is answered; open that node's port for UDP, with an MTU of 1,280 or more",
+    "unwanted": "--tcp-only was given, or the cluster is so large that gateways use TCP",
+    "unavailable": "the sender has no UDP socket: it is not on Linux, or it dials through a proxy",
+    "unanswered": "no datagram is answered; open that node's port for UDP, with an MTU of 1,280 or more",
 }
 
 _METRICS: tuple[tuple[Callable[..., Any], str, str, str], ...] = (
