@@ -41,7 +41,9 @@ bytes. Levels of up to seven bits are the same either way. For eight bits we had
 
 We built only the last. The sums are integers, so the bits cannot differ. Attention's 16-bit products stay on the portable path.
 Under qemu, LLVM listed no dot product among the host's features although the processor had one, so we ask NumPy, which asks the kernel.
-**Its speed is unmeasured:** qemu's says nothing.
+
+Under qemu as a Neoverse N1, all 32 of the kernel's tests had the specification's bits. As the middle stage of an x86 ring, where the planner
+gave it one layer of Gemma 3 270M in Q4_K_M, it made three sampled outputs of 32 tokens that equalled the reference's. **Its speed is unmeasured:** qemu's says nothing.
 
 ## Sampling defaults
 
