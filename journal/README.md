@@ -104,6 +104,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Idle threads sleep, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps a third of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
+  twelve formats of tool calls as one table.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and
   says by how much a model does not fit. Machines are rated, not timed.
 

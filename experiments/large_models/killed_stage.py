@@ -28,7 +28,9 @@ async def stream(client: httpx.AsyncClient, request: Request, is_first: bool) ->
             if line.startswith("data: {"):
                 event = json.loads(line.removeprefix("data: "))
                 assert "error" not in event, event
-                tokens += event["choices"][0]["token_ids"]
+                if not (new := event["choices"][0]["token_ids"]):
+                    continue  # It only keeps the stream alive.
+                tokens += new
                 times_s.append(time.monotonic())
                 if is_first and len(times_s) == KILL_AFTER_TOKENS:
                     print("Kill a stage now.", flush=True)

@@ -86,16 +86,9 @@ class Fetcher:
 
     def release(self, extents: Sequence[Extent]) -> None:
         """Give their room on disk back, where the file system can. `supply` would fetch them again."""
-        self._supplied.difference_update(self._pieces(extents))
-        for path, start, stop in extents:
-            first, last = start + -start % mmap.PAGESIZE, stop - stop % mmap.PAGESIZE
-            if first < last and sys.platform == "linux" and not path.is_symlink():
-                with (
-                    suppress(OSError),
-                    path.open("r+b") as file,
-                    mmap.mmap(file.fileno(), last - first, offset=first) as mapped,
-                ):
-                    mapped.madvise(mmap.MADV_REMOVE)
+        self._supplied.difference_update(pieces := self._pieces(extents))
+        for name, piece in pieces:  # One at a time, since making a hole holds the GIL.
+            _make_hole(self._replica.path(name), piece)
 
     def _pieces(self, extents: Iterable[Extent]) -> list[Named]:
         names, files = (
@@ -192,6 +185,13 @@ def _make_sparse(path: Path, size_bytes: int) -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
         path.touch()
         os.truncate(path, size_bytes)
+
+
+def _make_hole(path: Path, piece: Piece) -> None:
+    first, last = piece.start + -piece.start % mmap.PAGESIZE, piece.stop - piece.stop % mmap.PAGESIZE
+    if first < last and sys.platform == "linux" and not path.is_symlink():
+        with suppress(OSError), path.open("r+b") as file:
+            mmap.mmap(file.fileno(), last - first, offset=first).madvise(mmap.MADV_REMOVE)
 
 
 def _write(path: Path, start: int, content: bytes) -> None:
