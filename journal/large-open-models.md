@@ -21,6 +21,9 @@ each cached position, against 41,000, but expanding a position costs 17 million,
 Keys lie dimension by dimension and values slot by slot, so that each is read in whole vectors. One copy would need a transposition in the
 kernel, and a second layout in everything that moves slots. Two copies are 141 KB a token, beside 406 GB of weights.
 
+The latent and the rotated key share one 16-bit scale. At first we cached the latent after its norm's gains, and a review showed that
+with gains of 0.03 and rotated keys of 200, which real models may have, logits were 5% off. It is now cached before them.
+
 The matrices that each head has of its own run as experts, with each row routed to all of them. With one key head a single stream would have been
 one task for each 512 positions, so heads are shared out in groups of 16. That cannot change a bit, since each head is computed alone.
 

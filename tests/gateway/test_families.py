@@ -32,13 +32,23 @@ FORMATS = {
     "deepseek-ai-DeepSeek-V3.1": CallFormat.DEEPSEEK,
     "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": CallFormat.DEEPSEEK_R1,
     "moonshotai-Kimi-K2": CallFormat.KIMI,
+    "Kimi-K2-Instruct": CallFormat.KIMI,
+    "Kimi-K2-Thinking": CallFormat.KIMI,
     "mistralai-Mistral-Nemo-Instruct-2407": CallFormat.MISTRAL_LIST,
     "Mistral-Small-3.2-24B-Instruct-2506": CallFormat.MISTRAL,
     "mistralai-Ministral-3-14B-Reasoning-2512": CallFormat.MISTRAL,
     "openai-gpt-oss-120b": CallFormat.HARMONY,
 }
 ALL = pytest.mark.parametrize("name", FORMATS)
-GPT_OSS = "openai-gpt-oss-120b"
+GPT_OSS, NEMO = "openai-gpt-oss-120b", "mistralai-Mistral-Nemo-Instruct-2407"
+THOUGHTS = {  # As they follow the prompt.
+    "GLM-4.6": "\n<think>Hm.</think>\n",
+    "GLM-4.7-Flash": "Hm.</think>",
+    "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": "Hm.\n</think>\n\n",
+    "Kimi-K2-Thinking": "<think>Hm.</think>",
+    "MiniMax-M2": "Hm.\n</think>\n\n",
+    "mistralai-Ministral-3-14B-Reasoning-2512": "[THINK]Hm.[/THINK]",
+}
 MOST_CALLS = {
     GPT_OSS: 1,
     "deepseek-ai-DeepSeek-R1-Distill-Llama-8B": 2,
@@ -127,9 +137,7 @@ def test_a_second_turn_keeps_the_familys_format_whatever_the_clients_ids(name):
 def test_a_grammar_allows_what_the_template_writes_and_no_wrong_value(name, choice):
     model, call = model_of(name), {"path": "ab", "mode": "read", "lines": [1, 2]}
     request = parse(model, tools=STRICT, tool_choice=choice)
-    text = (
-        "Hm.</think>\n\n" * (request.syntax.reasoning == "open") + written(name, [call] * 2, STRICT).strip()
-    )
+    text = THOUGHTS.get(name, "") + written(name, [call] * 2, STRICT).strip()
 
     assert allows(model, request.prompts[0].job.sampling.grammar, text)
     assert not allows(model, request.prompts[0].job.sampling.grammar, text.replace("read", "burn"))
@@ -190,6 +198,10 @@ THOUGHT = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant"
             "<|start|>assistant to=functions.f<|channel|>commentary<|message|>{}",
             [("text", "Wait."), ("f", "{}")],
         ),
+        (GPT_OSS, "<|channel|>analysis to=python<|message|>print(1)", [("reasoning", "print(1)")]),
+        (NEMO, '{"name": "Alice", "age": 3}', [("text", '{"name": "Alice", "age": 3}')]),
+        (NEMO, 'Look.[TOOL_CALLS] [{"name": "f", "arguments": {}}]', [("text", "Look."), ("f", "{}")]),
+        ("Kimi-K2-Thinking", "<|tool_call_begin|> f:0 <|tool_call_argument_begin|> {}", [("f", "{}")]),
         (GPT_OSS, "No header.", [("text", "No header.")]),
         (
             "mistralai-Ministral-3-14B-Reasoning-2512",
@@ -227,3 +239,22 @@ def test_harmony_shows_the_reasoning_before_a_call_that_is_still_being_answered(
     text = prompt(model_of(GPT_OSS), messages=[*HELLO, reply, {"role": "tool", "content": "A"}], tools=TOOLS)
 
     assert THOUGHT in text
+
+
+@pytest.mark.parametrize("calls", [1, 2])
+def test_harmony_keeps_every_thought_of_a_loop_in_which_a_call_came_with_text(calls):
+    made = [{"id": str(at), "function": {"name": "f", "arguments": "{}"}} for at in range(calls)]
+    results = [{"role": "tool", "tool_call_id": call["id"], "content": "A"} for call in made]
+    reply = {"role": "assistant", "reasoning": "Hm.", "tool_calls": made}
+    messages = [*HELLO, reply, *results, reply | {"reasoning": "So.", "content": "Wait."}, *results]
+
+    text = prompt(model_of(GPT_OSS), messages=messages, tools=TOOLS)
+
+    assert THOUGHT in text and "So.\n\nWait." in text and "<|channel|>final" not in text
+
+
+def test_harmony_keeps_its_format_for_a_tool_whose_enum_has_a_number_for_default():
+    parameters = {"type": "object", "properties": {"n": {"type": "integer", "enum": [1, 2], "default": 1}}}
+    tools = [{"function": {"name": "f", "description": "", "parameters": parameters}}]
+
+    assert parse(model_of(GPT_OSS), tools=tools).syntax.calls is CallFormat.HARMONY

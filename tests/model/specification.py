@@ -265,9 +265,11 @@ class Layer:
         q = self._linear("attn_q_b", self._norm("attn_q_a_norm", self._linear("attn_q_a", x)))
         plain, turned = np.split(q.reshape(len(x), config.heads, -1), [rank - config.head_width], 2)
         latent, key = np.split(self._linear("attn_kv_a_mqa", x)[:, None], [rank], 2)
-        q = np.concatenate([by_head("attn_k_b", plain), rotated(turned)], 2)
-        k = np.concatenate([self._norm("attn_kv_a_norm", latent), rotated(key)], 2)
-        values = by_head("attn_v_b", self._attend(q, k, k, len(x))[..., :rank])
+        gains = self._vector("attn_kv_a_norm.weight")
+        latent = norm(latent, np.ones_like(gains), config.norm_epsilon)
+        q = np.concatenate([by_head("attn_k_b", plain) * gains, rotated(turned)], 2)
+        k = np.concatenate([latent, rotated(key)], 2)
+        values = by_head("attn_v_b", self._attend(q, k, latent, len(x)) * gains)
         return self._linear("attn_output", values.reshape(len(x), -1))
 
     def _delta_net(self, x: Floats, net: DeltaNet) -> Floats:

@@ -260,6 +260,21 @@ def test_a_folder_in_mxfp4_keeps_every_weight_and_is_near_transformers(tmp_path)
     assert relative_errors(tmp_path, oracle).max() < 0.02
 
 
+def test_a_small_latent_beside_a_large_rotated_key_keeps_its_precision(tmp_path):
+    oracle = random_model(
+        "deepseek_v3", 0.02, hidden_size=256, num_experts_per_tok=12, n_group=1, topk_group=1
+    )
+    for attention in (layer.self_attn for layer in oracle.model.layers):  # None of this changes the logits.
+        attention.kv_a_layernorm.weight.data /= 100
+        attention.kv_b_proj.weight.data *= 100
+        attention.kv_a_proj_with_mqa.weight.data[-8:] *= 200
+        attention.q_b_proj.weight.data.view(6, 40, -1)[:, -8:] /= 200
+    oracle.save_pretrained(tmp_path)
+    shutil.copy(TOY / "tokenizer.json", tmp_path)
+
+    assert relative_errors(tmp_path, oracle).max() < 0.01
+
+
 def test_kimis_folder_is_read_with_its_tiktoken_file(toy, tmp_path):
     random_model("deepseek_v3", vocab_size=4100).save_pretrained(tmp_path)
     change_config(tmp_path, model_type="kimi_k2")

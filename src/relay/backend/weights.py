@@ -140,6 +140,7 @@ def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Pro
         gated=config.gated_attention,
         rotary=rotary(config, config.rope).table,
         window_rotary=rotary(config, window.rope if window else config.rope).table,
+        ones=np.ones(config.value_width, np.float32),
         windowed=np.array(windowed, bool),
         first_heads=_places(windowed) * config.key_heads,
         sinks=_vectors(checkpoint, layers, "attn_sinks.weight"),

@@ -48,6 +48,7 @@ SPLITS = {
         r"[!-/:-@\[-`{-~][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*|" + _SPACES,
     ],
 }
+SYNONYMS = {"deepseek-r1-qwen": "qwen2", "pixtral": "tekken"}
 GPT2_SPLITS = ("gpt-2", "smollm")
 WHOLE_WORDS_FIRST = ("llama-bpe", "glm4", "gpt-4o", "tekken", "kimi-k2")  # As `tiktoken` takes them.
 COMPOSED = ("qwen2", "qwen35", "minimax-m2")
@@ -68,7 +69,7 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
         if kind in (CONTROL, UNKNOWN, USER_DEFINED)
     ]
     tokenizer.add_tokens(added)
-    if fields.get("add_bos_token", is_sentencepiece or fields.get("pre") in ("llama-bpe", "tekken")):
+    if fields.get("add_bos_token", is_sentencepiece or _split(fields) in ("llama-bpe", "tekken")):
         first = {
             "id": "bos",
             "ids": [fields["bos_token_id"]],
@@ -88,8 +89,12 @@ def from_tiktoken(ranks: bytes, added: Fields, count: int) -> Tokenizer:
     return build_tokenizer({"model": "gpt2", "pre": "kimi-k2", "tokens": tokens, "token_type": kinds})
 
 
+def _split(fields: Fields) -> str:
+    return str(SYNONYMS.get(name := fields.get("pre", "gpt-2"), name))
+
+
 def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
-    split = fields.get("pre", "gpt-2")
+    split = _split(fields)
     if fields["model"] != "gpt2" or split not in (*SPLITS, *GPT2_SPLITS):
         known = ", ".join(["SentencePiece", *SPLITS, *GPT2_SPLITS])
         raise CheckpointError(

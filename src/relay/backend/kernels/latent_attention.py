@@ -3,6 +3,9 @@
 A row's projections are its compressed query, its *latent* and one key to be rotated. Each head's keys and
 values are matrices times the latent. We never make them: the first matrix is applied to the head's query, and
 the second to its sum of latents. So `attention.attend` sees one wide key head, which all heads share.
+
+The latent is cached before its norm's gains, which are moved likewise. It shares one scale with the rotated
+key, and with small gains would be left few bits.
 """
 
 import numpy as np
@@ -42,10 +45,18 @@ def _store_latent(
     """Also norms the row's compressed query, into `out`."""
     how, key = weights.shape, projected[row, out.shape[1] :][: weights.shape.head_width]
     norm(projected[row], 0, weights.query_gains[layer], weights.epsilon, out[row])
-    norm(key, 0, weights.key_gains[layer], weights.epsilon, key)
+    norm(key, 0, weights.ones, weights.epsilon, key)
     _rotate(key[how.value_width :], weights.rotary[position_of(cache, rows, row)], key[how.value_width :])
     page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-    write_head(cache.kv[page, weights.first_heads[layer]], offset, cache.number_bytes, key, key)
+    write_head(
+        cache.kv[page, weights.first_heads[layer]], offset, cache.number_bytes, key, key[: how.value_width]
+    )
+
+
+@for_each
+def _scale(index: int, x: Floats, gains: Floats) -> None:
+    for at in range(0, len(gains), LANES):
+        store(x[index], at, load(x[index], at, LANES) * load(gains, at, LANES))
 
 
 @for_each
@@ -114,9 +125,11 @@ def latent_attention(
         multiply(matrices[:KEYS], compressed[own], plain_routes(count), raw.reshape(count, -1), threads)
         _take_starts(few, uses, (raw, plain))
         multiply(matrices[KEYS:VALUES], plain, routes, latents, threads)
+        _scale(few, uses, (latents, weights.key_gains[layer]))
         _join(few, uses, (weights, cache, some, raw, latents, queries))
         self_attention(
             weights, layer, cache, some, queries.reshape(count, -1), latents.reshape(count, -1), threads
         )
+        _scale(few, uses, (latents, weights.key_gains[layer]))
         multiply(matrices[VALUES:], latents, routes, values, threads)
         _order_by_row(few, uses, (routes, values, out[own].reshape(values.shape)))

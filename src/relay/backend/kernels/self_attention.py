@@ -27,6 +27,7 @@ class AttentionWeights(NamedTuple):
     gated: bool
     rotary: Floats
     window_rotary: Floats
+    ones: Floats  # As many as a latent has numbers.
     windowed: NDArray[np.bool_]
     first_heads: NDArray[np.int64]
     sinks: Floats

@@ -82,10 +82,12 @@ def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats
         key_inverse, value_inverse = np.float32(1) / key_scale, np.float32(1) / value_scale
         for at in range(width):
             store(to_keys, _key_at(at, offset), level(keys[at], key_inverse))
+        for at in range(len(values)):
             store(to_values, _value_at(at, offset, width), level(values[at], value_inverse))
     else:
         for at in range(width):
             store(to_keys, 4 * (at * PAGE_SLOTS + offset), keys[at])
+        for at in range(len(values)):
             store(to_values, 4 * (offset * width + at), values[at])
 
 

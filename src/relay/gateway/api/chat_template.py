@@ -37,13 +37,21 @@ class _GenerationTags(Extension):
         return parser.parse_statements(("name:endgeneration",), drop_needle=True)
 
 
+class _Sandbox(ImmutableSandboxedEnvironment):
+    def is_safe_attribute(self, obj: object, attr: str, value: object) -> bool:
+        """Kimi's templates keep a queue of calls."""
+        return (type(obj) is list and attr in ("append", "pop")) or super().is_safe_attribute(
+            obj, attr, value
+        )
+
+
 class ChatTemplate:
     def __init__(self, source: str, special_tokens: Mapping[str, str]) -> None:
         self.call_format = format_of(source)
         self.reasoning = reasoning_of(source)
         self.shows_tools = "tools" in source
         self._special_tokens = special_tokens
-        self._sandbox = ImmutableSandboxedEnvironment(
+        self._sandbox = _Sandbox(
             trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
         )
         self._sandbox.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
@@ -69,7 +77,7 @@ class ChatTemplate:
         except ValueError:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
         try:
-            return self._template.render({**variables, "messages": turns, "strftime_now": now.strftime})
+            return self._template.render({**variables, "messages": [*turns], "strftime_now": now.strftime})
         except (
             jinja2.TemplateError,
             SyntaxError,

@@ -9,14 +9,16 @@ import json
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from copy import deepcopy
 from itertools import count, groupby, product
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, cast
 
 import pydantic_core
 
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
 from relay.gateway.api.chat_template import ChatTemplate, Turn
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.schemas import properties
 from relay.gateway.api.tools.syntax import (
     CALL,
     END_CALL,
@@ -79,9 +81,12 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     tools = model.escape_special([_described(tool.function) for tool in chat.tools])
     if template.call_format:
         turns = list(_in_own_style(turns, template.call_format))
+    variables = model.escape_special(_variables(chat))
+    if template.call_format is CallFormat.HARMONY:
+        turns = list(_with_harmonys_thoughts(turns))
+        variables |= {"reasoning_effort": "low"} if variables.get("reasoning_effort") == "none" else {}
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
-    variables = model.escape_special(_variables(chat))
     wording = _fit(template, turns, tools, variables)
     text = _worded(wording, template, turns, tools, variables)
     if chat.continue_final_message:
@@ -140,7 +145,7 @@ def _described(tool: Function) -> JsonObject:
 
 
 def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
-    """As some templates need past calls: ids of their own kind, and Harmony's name for reasoning."""
+    """As some templates need past calls: with ids of their own kind, and arguments that can be text."""
     pattern, numbers, ids = MARKS[form].call_id, count(), {}
     for turn in turns:
         for call in turn.get("tool_calls", ()):
@@ -149,8 +154,18 @@ def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
             ids[call["id"]], call["id"] = own, own
         if "tool_call_id" in turn:
             turn["tool_call_id"] = ids.get(turn["tool_call_id"], turn["tool_call_id"])
-        is_thought = form is CallFormat.HARMONY and "reasoning_content" in turn
-        yield turn | {"thinking": turn["reasoning_content"]} if is_thought else turn
+        yield turn
+
+
+def _with_harmonys_thoughts(turns: list[Turn]) -> Iterator[Turn]:
+    """Its template shows them only after the last reply, and there has room for a thought or for text."""
+    replies = (
+        at for at, turn in enumerate(turns) if turn["role"] == "assistant" and "tool_calls" not in turn
+    )
+    last_reply = max(replies, default=-1)
+    for at, turn in enumerate(turns):
+        said = "\n\n".join(filter(None, (turn.get("reasoning_content"), turn["content"])))
+        yield turn | {"thinking": said, "content": ""} if at > last_reply and "tool_calls" in turn else turn
 
 
 def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
@@ -183,7 +198,7 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
 
 def _calls_in_plain_words(turn: Turn) -> Turn:
     calls = (json.dumps(call["function"], ensure_ascii=False) for call in turn.get("tool_calls", ()))
-    parts = [turn["content"], *(f"{CALL}\n{call}\n{END_CALL}" for call in calls)]
+    parts = [turn.get("thinking"), turn["content"], *(f"{CALL}\n{call}\n{END_CALL}" for call in calls)]
     return _without_calls(turn) | {"content": "\n".join(filter(None, parts))}
 
 
@@ -193,25 +208,20 @@ def _without_calls(turn: Turn) -> Turn:
 
 def _one_call_a_turn(turns: list[Turn]) -> Iterator[Turn]:
     """Llama 3's templates refuse parallel calls, and drop text beside one. Each goes before its result."""
-    unanswered: list[JsonObject] = []
+    unanswered: list[Turn] = []
     for turn in turns:
         if turn["role"] != "tool":
-            yield from map(_turn_of_call, unanswered)
+            yield from unanswered
             unanswered = []
         elif unanswered:
-            call = next(
-                (each for each in unanswered if each["id"] == turn.get("tool_call_id")), unanswered[0]
-            )
-            unanswered.remove(call)
-            yield _turn_of_call(call)
-        unanswered += turn.get("tool_calls", ())
+            ids = [each["tool_calls"][0]["id"] for each in unanswered]
+            yield unanswered.pop(ids.index(turn["tool_call_id"]) if turn.get("tool_call_id") in ids else 0)
+        for at, call in enumerate(turn.get("tool_calls", ())):
+            thought = {"thinking": turn["thinking"]} if "thinking" in turn and not at else {}
+            unanswered.append({"role": "assistant", "content": "", "tool_calls": [call], **thought})
         if turn["content"] or "tool_calls" not in turn:
             yield _without_calls(turn)
-    yield from map(_turn_of_call, unanswered)
-
-
-def _turn_of_call(call: JsonObject) -> Turn:
-    return {"role": "assistant", "content": "", "tool_calls": [call]}
+    yield from unanswered
 
 
 def _fit(
@@ -274,7 +284,10 @@ def _worded(
 
 def _filled_in(function: JsonObject) -> JsonObject:
     """With the fields that a client may leave out, but that Hermes' templates need."""
-    parameters = {"type": "object", "properties": {}, **function.get("parameters", {})}
+    parameters = deepcopy({"type": "object", "properties": {}, **function.get("parameters", {})})
+    for schema in properties(parameters).values():  # gpt-oss's adds these defaults to a string.
+        if schema.keys() & {"enum", "oneOf"} and not isinstance(schema.get("default", ""), str):
+            cast(JsonObject, schema)["default"] = json.dumps(schema["default"])
     return function | {"description": function.get("description", ""), "parameters": parameters}
 
 

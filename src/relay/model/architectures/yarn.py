@@ -11,10 +11,8 @@ from relay.model.architectures.architecture import Fields
 from relay.model.config import Config, Factor, Rope, Size
 from relay.model.errors import unsupported
 
-GGUF_NAMES = {
-    "original_context_length": "original_max_position_embeddings",
-    "yarn_attn_factor": "attention_factor",
-}
+# Like llama.cpp, we pass over `yarn_attn_factor`: its converter writes two different things there.
+GGUF_NAMES = {"original_context_length": "original_max_position_embeddings"}
 
 
 class _Yarn(Struct):

@@ -119,7 +119,7 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
     return answer and OutputConstraint(
-        answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning)
+        answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning, form)
     )
 
 

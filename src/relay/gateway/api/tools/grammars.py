@@ -49,11 +49,13 @@ def as_answer(grammar: str, reasoning: Reasoning) -> str:
     return f"start: {_literal(opening)} rest\nrest: {_nested(grammar)}" if opening else grammar
 
 
-def after_reasoning(grammar: str, reasoning: Reasoning) -> str:
+def after_reasoning(grammar: str, reasoning: Reasoning, form: CallFormat = CallFormat.TAGGED_JSON) -> str:
     """The model may think freely first."""
     if not (marks := THOUGHTS.get(reasoning)):
         return grammar
-    thinking = f"({_literal(marks.begin)} thought {_literal(marks.then)}){'?' if marks.begin else ''}"
+    before, after = MARKS[form].around_thought or ("", marks.then)
+    thinking = f"thought {_literal(after)}"
+    thinking = f"({_literal(before + marks.begin)} {thinking})?" if marks.begin else thinking
     return f"start: {thinking} rest\nthought[lazy]: {_ANY} {_literal(marks.end)}\nrest: {_nested(grammar)}"
 
 
@@ -78,7 +80,8 @@ def _json_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
     if named is None:
         opening, closing = _literal(f'{{"name": {_literal(tool.name)}, "{key}": '), '"}"'
     else:
-        opening, closing = _literal(tool.name) + " /[0-9]{1,4}/ ".join(map(_literal, named.split("#"))), ""
+        numbered = " /[0-9]{1,4}/ ".join(map(_literal, named.split("#")))
+        opening, closing = f"{_literal(MARKS[form].namespace + tool.name)} {numbered}", ""
     arguments = json_rule(schema, lenient=not tool.strict)
     return [f"{rule}: {opening} {rule}_arguments {closing}", f"{rule}_arguments: {arguments}"]
 

@@ -21,7 +21,7 @@ Kind = Literal["reasoning", "text", "call", "arguments", "end"]
 _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", float: "number"}
 _PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}  # As the templates write past calls.
 _NOT_JSON = object()
-_RECIPIENT = re.compile(r"to=(?:functions\.)?([^\s<]+)")
+_RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
 
 
 class Delta(NamedTuple):
@@ -90,7 +90,7 @@ class OutputParser:
                 yield from scanner.spaces()
                 yield from self._json_arguments(recipient[1])
                 yield from scanner.until([], _discard)  # The token that ends a call ends the output.
-            elif recipient or "analysis" in header:
+            elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
                 yield from self._thought(END_MESSAGE)
             else:
                 yield from scanner.until([END_MESSAGE], partial(self._emit, "text"))
@@ -119,13 +119,19 @@ class OutputParser:
         text.flush()
 
     def _bare_calls(self, marks: Marks) -> Step[None]:
-        opening = (yield from self._scanner.accept(marks.begin or "<|python_tag|>")) and marks.begin
+        scanner, opening = self._scanner, marks.begin.removesuffix("[")
+        if not opening:
+            yield from scanner.accept("<|python_tag|>")
+        elif (yield from scanner.until([opening], partial(self._emit, "text"))):
+            opening += (yield from scanner.spaces()) + ((yield from scanner.accept("[")) or "")
+        else:
+            return
         while (unused := (yield from self._json_call())) is None:
             if self._syntax.one_call:
                 return
             yield from self._pass_over(marks.between or ";", marks.end)
             yield from self._scanner.spaces()
-        self._emit("text", unused if self.calls or not opening else opening + unused)
+        self._emit("text", unused if self.calls else opening + unused)
         yield from self._plain_text()
 
     def _pass_over(self, *marks: str) -> Step[None]:
@@ -153,7 +159,7 @@ class OutputParser:
         between, brace = yield from scanner.text_until("{")  # It may hold the model's own id for the call.
         scanner.put_back(brace)
         if brace:
-            yield from self._json_arguments(name.strip())
+            yield from self._json_arguments(name.strip().removeprefix(marks.namespace))
         return None if brace else taken + name + between
 
     def _json_call(self) -> Step[str | None]:

@@ -40,6 +40,8 @@ class Marks(NamedTuple):
     end: str = ""
     # Unless arguments are JSON: what comes before a parameter's name, before its value, after it, and then.
     parameter: tuple[str, str, str, str] | None = None
+    namespace: str = ""  # Before each name.
+    around_thought: tuple[str, str] | None = None  # The white space, if it is not `THOUGHTS`'.
     call_id: str = ""  # What the model expects a past call to be known by.
 
 
@@ -64,6 +66,7 @@ MARKS = {
         "",
         END_CALL,
         parameter=("<arg_key>", "</arg_key><arg_value>", "</arg_value>", ""),
+        around_thought=("", ""),
     ),
     CallFormat.GLM: Marks(
         ("<|observation|>", "<arg_key>"),
@@ -72,6 +75,7 @@ MARKS = {
         END_CALL,
         between="\n",
         parameter=("<arg_key>", "</arg_key>\n<arg_value>", "</arg_value>", "\n"),
+        around_thought=("\n", "\n"),
     ),
     CallFormat.MINIMAX: Marks(
         ("<minimax:tool_call>",),
@@ -97,15 +101,18 @@ MARKS = {
         _deepseek("sep"),
         _deepseek("call end"),
         begin=_deepseek("calls begin"),
+        around_thought=("", ""),
         end=_deepseek("calls end"),
     ),
     CallFormat.KIMI: Marks(
         ("<|tool_call_argument_begin|>",),
-        "<|tool_call_begin|>functions.",
+        "<|tool_call_begin|>",
         ":#<|tool_call_argument_begin|>",
         "<|tool_call_end|>",
         begin="<|tool_calls_section_begin|>",
         end="<|tool_calls_section_end|>",
+        namespace="functions.",
+        around_thought=("", ""),
         call_id="functions.{name}:{index}",
     ),
     CallFormat.MISTRAL: Marks(("[TOOL_CALLS]", "[ARGS]"), "[TOOL_CALLS]", "[ARGS]", call_id="call{index:05}"),
