@@ -101,7 +101,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Attention over 32,000 tokens](long-attention.md). The context is cut at fixed positions, so that threads can share
   one stream without changing its bits.
 - [Attention in 16-bit integers](integer-attention.md). Twice as fast and still exact, with scales that rule out overflow.
-- [Idle threads sleep, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps a third of its speed and not a sixth.
+- [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
@@ -128,6 +128,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   cheaper than computing them again.
 - [A busy ring is not a broken one](busy-ring.md). Requests wait at the gateway until a ring can serve them well, and every
   remedy comes out of spare capacity.
+- [Overload on real machines](overload-on-machines.md). A fitted cost fed on itself, the first stage had too many layers, and
+  mirroring flooded a ring that had just recovered.
 - [Limping](limping.md). A slow stage's streams move to its twin on mere suspicion, and it is replaced only if it stays slow without them.
 - [Whom to blame, and when](blame.md). The planner checks suspicions against what its own gateway hears, and blames
   nobody until an outage has settled.

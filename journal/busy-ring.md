@@ -2,8 +2,8 @@
 
 **The choice.** Requests wait at the gateway until a ring can serve them well, and every remedy comes out of what a ring
 says that it has to spare. A ring's state is one table, in which load does not appear. Offered four times its capacity with
-`--max-queue-s 10`, a ring now completes what it does at its best, with no gap of a second, and starts no remedy. On real
-machines, twins behind one gateway and clients that hang up [still miss](../docs/overload.md).
+`--max-queue-s 10`, a ring now completes what it does at its best, with no gap of a second, and starts no remedy. Real
+machines [needed more](overload-on-machines.md), and [still miss](../docs/overload.md) on completions.
 
 **The problem.** Nothing refused a request until the KV cache was full. By then SmolLM2's ring ran 3,000 streams, and
 preempted some for two minutes. With twins, late answers started hedges, which made more answers late: 58,000 recoveries
@@ -74,12 +74,10 @@ each would rather wait than be refused.
 with another ring's lost streams may be owed that share of one timeout. We began with three timeouts, and bystanders'
 streams then paused for 0.41 s where their bound is 0.35. Even one lost stream cost them 0.355 s, because a first stage holds
 back its running streams for any that has stalled. So such help is now marked as able to wait. In virtual time a killed,
-paused or hung stage of a twin leaves a longest gap of 0.65 to 0.74 s, as before. **Killing every worker in turn left one of
-3.7 s** there, for a bound of 1.0 (real processes gave 1.35 before). We suspect that the twin was behind in its
-copying, so that lost streams waited for the repair. They now go to the twin regardless, but the drill has not confirmed it.
-A stage paused for 75 ms in every 100 was not noticed in virtual time, where pings fall into step with it: 5.6 tokens a second.
+paused or hung stage of a twin leaves a longest gap of 0.65 to 0.74 s, as before. Killing every worker in turn left one of
+3.7 s, and a stage paused for 75 ms in every 100 went unnoticed. [Both are since explained](overload-on-machines.md#drills).
 
-A stream is hedged at most once in eight tokens. Otherwise a request that kills stages was hedged back and forth, and broke
+A stream is hedged at most once in eight tokens, not counting false alarms. Otherwise a request that kills stages was hedged back and forth, and broke
 each twin as soon as it was mended.
 
 ## Stragglers

@@ -1,0 +1,77 @@
+# Overload on real machines
+
+**Admission was sound, and what lay under it was not.** A step's fitted fixed cost fed on itself, a small model's first stage had
+too many layers, and mirroring flooded twins that had just recovered. With those mended, twins behind one gateway keep every bound
+on waits, gaps and refusals. **Four machines still miss on completions,** and we could not separate our share of that from the
+machines', whose speed varied twofold. [The figures](../docs/overload.md) have their own page.
+
+**The problem.** Offered twice its capacity, SmolLM2's ring completed 17.6 a second in one run and 11.5 in a later one. We suspected
+the store of pages, the thread pool and drafts. We then printed each stage's rows, steps, busy time and fitted cost every 5 s, and
+sampled the first stage's stacks. It was not the first or the last: a full ring priced drafts out, and the store was not in the stacks.
+
+## A fit that fed on itself
+
+A full ring's steps may be 9.6 times a step's fixed cost, which is the intercept of a fitted line. But a prompt's row is cheaper
+than a stream's, and prompts fill the largest steps. So the line is too flat and the intercept too high. That lengthens steps, and
+with them the timeout and the window, which admits more prompts.
+
+| seconds into one run | 60 | 90 | 100 | 110 |
+|---|---|---|---|---|
+| the first stage's fitted fixed cost, ms | 7 | 12 | 20 | 21 |
+| a trip, s | 0.37 | 0.47 | 0.58 | 0.59 |
+| streams | 933 | 1,279 | 1,345 | 1,418 |
+
+That run computed more rows than any other, and completed the fewest requests, 10.1 a second. **Completions are not capacity.** If a
+request lasts `L` seconds, a full ring holds about `0.7 L` seconds of work that has been done and not delivered. Over the first 120 s
+that leaves 0.86 of the capacity at `L` = 40, and 0.74 at 60.
+
+Steps now grow with no more than twice what a one-row step took as the worker started, and may always take 25 ms. We left the fit
+itself alone, since the price of a draft depends on it. A limit of 22 ms gave trips of 0.28 s against 0.37, and 11.7 completions a
+second against 10.1, though it admitted fewer. Seven threads in place of eight, beside the gateway, made no difference that we could see.
+
+## The first stage schedules too
+
+With eight layers each, the first stage was 0.86 busy and the next two 0.5 to 0.6. It spent 29% of its time outside the kernels,
+against their 16%, and shared its machine with the gateway. The split now counts scheduling as nine million weights, which is
+nothing beside an 8B's layer. SmolLM2's went from 8, 8, 8, 6 to 5, 9, 9, 7.
+
+That made a later stage the slowest, and showed two faults in how the first paces itself.
+
+- **It ignored that stage's fixed cost,** and so sent too much. The correction for queues is proportional, so a queue stayed, and
+  trips took 0.5 to 0.7 s on one twin against 0.3 on the other. With the fixed cost counted they took 0.3 to 0.4.
+- **It sent half steps,** as soon as half would fit, and two halves are just too large to merge. The slowest stage ran 45 to 50 steps a
+  second. While prompts pile up it is now sent whole ones, and runs 30.
+
+The expected wait also remembered too much. Its memory was 5 s of prompts' work, which is 20 s when streams have most of the ring,
+and completions come in waves about that long. It is now 5 s by the clock, or twenty requests' work if that is more.
+
+## Twins
+
+| at twice and four times the capacity | first token's p99, s | longest gap, s | a refusal's p99, s | hedged | back to normal, s |
+|---|---|---|---|---|---|
+| `24ae3f0` | 63; 90 | 3.6; 7.3 | 0.40; 77 | 0.45% | 45 |
+| cheaper arrivals, and the step and split above | 11.2; 11.4 | 1.6; 4.2 | 0.19; 1.11 | 2.2% | 39.9 |
+| **and the pacing, the thread pool and what follows** | 9.8; 12.1 | 1.5; 1.9 | 0.14; 0.26 | 0.15% | 15.5 |
+
+In the second run, both rings fell to half their speed as the overload ended. One had time to spare, and so began to mirror a
+thousand streams' pages, which the other had to take in. Those streams had seconds to live, and their pages cost more to send than to
+compute. Cheap pages now wait until the ring has had time to spare for about half a minute, unless its twin is new. A lower
+rate for all would have been simpler, but the toy's twins need theirs to refill between faults. The gateway also collects all its
+garbage a quarter as often. We did not measure these changes apart.
+
+## Drills
+
+- **Killing every worker in turn** left 29 streams waiting 3.6 s for a repair, while 108 others were hedged in 0.7 s. We had
+  blamed a twin that was behind in its copying. But a stream was hedged at most once in eight tokens, even if that hedge had been a
+  false alarm. In the simulator a false alarm and then a kill gave the same stall. False alarms no longer count.
+- **A stage paused for 75 ms in every 100** went unnoticed because pings, though due every 230 ms, left only on heartbeats, every 300.
+  They now have a timer of their own.
+- **A sound first stage was replaced as it first loaded.** It said that it was loading only after a second or two, and loading can hold
+  the interpreter from the start. A worker now says so from when it has no layers.
+- **The wait for a restarting ring's late machines** began again with each one's return. It is now 5 s in all.
+
+## What is left
+
+`placement/` and `gateway/rings.py` are no smaller. We found no rule there without a test that fails without it. Deleting two
+interfaces that had one implementation, and other duplicates, saved 113 lines, and the changes above cost 55. `Timing` still has 13
+fields, and there are still seven detectors. One timer has gone, for reporting a load, and one has come, for mirroring.
