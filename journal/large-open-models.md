@@ -48,6 +48,20 @@ if its checksum says so already covers that: if the packed copy is lost, the lay
 and left no room there for the real ones. We found out when the reference's processes, which then shared no weights, ran out of memory. A large layer is
 now timed with only some of its experts, which takes 7 s.
 
+## Earlier runs
+
+These are ratios to llama.cpp from before that was mended, so Relay held its experts in private memory beside a full cache.
+
+| | 1 stream | 32 streams | prompt of 4,096 | outputs |
+|---|---|---|---|---|
+| DeepSeek V3, 3 layers | 1.09 | 1.94 | 2.96 | The check ran out of memory |
+| Kimi K2, 2 layers | **0.64** | 1.27 | 1.77 | Likewise |
+| The same again | 0.95 | 1.45 | 2.19 | Likewise |
+| The same, one stream alone, 7 rounds | 1.12 | | | 7 of 7 exact |
+
+We do not think that the fault explains the 0.64. On that machine one stream went from 22 to 40 tokens a second from round to round with Relay, and from 23 to 43 with
+llama.cpp. It is bound by memory bandwidth, which a virtual machine shares.
+
 ## The planner
 
 A windowed or recurrent layer was allowed what full attention takes. But it needs the same for a sequence of any length, so that was too much for long

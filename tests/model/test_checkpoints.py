@@ -275,6 +275,16 @@ def test_a_small_latent_beside_a_large_rotated_key_keeps_its_precision(tmp_path)
     assert relative_errors(tmp_path, oracle).max() < 0.01
 
 
+def test_the_tokenizer_says_what_ends_a_turn_if_the_config_does_not(tmp_path):
+    change_config(write_random_checkpoint(tmp_path), eos_token_id=None)
+    added = {"3": {"content": "[e~["}, "4": {"content": "<|end|>"}, "5": {"content": "<|call|>"}}
+    (tmp_path / "tokenizer_config.json").write_text(
+        json.dumps({"eos_token": "[e~[", "added_tokens_decoder": added})
+    )
+
+    assert open_checkpoint(tmp_path).config.end_of_text == (3, 5)
+
+
 def test_kimis_folder_is_read_with_its_tiktoken_file(toy, tmp_path):
     random_model("deepseek_v3", vocab_size=4100).save_pretrained(tmp_path)
     change_config(tmp_path, model_type="kimi_k2")

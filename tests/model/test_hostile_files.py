@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import shutil
 import struct
 from contextlib import suppress
@@ -15,6 +16,7 @@ from relay.backend.interface import NonFiniteError
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf_header import read_header
+from tests.model.folders import save_in_fp8, save_in_mxfp4
 from tests.model.gguf_writer import write_gguf
 from tests.model.steps import feed
 from tests.model.test_checkpoints import CONVERTED, IN_GGUF, random_model
@@ -89,6 +91,26 @@ def test_no_damage_to_a_gguf_header_crashes_the_loader_or_a_kernel(tmp_path, nam
         run_unless_refused(path)
 
     check()
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("name", ["deepseek_v3", "gpt_oss"])
+def test_no_shape_or_type_in_a_quantized_folders_header_crashes_the_loader_or_a_kernel(tmp_path, name):
+    model = random_model(name, hidden_size=64, intermediate_size=32)
+    save_in_mxfp4(model, tmp_path) if name == "gpt_oss" else save_in_fp8(model, tmp_path, (32, 32))
+    sound = (path := tmp_path / "model.safetensors").read_bytes()
+    header_end = 8 + int.from_bytes(sound[:8], "little")
+    entries, data = json.loads(sound[8:header_end]), sound[header_end:] + bytes(2**16)
+
+    for tensor in filter(re.compile(r"layers\.1\..*(kv_b|experts\.(0\.)?(gate|down))").search, entries):
+        shape = entries[tensor]["shape"]
+        changes = [
+            {"shape": each} for each in ([], [0], [-3, 3], [-1, -1], shape[::-1], [1, *shape], [*shape, 1])
+        ]
+        for change in [*changes, *({"dtype": each} for each in ("F8_E4M3", "U8", "BF16", "MXFP4", "Q8_0"))]:
+            header = json.dumps(entries | {tensor: entries[tensor] | change}).encode()
+            path.write_bytes(len(header).to_bytes(8, "little") + header + data)
+            run_unless_refused(tmp_path)
 
 
 def test_a_broken_tokenizer_is_refused_in_one_line(tmp_path):

@@ -38,7 +38,7 @@ class Checkpoint:
         for name, shape in self.config.shapes.items():
             if self.tensors[name].shape != shape:
                 raise CheckpointError(f"{name} in {path} is {self.tensors[name].shape}, not {shape}")
-            if shape[-1] % KINDS[self.tensors[name].kind].weights:
+            if (shape[-1] if len(shape) > 1 else 1) % KINDS[self.tensors[name].kind].weights:
                 raise CheckpointError(
                     f"the rows of {name} in {path} cannot be blocks of {self.tensors[name].kind}"
                 )

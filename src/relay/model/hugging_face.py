@@ -48,10 +48,14 @@ def read_folder(folder: Path) -> Source:
         raise unsupported(f"{folder}, which has no config.json,")
     architecture = for_hugging_face(fields.get("model_type"))
     generation = read_json(folder / "generation_config.json")
-    config = read_config(fields, _end_of_text(fields, fields.get("text_config", {}), generation))
+    ends = _end_of_text(fields, fields.get("text_config", {}), generation)
+    added = tokenizer_fields.get("added_tokens_decoder", {})
+    # Some configs name no such token, and gpt-oss's first ones left out the one that ends a call.
+    lacking = {"<|call|>", None if ends else _token_text(tokenizer_fields.get("eos_token") or "")}
+    more = (int(token) for token, entry in added.items() if entry["content"] in lacking)
+    config = read_config(fields, tuple(sorted({*ends, *more})))
     is_kimi = fields["model_type"] == "kimi_k2" and not (folder / "tokenizer.json").is_file()
     listing = list_folder(folder, TIKTOKEN if is_kimi else "tokenizer.json")
-    added = tokenizer_fields.get("added_tokens_decoder", {})
     small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
@@ -140,7 +144,8 @@ def _find(listing: Listing, architecture: Architecture, config: Config, name: st
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
         tensor = locate(listing, theirs) if listing.keys() & {theirs, f"{theirs}_blocks"} else None
-        if tensor and architecture.transposed_experts and len(tensor.shape) == 3 and not tensor.scales:
+        is_transposed = architecture.transposed_experts and name.endswith("_exps.weight")
+        if tensor and is_transposed and not tensor.scales:
             tensor = tensor._replace(shape=(tensor.shape[0], *tensor.shape[:0:-1]), transposed=True)
         return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
     assert config.experts

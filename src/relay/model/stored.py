@@ -119,7 +119,7 @@ class StoredTensor(NamedTuple):
 
 def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: int) -> StoredTensor:
     """A tensor in one piece. Raises CheckpointError."""
-    if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS:
+    if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS or min(shape) < 0:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
     known = KINDS | BYTE_KINDS | ({"I64": Block(1, 8)} if name == TOKEN_IDS else {})
     block = known.get(kind) or _decodable_block(name, kind)
