@@ -249,7 +249,7 @@ def _marked_turn(turn: Turn, marks: Iterator[str]) -> Turn:
     calls = (
         {"tool_calls": [_marked(call, marks) for call in turn["tool_calls"]]} if "tool_calls" in turn else {}
     )
-    return turn | calls | {"content": turn["content"] and turn["content"] + next(marks)}
+    return turn | calls | {key: turn[key] + next(marks) for key in ("content", "thinking") if turn.get(key)}
 
 
 def _marked(tool_or_call: JsonObject, marks: Iterator[str]) -> JsonObject:
