@@ -21,6 +21,11 @@ attention](integer-attention.md) saved about three. In the third, the slowest st
 the same work took them 27, 23, 29 and 11.5 s, presumably for what else their hosts were doing. So the goal of 20 s now needs faster
 cores or kernels, and no scheduling.
 
+![The four stages through one prompt, at 05ed902](plots/stage-timeline-now.png)
+
+That is `05ed902`, on four other machines, with every page also written and synced. The stages computed for 25.3, 22.8, 23.3 and 20.0 s
+of the 27.9, on 7.1 to 7.4 cores each. The slowest waited for 0.9 s, and its last chunk took 1.7 s to pass the others.
+
 ## The design
 
 **No estimate paces a prompt.** A few more chunks are in flight than there are stages, and each that comes back lets another go. An

@@ -2,8 +2,8 @@
 
 **The choice.** Behind each stage's prefix cache there is one store (`store/`). It writes committed pages to the stage's
 disk, a file for each, and sends them to the twin or spare that would take over. A stream whose pages are on disk waits
-outside the queue while every stage loads its own at once. Eight agents on a 30B now stall for 4.2 s when a stage
-loses power, and 21 s when its worker restarts, where both took 300 ([the figures](../docs/failover.md#stored-pages)).
+outside the queue while every stage loads its own at once. Eight agents on a 30B now stall for 4.5 s when a stage
+loses power, and 26 s when its worker restarts, where both took 300 ([the figures](../docs/failover.md#stored-pages)).
 
 **The problem.** On a 30B's shape, eight agents with 12,000 tokens each stalled for 300 s when one worker restarted,
 because its stage computed 96,000 rows again. A restarted cluster forgot every conversation. Twins already copied
@@ -107,7 +107,7 @@ were not synced. Its record shows three causes, and that was perhaps the least.
    predicts about 150 tokens. Using the sound pages beyond a hole would need a page table with gaps, and cannot work for recurrent
    layers. It is not built: a power cut tears a text's end, not its middle.
 2. **The ring came back on other machines.** Earlier faults had moved three of its stages, and the restart sent them home.
-3. **A power cut emptied every file of its last minute or so.** Now each update writes its files, syncs them and their folder, and
+3. **A power cut emptied every file that the kernel had not written back.** Now each update writes its files, syncs them and their folder, and
    only then answers. That happens on the disk's threads, and meanwhile new pages wait in the cache, as they do for any slow disk.
    One `syncfs` would be cheaper, but would also flush whatever every other program has written.
 
@@ -132,12 +132,27 @@ long step could be blamed on the disk. And taking pages in holds the stage's thr
 just started, nearly all that a load takes. While reads kept ending, a step could wait for half a second or more. Now steps and
 loads take turns, with 32 MiB a turn.
 
+## Half of a restart was spent waiting for the gateway
+
+With its worker killed and no spare, a stage stalled eight agents for 28.3 and 32.1 s, against a bound of 30. We guessed at the disk, or at
+the new turns of 32 MiB. A log of the loads showed each taking 0.4 to 1.5 s, and then a second with nothing to load. The gateway charges a lost
+stream as if it had to be computed, which fills a ring's window. So it placed the next only when the last had its token.
+
+| streams resumed at a time | with pages on disk | from one stream to the next | with no pages | over the stage's 197 s of work |
+|---|---|---|---|---|
+| one (`05ed902`) | 28.3, 32.1 s | 2.4, 2.6 s | 258 s | 1.31 |
+| **two** (`e9da9af`) | 26.0 s | 1.5 s | 245 s | 1.24 |
+
+Sixteen, as new prompts get, was not tried. A stage loads one text at a time anyway, and streams that are not yet placed can still
+go to another ring. The first stream now waits 16 s, where it waited 11 and 14, so the margin is thin. Most of that is the worker's start.
+
 ## What is left
 
 - Twice, a sound first stage was replaced as its ring started. Once it fell silent for a second, about when its layers had
   loaded. Once it reported a neighbour that had just returned, and seems to have been taken for deaf.
 - A text whose sequence never ended, because its worker died, is still deleted head first.
-- Eight agents' pages took 15 s to load, about 190 MB a second, though the disk reads them at 330 or more.
+- Loading is bound by the first touch of fresh memory: 1.3 ms a page and more, against 0.5 in memory that the machine had used before.
+- One bad page ends a hit, though those beyond it may be sound.
 - A spare covers one stage, and only in its own site. Pages are never fetched from a peer on demand.
 - Every recurrent snapshot is written, though a next turn needs only the last few. They are the first to be deleted.
 - The disk is shared by recency, so one tenant can push out another's pages.
