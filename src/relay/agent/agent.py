@@ -5,6 +5,7 @@ import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
+from typing import Any
 
 import uvloop
 
@@ -38,6 +39,13 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
             uvloop.run(run(agent))
     except* UserError as errors:
         raise first_of(errors) from None
+
+
+def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A handshake that is given up just as its peer hangs up leaves uvloop a future that nobody awaits."""
+    is_left_over = type(context.get("future")) is asyncio.Future
+    if not (is_left_over and isinstance(context.get("exception"), ConnectionResetError)):
+        loop.default_exception_handler(context)
 
 
 class Agent:
@@ -77,6 +85,7 @@ class Agent:
 
     async def run(self, on_listening: Callable[[], None] = lambda: None) -> None:
         self._loop = asyncio.get_running_loop()
+        self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             chores = await self.services.begin(stack) if self.services else []
