@@ -121,6 +121,13 @@ A load that falls behind computing is given up. The slack for that was 2 s, afre
 of them 2 s. Now the slack is one balance, which pages that arrive pay into and waiting draws on, with a floor of 0.1 s. A slow
 disk costs 2 s once, and then each text the trip that asks for it: 5.36 s against 5.19 cold, in virtual time.
 
+That failed its own test, whose limit was the cold time, and at first we raised the limit. That was wrong: half a second went on a
+window that the slow stage could only answer with a gap. A stage now reports a load that fell short, and the first stage starts from
+there. It takes 4.83 s, and the limit is back.
+
+A review found that one hiccup could turn a sound disk off for good, if it took over 0.1 s to answer at all: every load was given up
+before its first page could pay in. Reads that end late, but soon enough to have paid, now restore the balance.
+
 | not built | why |
 |---|---|
 | Backing off for a while | A disk that had recovered would cost a whole text its 30 s. |

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS
 from relay.speculation.config import SpeculationConfig
 from relay.store.files import EXPIRY_S
-from relay.store.loads import LEAST_PATIENCE_S, PATIENCE_S
+from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
@@ -250,9 +250,8 @@ def test_a_steadily_slow_disk_is_waited_for_once_and_is_used_again_when_it_recov
     restart(sim)
     disk = sim.disks[sim.stage(stage)]
     quick_s, disk.request_s = disk.request_s, 3
-    asking_s = sim.statuses[-1].trip_s + LEAST_PATIENCE_S  # The keys go round the ring first.
-    assert first_token_s(prompts[0]) < cold_s + asking_s + PATIENCE_S
-    assert max(map(first_token_s, prompts[1:3])) < cold_s + asking_s
+    assert first_token_s(prompts[0]) < cold_s + PATIENCE_S + sim.statuses[-1].trip_s  # The keys go round.
+    assert max(map(first_token_s, prompts[1:3])) < cold_s
     disk.request_s = quick_s
     assert first_token_s(prompts[3]) < cold_s / 4
 

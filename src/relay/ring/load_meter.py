@@ -66,6 +66,7 @@ class LoadMeter:
             non_finite_steps=cache.nan_guard.events,
             work=self._work,
             loading=tuple(cache.loading),
+            fell_short=tuple(cache.fell_short.items()),
         )
 
 

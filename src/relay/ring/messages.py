@@ -105,6 +105,7 @@ class Load(Struct, frozen=True, array_like=True):
     work: Work = Work()
     loading: tuple[Id, ...] = ()  # The sequences whose pages it is reading from its disk.
     stored_bytes: Id = 0
+    fell_short: tuple[tuple[Id, Count], ...] = ()  # Sequences whose load ended early, with their slots.
 
 
 class Batch(Struct, frozen=True, tag=True):

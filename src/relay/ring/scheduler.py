@@ -247,8 +247,9 @@ class Scheduler:
         """
         if not sequence.is_new:
             return True
+        before = self._cache.sequences[sequence.number].held
         held, keys = self._cache.look_again(sequence.number, sequence.keys()), sequence.keys()
-        if held > sequence.cached_tokens:
+        if held > before:
             sequence.rebuild(held)
         leader = next((each for each in in_this_step if share_a_page(sequence, each, held)), None)
         pages = self._cache.layers.reachable(keys, set(leader.keys()).__contains__) if leader else 0
@@ -356,7 +357,8 @@ class Scheduler:
             state = self._cache.sequences[sequence.number]
             if serial <= message.serial and not (state.loading or sequence.number in loading):
                 del self.fetching[sequence]
-                sequence.rebuild(state.held)
+                short = [n for load in message.loads for of, n in load.fell_short if of == sequence.number]
+                sequence.rebuild(min([state.held, *short]))
                 self.queue.add(sequence, now_s)
 
     def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Reply]:

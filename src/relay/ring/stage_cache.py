@@ -106,6 +106,7 @@ class StageCache:
         self._paused: _Paused | None = None
         self._ended: set[int] = set()  # Ended sequences that `_live_sequences` does not yet account for.
         self.loading: dict[int, SequenceState] = {}
+        self.fell_short: dict[int, int] = {}  # The slots that such a load gave, until a window comes.
 
     def _has_room(self, pages: int) -> bool:
         """The first stage's KV budget ensures room, unless a sequence's ending was lost on its way here."""
@@ -146,6 +147,8 @@ class StageCache:
         state = self.loading.pop(sequence)
         self.layers.close(state.handle)
         state.handle, held = self.layers.open(state.limit_slots, keys)
+        if state.loading and held < state.loading.slots:
+            self.fell_short[sequence] = held
         state.loading, state.sealed_slots, state.found_slots = None, held, held
 
     def fetch(self, fetch: Fetch) -> None:
@@ -189,6 +192,7 @@ class StageCache:
             gaps.append(Gap(window.sequence, window.epoch, state.held))
             return None
         if fit is Fit.ROLLBACK:
+            self.fell_short.pop(window.sequence, None)
             self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
         state.append(window)
         # A chunk is settled whole. Otherwise the next would replay its last row, and so could not pause.
@@ -294,6 +298,7 @@ class StageCache:
             if state.loading:
                 self._store.loads.cancel(state.loading)
                 del self.loading[sequence]
+            self.fell_short.pop(sequence, None)
             self._store.on_ended(state.sealed_keys)
             self.layers.close(state.handle)
             self.held_pages -= state.pages
