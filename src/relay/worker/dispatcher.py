@@ -1,16 +1,16 @@
 """Routes everything in a worker: plans to its assignments, messages to its engine, effects to its links.
 
-No I/O and no clock. Sockets and the computing thread belong to its `Shell`, in `relay.worker.process`.
+Its sockets and its clock are the `Host`'s. The loops that drive it are in `relay.worker.process`.
 """
 
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
 from relay.backend.footprint import slot_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
+from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
@@ -18,7 +18,7 @@ from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Reply
 from relay.ring.messages import Batch, Cancel, Commits, Cost, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
-from relay.store.files import DiskRequest, Read, Update
+from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.engine import Engine
@@ -31,54 +31,55 @@ MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must 
 DRY_S = 2.0  # A draining ring must be empty for this long, so that every gateway has heard.
 CONFIRM_WITHIN_S = 1.0
 
-
-class Shell(Protocol):
-    @property
-    def links(self) -> Links: ...
-    @property
-    def callers(self) -> Callers: ...
-    @property
-    def engine(self) -> Engine: ...
-
-    def ask_disk(self, request: DiskRequest) -> None: ...
-
-    def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
-        """The worker's place or layers have changed, and its links and engine have been told."""
+StartDisk = Callable[[Callable[[DiskAnswer], None]], Callable[[DiskRequest], None]]
 
 
 class Dispatcher:
     def __init__(
-        self, shell: Shell, me: Member, config: Config, assignments: Assignments, runner: StageRunner
+        self,
+        host: Host,
+        me: Member,
+        config: Config,
+        assignments: Assignments,
+        runner: StageRunner,
+        start_disk: StartDisk,
+        make_engine: Callable[..., Engine],
+        on_assigned: Callable[[Assignment | None, Shard | None], None],
     ) -> None:
-        self._shell, self._me, self._config = shell, me, config
-        self._assignments, self._runner = assignments, runner
+        """`on_assigned` hears of a new place or new layers, once the links and the engine have been told."""
+        self._now_s, self._me, self._config = host.now_s, me, config
+        self._assignments, self._runner, self._on_assigned = assignments, runner, on_assigned
+        self.callers: Callers = Callers(host, me, self._may_send, self._on_message, self._on_caller_lost)
+        self.engine = make_engine(runner, self.perform, self.callers.reject)
+        self.links = Links(host, me, self._on_callee_heartbeat)
+        self._ask_disk = start_disk(self.engine.on_disk)
         self._watchdog = Watchdog(runner.nan_guard)
         self._shard: Shard | None = None
         self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
 
-    def on_view(self, view: View, now_s: float) -> None:
+    def on_view(self, view: View) -> None:
         plans = [plan for plan in view.plans.values() if not _flaw(plan, self._me, self._config)]
         self._etcd_version = max([self._etcd_version, *(plan.version for plan in plans)])
-        self._learn(plans, now_s)
+        self._learn(plans, self._now_s())
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
         self._assignments.workers = workers
         self._keep_links()
 
-    def on_message(self, hello: wire.Hello, caller: int, message: wire.Message, now_s: float) -> None:
-        """Takes only what `may_send` allows. Raises ProtocolError."""
-        self._assignments.detector.hear_caller(hello.peer, now_s)
+    def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
+        """Takes only what `_may_send` allows. Raises ProtocolError."""
+        self._assignments.detector.hear_caller(hello.peer, now_s := self._now_s())
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages():
-                self._shell.engine.deliver(message, caller)
+                self.engine.deliver(message, caller)
             case Plan() if hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring):
                 self._take_peers_plan(message, now_s)
             case wire.Ping():
-                self._shell.callers.send(caller, message)
+                self.callers.send(caller, message)
 
-    def may_send(self, hello: wire.Hello, kind: type) -> bool:
+    def _may_send(self, hello: wire.Hello, kind: type) -> bool:
         """Asked before a frame is decoded. Raises ProtocolError."""
         if kind in (Batch, Verdicts):
             return self._assignments.sends_windows(hello.peer)
@@ -107,15 +108,18 @@ class Dispatcher:
         doubtful = self._peer_version > self._etcd_version and now_s - self._peer_version_s > CONFIRM_WITHIN_S
         return self._peer_version if doubtful else 0
 
-    def on_callee_heartbeat(self, peer: Peer, now_s: float) -> None:
-        self._assignments.detector.hear(peer, now_s)
+    def _on_callee_heartbeat(self, peer: Peer, _: wire.Message) -> None:
+        self._assignments.detector.hear(peer, self._now_s())
+
+    def _on_caller_lost(self, number: int) -> None:
+        self.engine.disconnect(number)
 
     def heartbeat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
         ours = self._assignments.assignment
-        self._watchdog.check(self._shell.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
-        self._shell.links.heartbeat(now_s)
-        self._shell.callers.heartbeat(now_s)
+        self._watchdog.check(self.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
+        self.links.heartbeat(now_s)
+        self.callers.heartbeat(now_s)
         self._throttle_pages()
         return self._assignments.detector.tick(now_s)
 
@@ -130,16 +134,16 @@ class Dispatcher:
         for effect in effects:
             match effect:
                 case Forward(message):
-                    self._shell.links.send(self._assignments.next_stage, self._with_our_links(message))
+                    self.links.send(self._assignments.next_stage, self._with_our_links(message))
                 case Pages():
-                    self._shell.links.send(self._assignments.partner, effect)
+                    self.links.send(self._assignments.partner, effect)
                     self._throttle_pages()
                 case Read() | Update():
-                    self._shell.ask_disk(effect)
+                    self._ask_disk(effect)
                 case Reply(gateway, reply):
-                    self._shell.callers.send(gateway, reply, can_wait=self._can_wait(reply))
+                    self.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
-                    self._shell.callers.tell_gateways(status)
+                    self.callers.tell_gateways(status)
 
     def _can_wait(self, reply: wire.Message) -> bool:
         """Whether a reply may be batched. First tokens may not, nor any that a twin would hedge if late."""
@@ -148,7 +152,7 @@ class Dispatcher:
 
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
         """Add to this stage's `Load` what the stage itself does not know: its link and its store."""
-        link = self._shell.links.report(self._assignments.next_stage)
+        link = self.links.report(self._assignments.next_stage)
         store = self._runner.store
         ours = replace(
             message.loads[-1],
@@ -164,18 +168,18 @@ class Dispatcher:
         self._shard = self._assignments.shard_to_hold(held)
         if any(moves) or self._shard != held or partner != self._assignments.partner:
             self._keep_links()
-            self._shell.engine.assign(self._assignments.assignment, self._shard)
-            self._shell.on_assigned(self._assignments.assignment, self._shard)
+            self.engine.assign(self._assignments.assignment, self._shard)
+            self._on_assigned(self._assignments.assignment, self._shard)
 
     def _keep_links(self) -> None:
         assignments, ours = self._assignments, self._assignments.assignment
-        self._shell.links.keep(
+        self.links.keep(
             dict.fromkeys(assignments.peers, ours.plan if ours else None), assignments.downstream
         )
 
     def _throttle_pages(self) -> None:
         if store := self._runner.store:
-            unsent_bytes = self._shell.links.unsent_bytes(self._assignments.partner)
+            unsent_bytes = self.links.unsent_bytes(self._assignments.partner)
             store.partner_is_behind = unsent_bytes > MAX_UNSENT_PAGE_BYTES
 
 

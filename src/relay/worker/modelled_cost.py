@@ -9,13 +9,15 @@ from typing import NamedTuple
 from relay.ring.interface import Step
 from relay.ring.messages import Cost
 from relay.worker.loading import Loaded
-from relay.worker.stage_runner import LeastTimes
+
+
+class LeastTimes(NamedTuple):
+    layers_s: float  # Until the step's windows may leave.
+    drafter_s: float  # From then until the next step may begin.
 
 
 class ModelledCost(NamedTuple):
-    """Implements `TimeFloor`."""
-
-    layer: Cost
+    layer: Cost  # The least that one layer takes.
 
     def least_times(self, step: Step, loaded: Loaded) -> LeastTimes:
         layers_s = self._pass_s(step.share * loaded.layers.count, step.rows)

@@ -19,13 +19,11 @@ from relay import backend
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
-from relay.control import wire
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
 from relay.control.joining.replica import open_replica
-from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, View
+from relay.control.plan import Member, Peer
 from relay.logs import pulse
 from relay.model.checkpoint import Config, open_checkpoint
 from relay.options import ServingOptions
@@ -33,27 +31,25 @@ from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
-from relay.store.files import DiskAnswer, DiskRequest
 from relay.worker.assignment import Assignment, Assignments, Shard
-from relay.worker.callers import Callers
-from relay.worker.dispatcher import Dispatcher
+from relay.worker.dispatcher import Dispatcher, StartDisk
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
 from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
+from relay.worker.modelled_cost import ModelledCost
 from relay.worker.page_files import start_disk
-from relay.worker.stage_runner import StageRunner, TimeFloor
+from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
 from relay.worker.warm import warm
 from relay.worker.watchdog import LOADING_LIMIT_S, MIN_HANG_S, UnfitError
 
 DRAIN_LIMIT_S = 600.0
-_BEATS_TO_BE_HEARD = 4
+_HEARTBEATS_TO_BE_HEARD = 4
 _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
 # How often the GIL changes hands between the event loop and the engine.
 _SWITCH_INTERVAL_S = 0.0005
 
 Chore = Callable[[], Coroutine[None, None, None]]
-StartDisk = Callable[[Callable[[DiskAnswer], None]], Callable[[DiskRequest], None]]
 
 log = structlog.get_logger()
 
@@ -66,7 +62,7 @@ class WorkerSettings:
     model: Path | None
     replica: Path | None  # In place of `model`, on a machine that has joined a cluster.
     serving: ServingOptions
-    floor: TimeFloor
+    floor: ModelledCost
     threads: int
     memory_bytes: int
     kv_cache: Path  # The folder for stored pages.
@@ -134,8 +130,6 @@ async def _keep_pulsing(engine: Engine, limit_s: float) -> None:
 
 
 class Worker:
-    """Implements `Shell`."""
-
     def __init__(
         self,
         host: Host,
@@ -149,16 +143,16 @@ class Worker:
         self._host, self.runner = host, runner
         self._survey_is_outdated = asyncio.Event()
         self._assignments = Assignments(me.peer, suspect_after_s)
-        self._dispatcher: Dispatcher = Dispatcher(self, me, config, self._assignments, runner)
-        self.callers = Callers(host, me, self._dispatcher.may_send, self._on_message, self._on_caller_lost)
-        self.engine = make_engine(runner, self._dispatcher.perform, self.callers.reject)
-        self.links = Links(host, me, self._on_callee_heartbeat)
-        self._ask_disk = start_disk(self.engine.on_disk)
-        self.membership = Membership(host, me, self._on_view)
+        self._dispatcher = Dispatcher(
+            host, me, config, self._assignments, runner, start_disk, make_engine, self._on_assigned
+        )
+        self.engine, self.links = self._dispatcher.engine, self._dispatcher.links
+        self.membership = Membership(host, me, self._dispatcher.on_view)
 
     async def run(self, *more_chores: Chore) -> None:
         """Returns after SIGTERM, once it has drained. Raises UserError, or UnfitError in a group."""
-        server = await self._host.listen(self.callers.on_frame, self.callers.on_close)
+        callers = self._dispatcher.callers
+        server = await self._host.listen(callers.on_frame, callers.on_close)
         await self.membership.join()
         stopping, me = asyncio.Event(), self.membership.member.peer
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
@@ -185,11 +179,11 @@ class Worker:
             await asyncio.sleep(HEARTBEAT_S)
 
     async def _heartbeat(self) -> None:
-        non_finite_steps, beats_loaded = 0, 0
+        non_finite_steps, heartbeats_loaded = 0, 0
         while True:
             # Loading may silence it, so it says so beforehand, and until its peers have heard it again.
-            beats_loaded = beats_loaded + 1 if self.runner.loaded else 0
-            self.membership.publish(loading=beats_loaded < _BEATS_TO_BE_HEARD)
+            heartbeats_loaded = heartbeats_loaded + 1 if self.runner.loaded else 0
+            self.membership.publish(loading=heartbeats_loaded < _HEARTBEATS_TO_BE_HEARD)
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.heartbeat(self._host.now_s())
@@ -200,22 +194,7 @@ class Worker:
                 self.membership.publish(suspicions=suspicions)
             await asyncio.sleep(HEARTBEAT_S)
 
-    def _on_view(self, view: View) -> None:
-        self._dispatcher.on_view(view, self._host.now_s())
-
-    def _on_message(self, hello: wire.Hello, caller: int, message: wire.Message) -> None:
-        self._dispatcher.on_message(hello, caller, message, self._host.now_s())
-
-    def _on_callee_heartbeat(self, peer: Peer, _: wire.Message) -> None:
-        self._dispatcher.on_callee_heartbeat(peer, self._host.now_s())
-
-    def _on_caller_lost(self, number: int) -> None:
-        self.engine.disconnect(number)
-
-    def ask_disk(self, request: DiskRequest) -> None:
-        self._ask_disk(request)
-
-    def on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
+    def _on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
         self.membership.publish(first_layer=shard.layers.start if shard else None)
         if ours is None:
             log.info("assigned", role="spare", loading=shard and str(shard.layers))

@@ -2,22 +2,22 @@
 
 No I/O and no clock: the shell calls `advance` whenever it has delivered something, and at `wake_s`.
 
-A step is `step`, `finish` and `follow_up`, back to back. If a `TimeFloor` makes it last longer, its output
+A step is `step`, `finish` and `follow_up`, back to back. If a `ModelledCost` makes it last longer, its output
 waits in the shell, so that drafting and reading messages meanwhile cannot make it late.
 """
 
 import math
 from collections.abc import Callable
-from typing import Literal, NamedTuple, Protocol
+from typing import Literal, NamedTuple
 
 from relay.backend.constraint import Constraints
 from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
 from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
-from relay.ring.interface import Effect, GatewayId, Reply, Stage, Step
+from relay.ring.interface import Effect, GatewayId, Reply, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
-from relay.ring.messages import Admission, Batch, Cancel, Cost, Submit, Verdicts
+from relay.ring.messages import Admission, Batch, Cancel, Submit, Verdicts
 from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
@@ -26,25 +26,11 @@ from relay.store.files import DiskAnswer, FileIndex, Found, Listed
 from relay.store.page_store import PageStore
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
+from relay.worker.modelled_cost import ModelledCost
 
 # A modelled step may be backdated by at most this share of its fixed cost. A worker that wakes later than
 # that is slow, and its step times must show it.
 _FORGIVEN_SHARE = 0.5
-
-
-class LeastTimes(NamedTuple):
-    layers_s: float  # Until the step's windows may leave.
-    drafter_s: float  # From then until the next step may begin.
-
-
-class TimeFloor(Protocol):
-    """Makes steps last longer than their arithmetic does: see `relay.worker.modelled_cost`."""
-
-    @property
-    def layer(self) -> Cost:
-        """The least that one layer takes."""
-
-    def least_times(self, step: Step, loaded: Loaded) -> LeastTimes: ...
 
 
 class Output(NamedTuple):
@@ -57,7 +43,7 @@ class StageRunner:
         self,
         load: Callable[[range, int], Loaded],
         speculation: SpeculationConfig,
-        floor: TimeFloor,
+        floor: ModelledCost,
         constraints: Constraints,
         disk_bytes: int = 0,
         fingerprint: str = "",
