@@ -19,7 +19,8 @@ from relay.control.election import Candidacy, run_planner
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
-from relay.control.planner import Planner, Settings
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.network import EmulatedHost, Network, Topology

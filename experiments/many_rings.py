@@ -8,7 +8,8 @@ import timeit
 from itertools import pairwise
 
 from relay.control.plan import View
-from relay.control.planner import Planner, Settings
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from tools.simulator import Simulation
 from tools.simulator.invariants import FINGERPRINT

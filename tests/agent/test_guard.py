@@ -10,11 +10,12 @@ from hypothesis import strategies as st
 
 from relay.agent import etcd_guard
 from relay.control import keys
-from relay.control.etcd import put
+from relay.control.etcd.bodies import put
 from relay.control.plan import Member, Peer, Plan, View
 from relay.control.plan_checks import flaw
-from relay.control.planner import Planner, Settings
 from relay.control.planner.liveness import Observation
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.gateway.diagnosis import diagnose
 from relay.transport.tls import Holder

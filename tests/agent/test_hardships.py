@@ -21,7 +21,7 @@ import psutil
 import pytest
 
 from relay.control import keys, wire
-from relay.control.etcd import put
+from relay.control.etcd.bodies import put
 from relay.model.checkpoint import TOY
 from relay.transport.frames import header
 from relay.transport.tcp import allow_many_connections, split_address

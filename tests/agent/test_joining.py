@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from relay.agent.model_files import copy_files
 from relay.control import keys, wire
-from relay.control.etcd import put
+from relay.control.etcd.bodies import put
 from relay.control.joining.replica import Replica
 from relay.control.joining.token import parse_token
 from relay.model.checkpoint import TOY, open_checkpoint

@@ -11,11 +11,12 @@ import pytest
 from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
 from relay.control.election import Candidacy, commit, run_planner
-from relay.control.etcd import EtcdError
+from relay.control.etcd.bodies import EtcdError
 from relay.control.host import RealHost
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Planner, Settings
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports

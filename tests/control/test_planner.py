@@ -9,9 +9,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
-from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import End, Footprint
 from relay.control.planner.forming import SETTLE_S
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from relay.placement.states import State
 

@@ -5,8 +5,8 @@ from dataclasses import replace
 import msgspec
 
 from relay.control.plan import Member, Peer
-from relay.control.planner import Settings
 from relay.control.planner.footprint import End, Footprint
+from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import default_split, shortfall, split
 from relay.ring.messages import Cost
 

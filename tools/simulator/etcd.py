@@ -12,8 +12,7 @@ from functools import partial
 import msgspec
 
 from relay.control import keys
-from relay.control.etcd import Entry, EtcdError, Snapshot, put
-from relay.control.etcd.bodies import Json, Reply
+from relay.control.etcd.bodies import Entry, EtcdError, Json, Reply, Snapshot, put
 from relay.control.etcd.endpoint import CALL_TIMEOUT_S
 from relay.control.membership import LEASE_S
 from relay.control.plan import Peer, Plan, View
@@ -135,7 +134,7 @@ class Etcd:
 
 
 class Endpoint:
-    """Stands in for `relay.control.etcd.Endpoint`: one node's connections to etcd."""
+    """Stands in for `relay.control.etcd.endpoint.Endpoint`: one node's connections to etcd."""
 
     def __init__(self, etcd: Etcd, process: Process) -> None:
         self.is_there, self.given_up_s = False, 0.0

@@ -6,10 +6,11 @@ from collections.abc import Container
 from functools import partial
 from typing import Unpack, cast
 
-from relay.control import etcd, wire
+from relay.control import wire
+from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
 from relay.control.plan import Member, Peer
-from relay.control.planner import Settings
+from relay.control.planner.settings import Settings
 from relay.gateway.rings import Rings
 from relay.model.config import Config
 from relay.placement.placements import Effect
@@ -38,8 +39,8 @@ class VirtualHost:
     def removed(self) -> Container[str]:
         return ()
 
-    def etcd(self) -> etcd.Etcd:
-        return etcd.Etcd([ETCD], lambda _: cast(etcd.Endpoint, Endpoint(self._server, self.process)))
+    def etcd(self) -> client.Etcd:
+        return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self._server, self.process)))
 
     def dial(self, address: str, *, datagrams: bool, **callbacks: Unpack[Callbacks]) -> Redialer:
         dial = partial(VirtualDialer, self._network, self.process, self._holder, address, callbacks)

@@ -7,7 +7,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from relay.control.etcd import EtcdError
+from relay.control.etcd.bodies import EtcdError
 
 CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0

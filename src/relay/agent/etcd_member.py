@@ -21,7 +21,7 @@ from relay.agent.etcd_tunnel import inner_url
 from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.etcd import EtcdError
+from relay.control.etcd.bodies import EtcdError
 from relay.control.etcd.server import State, member_command
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import EtcdRejoin

@@ -19,7 +19,7 @@ from relay.agent.etcd_member import EtcdMember
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.state_folder import StateFolder
-from relay.control.etcd import EtcdError
+from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.client import REFUSED
 from relay.control.joining.messages import EtcdRejoin, Gossip, JoinRequest, News
 from relay.control.joining.replica import Replica

@@ -13,10 +13,10 @@ from typing import Literal
 import structlog
 
 from relay.control import keys
-from relay.control.etcd import EtcdError, Snapshot, last_changed_at, put, unchanged_since
+from relay.control.etcd.bodies import EtcdError, Snapshot, last_changed_at, put, unchanged_since
 from relay.control.membership import Membership
 from relay.control.plan import Plan, View
-from relay.control.planner import Planner
+from relay.control.planner.planner import Planner
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 

@@ -8,7 +8,8 @@ from collections.abc import Container
 from functools import partial
 from typing import Protocol, Unpack
 
-from relay.control.etcd import Endpoint, Etcd
+from relay.control.etcd.client import Etcd
+from relay.control.etcd.endpoint import Endpoint
 from relay.errors import UserError
 from relay.transport.connection import Callbacks, Dialer, OnChange, OnFrame, Redialer, listen
 from relay.transport.tls import Credentials

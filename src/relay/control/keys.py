@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from relay.control.etcd import Snapshot
+from relay.control.etcd.bodies import Snapshot
 from relay.control.plan import Member, Plan, View
 
 ROOT = b"relay/"

@@ -13,7 +13,8 @@ import structlog
 from msgspec.structs import replace
 
 from relay.control import keys
-from relay.control.etcd import RETRY_S, Entry, EtcdError, Snapshot, last_changed_at, put
+from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put
+from relay.control.etcd.client import RETRY_S
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.keys import Registration

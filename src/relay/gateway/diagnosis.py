@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from relay.control.fingerprint import differences
 from relay.control.plan import Member, Plan, View
-from relay.control.planner import Settings
+from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import shortfall
 from relay.gateway.interface import Problem
 

@@ -18,8 +18,9 @@ from relay.control.links import Links
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer, View
 from relay.control.plan_checks import flaw
-from relay.control.planner import Planner, Settings
 from relay.control.planner.footprint import footprint_of
+from relay.control.planner.planner import Planner
+from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.gateway.diagnosis import DRAINING, NO_ETCD, diagnose
 from relay.gateway.interface import PlacementCounts, Problem, Progress, StreamError

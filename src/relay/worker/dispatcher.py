@@ -173,9 +173,7 @@ class Dispatcher:
 
     def _keep_links(self) -> None:
         assignments, ours = self._assignments, self._assignments.assignment
-        self.links.keep(
-            dict.fromkeys(assignments.peers, ours.plan if ours else None), assignments.downstream
-        )
+        self.links.keep(dict.fromkeys(assignments.peers, ours.plan if ours else None), assignments.downstream)
 
     def _throttle_pages(self) -> None:
         if store := self._runner.store:

@@ -7,8 +7,3 @@ What must always hold: a worker is in at most one plan, provided that one decisi
 together or not at all. What the planner remembers comes from views alone, never from its own decisions, so a
 decision that is not committed leaves no trace.
 """
-
-from relay.control.planner.planner import Planner
-from relay.control.planner.settings import Settings
-
-__all__ = ["Planner", "Settings"]

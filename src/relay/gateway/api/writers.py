@@ -6,7 +6,6 @@ that for success.
 
 import time
 from collections.abc import Iterable, Mapping
-from typing import Protocol
 
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
@@ -16,16 +15,6 @@ from relay.gateway.errors import ApiError
 
 KEEP_ALIVE_S = 5.0
 _UNBUFFERED = {"cache-control": "no-cache", "x-accel-buffering": "no"}  # Or nginx holds tokens back.
-
-
-class Writer(Protocol):
-    """Made once every choice has been admitted."""
-
-    def put(self, choice: Choice, piece: Piece) -> None: ...
-
-    async def finish(self) -> None: ...
-
-    async def fail(self, error: ApiError) -> None: ...
 
 
 class EventWriter:
@@ -75,3 +64,6 @@ class WholeWriter:
             length += len(part)
         content = {"content-type": "application/json", "content-length": str(length)}
         self._buffer.open(status, {**headers, **content, **self._reply.headers})
+
+
+Writer = EventWriter | WholeWriter  # Made once every choice has been admitted.
