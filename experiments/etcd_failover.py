@@ -26,8 +26,8 @@ from relay.processes import LOOPBACK, Ports
 from relay.testbed.emulator.network import EmulatedHost, Network, Topology
 from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import CITIES, load_profile
-from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
+from tools.certificates import issue
 
 CHANGES = 5
 NODES = {"gateway": "sydney", "head": "sydney", "tail": "brisbane"}

@@ -13,7 +13,7 @@ from typing import Any
 import httpx
 
 from experiments.own_etcd import running_etcd
-from relay.transport.certificates import issue
+from tools.certificates import issue
 
 
 def text(word: str) -> str:

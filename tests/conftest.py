@@ -10,8 +10,8 @@ from relay.backend.cores import cores
 from relay.processes import NODE_ENVIRONMENT
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
-from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
+from tools.certificates import issue
 
 CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
 

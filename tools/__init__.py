@@ -4,4 +4,6 @@ simulator/   `simulate`: the same nodes in one thread and in virtual time, from 
 chaos/       `chaos`: faults under load, on real processes
 attacks/     `attack`: a hostile tenant
 machines.py  real `relay serve` and `relay join` commands on loopback, for tests
+
+`certificates` issues one to a node that has no agent.
 """

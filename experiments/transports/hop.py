@@ -22,7 +22,7 @@ import uvloop
 from experiments.transports.arms import ARMS, NUMBER
 from relay.testbed.profile import load_profile
 from relay.testbed.wan.network import running_wan
-from relay.transport.certificates import issue
+from tools.certificates import issue
 
 WARM_UP_S, MEASURED_S, PATIENCE_S = 4.0, 12.0, 5.0
 LOSSES = ("", ",loss_percent=0.1", ",loss_percent=1", ",loss_percent=1,loss_burst=4", ",loss_percent=5")

@@ -20,9 +20,9 @@ from experiments.own_etcd import running_etcd
 from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
-from relay.transport.certificates import issue
 from relay.transport.tls import Credentials, trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
+from tools.certificates import issue
 from tools.machines import Machines
 
 REPOSITORY, COMMIT = "someone/toy", "c" * 40

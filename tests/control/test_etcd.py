@@ -20,8 +20,8 @@ from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports
-from relay.transport.certificates import issue
 from relay.transport.tls import Credentials
+from tools.certificates import issue
 
 GIVE_UP_S = 60
 SETTINGS = Settings(layers=2, fingerprint="weights=ours", stages=2, rings=1, sites=("a", "b"))

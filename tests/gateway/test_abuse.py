@@ -54,7 +54,9 @@ def test_no_place_in_the_text_is_tried_twice_for_a_stop_string():
 
     stops = ["a" * 255 + "b", *("a" + letter * 255 for letter in "cdefghijklmnopq")]
 
-    Detokenizer([b"a"], StopCriteria(1000, stops=tuple(map(Counted, stops)))).take([0] * 1000)
+    detokenizer = Detokenizer([b"a"], StopCriteria(1000, stops=tuple(map(Counted, stops))))
+    for _ in range(1000):
+        detokenizer.take_one(0)
 
     assert Counted.comparisons <= 2 * 1000 * len(stops)
 

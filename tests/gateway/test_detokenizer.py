@@ -29,12 +29,19 @@ def plainly(tokens: list[int], stops: tuple[str, ...]) -> tuple[list[int], str, 
     return tokens, text, "length"
 
 
+def take(detokenizer: Detokenizer, tokens: list[int]) -> tuple[list[int], str]:
+    """Those of `tokens` that belong to the output, and the text that they release."""
+    start = len(detokenizer.tokens)
+    text = "".join(detokenizer.take_one(token) for token in tokens if detokenizer.finish_reason is None)
+    return detokenizer.tokens[start:], text
+
+
 @given(outputs, stop_strings, st.lists(st.integers(0, 30)))
 def test_output_does_not_depend_on_how_tokens_are_grouped(tokens, stops, cuts):
     detokenizer = Detokenizer(TOKEN_BYTES, StopCriteria(len(tokens), stops=stops))
     edges = [0, *sorted(cuts), len(tokens) + 30]
 
-    pieces = [detokenizer.take(tokens[start:stop]) for start, stop in pairwise(edges)]
+    pieces = [take(detokenizer, tokens[start:stop]) for start, stop in pairwise(edges)]
 
     streamed = [token for taken, _ in pieces for token in taken], "".join(text for _, text in pieces)
     assert (*streamed, detokenizer.finish_reason) == plainly(tokens, stops)
@@ -44,26 +51,26 @@ def test_output_does_not_depend_on_how_tokens_are_grouped(tokens, stops, cuts):
 def test_only_a_possible_stop_string_is_held_back():
     detokenizer = Detokenizer(TOKEN_BYTES, StopCriteria(10, stops=("aba",)))
 
-    assert [detokenizer.take([token])[1] for token in (1, 0, 1, 1, 3, 0)] == ["b", "", "", "abb", "a", ""]
+    assert [take(detokenizer, [token])[1] for token in (1, 0, 1, 1, 3, 0)] == ["b", "", "", "abb", "a", ""]
     assert detokenizer.finish_reason == "stop"
 
 
 def test_a_stop_token_ends_the_output_and_releases_what_was_held():
     detokenizer = Detokenizer(TOKEN_BYTES, StopCriteria(10, stop_tokens=frozenset({3}), stops=("ab",)))
 
-    assert detokenizer.take([1, 0, 3, 1]) == ([1, 0, 3], "ba")
+    assert take(detokenizer, [1, 0, 3, 1]) == ([1, 0, 3], "ba")
     assert detokenizer.finish_reason == "stop"
 
 
 def test_the_stop_string_can_be_kept():
     detokenizer = Detokenizer(TOKEN_BYTES, StopCriteria(10, stops=("ba",), keep_stop=True))
 
-    assert detokenizer.take([1, 3]) == ([1, 3], "ba")
+    assert take(detokenizer, [1, 3]) == ([1, 3], "ba")
 
 
 @given(st.lists(st.integers(0, 300) | st.integers(0, len(TOY.token_bytes) - 1), min_size=1))
 def test_text_equals_the_tokenizers_decoding(tokens):
-    _, text = Detokenizer(TOY.token_bytes, StopCriteria(len(tokens))).take(tokens)
+    _, text = take(Detokenizer(TOY.token_bytes, StopCriteria(len(tokens))), tokens)
 
     assert text == TOY.decode(tokens)
 

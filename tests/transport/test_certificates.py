@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cryptography import x509
 
-from relay.transport.certificates import issue
+from tools.certificates import issue
 
 
 def issued(tls_dir: Path, name: str, *hosts: str) -> x509.Certificate:

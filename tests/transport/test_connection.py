@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 
-from relay.transport.certificates import issue
 from relay.transport.connection import (
     MAX_FRAME_BYTES,
     MAX_QUEUED_FRAMES,
@@ -20,6 +19,7 @@ from relay.transport.connection import (
 )
 from relay.transport.frames import header
 from relay.transport.tls import Credentials, CredentialsError
+from tools.certificates import issue
 
 pytestmark = pytest.mark.anyio
 

@@ -21,7 +21,6 @@ from relay.disk import write_whole
 from relay.transport.tls import Credentials, CredentialsError, Role
 
 AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.
-NODE_LIFE = timedelta(days=730)  # Of a certificate that nobody will renew.
 VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)  # So that no clock, ours or a peer's, finds it too early.
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
@@ -87,11 +86,6 @@ class Authority:
         write_whole(credentials.authority, self.pem)
         write_whole(credentials.certificate, self.sign(key, name, role, life, hosts))
         return credentials
-
-
-def issue(directory: Path, name: str, hosts: Sequence[str] = (), role: Role = "worker") -> Credentials:
-    """Write `directory/name`, signed by the authority in `directory`."""
-    return Authority.at(directory).issue(Credentials(directory / name), name, role, NODE_LIFE, hosts)
 
 
 def signing_request(key: Key) -> bytes:

@@ -43,12 +43,6 @@ class Detokenizer:
         """All that has been released."""
         return self._released.decode()
 
-    def take(self, tokens: Sequence[int]) -> tuple[Sequence[int], str]:
-        """Returns those of `tokens` that belong to the output, and the text that they release."""
-        start = len(self.tokens)
-        text = "".join(self.take_one(token) for token in tokens if self.finish_reason is None)
-        return self.tokens[start:], text
-
     def take_one(self, token: int) -> str:
         self.tokens.append(token)
         token_bytes = self._token_bytes[token]
