@@ -70,9 +70,8 @@ class Links:
         self._open: dict[Peer, _Open] = {}
         self._plans: dict[Peer, Plan | None] = {}
         self._warm: Container[Peer] = ()
-        self._trusted: set[Peer] = (
-            set()
-        )  # Only a gateway's first stages answer with more than beats and echoes.
+        # Only a gateway's first stages answer with more than heartbeats and echoes.
+        self._trusted: set[Peer] = set()
 
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
         """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""

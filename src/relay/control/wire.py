@@ -51,9 +51,8 @@ Message = Hello | Heartbeat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _KINDS: dict[bytes, type] = {msgspec.msgpack.encode(kind.__name__): kind for kind in get_args(Message)}
-_HEAD = re.compile(
-    rb"(?:[\x80-\x8f]|\xde..)\xa4type(%s)" % b"|".join(_KINDS), re.DOTALL
-)  # A map's first entry.
+# A map's first entry.
+_HEAD = re.compile(rb"(?:[\x80-\x8f]|\xde..)\xa4type(%s)" % b"|".join(_KINDS), re.DOTALL)
 
 
 def encode(message: Message) -> bytes:

@@ -37,11 +37,8 @@ class Window(Struct, frozen=True, array_like=True, gc=False):
     start: Count  # The slot of tokens[0].
     tokens: Tokens
     committed_slots: Count  # In this epoch, slots below this hold committed tokens; the rest hold drafts.
-    parent_offsets: tuple[ParentOffset, ...] | None = (
-        # The shape of the tree: the parent of the row in `slot` is in `slot - offset`. None means a plain
-        # chain.
-        None
-    )
+    # The shape of the tree: the parent of the row in `slot` is in `slot - offset`. None means a plain chain.
+    parent_offsets: tuple[ParentOffset, ...] | None = None
     # None, except on an epoch's first window, which is how a rollback travels. The stage then discards
     # everything from `start` on. The tuple lists the old slots of accepted rows that sit past their
     # positions, which the stage first moves down to end just before `start`. It is empty if no row need move.

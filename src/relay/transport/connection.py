@@ -60,9 +60,8 @@ class Connection(asyncio.Protocol):
         self._reader = FrameReader()
         self.is_open = False
         self.sent_bytes = 0
-        self.is_trusted: Callable[[], bool] = lambda: (
-            True
-        )  # Whether the peer may send large frames, just now.
+        # Whether the peer may send large frames, just now.
+        self.is_trusted: Callable[[], bool] = lambda: True
 
     @property
     def unsent_bytes(self) -> int:

@@ -102,10 +102,8 @@ def _libc() -> ctypes.PyDLL:
 def pack_address(family: int, address: tuple[Any, ...]) -> Address:
     """From the form that Python's sockets use."""
     host, port, *more = address
-    start, packed = (
-        struct.pack("H", family) + port.to_bytes(2),
-        socket.inet_pton(family, host.partition("%")[0]),
-    )
+    start = struct.pack("H", family) + port.to_bytes(2)
+    packed = socket.inet_pton(family, host.partition("%")[0])
     rest = (bytes(4), packed, struct.pack("I", more[1])) if more else (packed, bytes(8))
     return b"".join((start, *rest))
 

@@ -58,10 +58,8 @@ def _compile_side_by_side() -> None:
 
 def _warm_drafter(make: Callable[[LayerRange], Drafter]) -> None:
     """Kernels do not depend on a model's shape, so the toy serves for any."""
-    layers, zero = (
-        LayerRange(open_checkpoint(), range(1), PAGE_SLOTS, for_drafter=True),
-        np.zeros(1, np.int32),
-    )
+    layers = LayerRange(open_checkpoint(), range(1), PAGE_SLOTS, for_drafter=True)
+    zero = np.zeros(1, np.int32)
     drafter, rows = make(layers), Rows(zero + layers.open(PAGE_SLOTS, [])[0], zero, zero + 1)
     states = layers.embed(zero)
     layers.cache.reach(rows)

@@ -91,10 +91,8 @@ class Fetcher:
             _make_hole(self._replica.path(name), piece)
 
     def _pieces(self, extents: Iterable[Extent]) -> list[Named]:
-        names, files = (
-            {Path(path): name for name, path in self._replica.paths.items()},
-            self._replica.spec.files,
-        )
+        names = {Path(path): name for name, path in self._replica.paths.items()}
+        files = self._replica.spec.files
         return [
             (names[path], piece)
             for path, start, stop in extents

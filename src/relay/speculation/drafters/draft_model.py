@@ -67,10 +67,8 @@ class HintBoost:
 class TrainedDrafter(Drafter):
     def __init__(self, draft: DraftModel, served: Checkpoint, capacity_pages: int) -> None:
         """Raises CheckpointError."""
-        self.description, self.draft_share = (
-            draft.describe(),
-            work_in_layers(draft.checkpoint.config, served.config),
-        )
+        self.description = draft.describe()
+        self.draft_share = work_in_layers(draft.checkpoint.config, served.config)
         self.taps, self.lead_in_rows = draft.taps, MAX_LEAD_IN_ROWS if draft.taps else 0
         # Each of a step's first rows reads experts of its own, so deeper drafts would delay their root.
         self.levels_ahead = 1 if served.config.experts else MAX_LEVELS_AHEAD

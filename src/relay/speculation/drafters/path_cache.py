@@ -117,10 +117,8 @@ class PathCache:
         return Pass(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
 
     def _find(self, text: Sequence[int]) -> _Branches | None:
-        branches, most_rows = (
-            self._sequences.get(id(text)),
-            min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4),
-        )
+        branches = self._sequences.get(id(text))
+        most_rows = min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4)
         if not self._network.is_head and (not branches or len(text) - branches.start > most_rows):
             branches = self._open(text, max(len(text) - min(LEAD_IN_ROWS, most_rows // 2), 0))
         if branches:

@@ -214,10 +214,8 @@ class Supervisor:
             name = role.name if kind == "worker" else f"{role.name}-{kind}"
             child.log.path, proxy_port, url = self._log(name), self._ports.reserve(), None
             if kind == "etcd" and agent.services:  # Nodes reach it through the registrar.
-                url, host = (
-                    agent.services.etcd_url,
-                    EmulatedHost(name, role.site, machine.folder.gateway.gateways()[0], None),
-                )
+                url = agent.services.etcd_url
+                host = EmulatedHost(name, role.site, machine.folder.gateway.gateways()[0], None)
             else:
                 child.is_held = True
                 child.arguments = flags(proxy=None if self.options.wan else f"{LOOPBACK}:{proxy_port}")
@@ -232,10 +230,8 @@ class Supervisor:
         listening.set_result(None)
 
     def _start_emulator(self) -> None:
-        path, child = (
-            self._state_dir / "topology.json",
-            Child("emulator", self._group, self.logs, NODE_ENVIRONMENT),
-        )
+        path = self._state_dir / "topology.json"
+        child = Child("emulator", self._group, self.logs, NODE_ENVIRONMENT)
         path.write_bytes(
             msgspec.json.format(msgspec.json.encode(Topology(self._profile, tuple(self._hosts))))
         )

@@ -38,10 +38,8 @@ class Bottleneck:
             self.forget()
 
     def on_overflow(self, now_s: float) -> None:
-        self.bytes_per_s, self._forget_s = (
-            self.recent_bytes_per_s or math.inf,
-            now_s + _REMEMBERED_S,
-        )
+        self.bytes_per_s = self.recent_bytes_per_s or math.inf
+        self._forget_s = now_s + _REMEMBERED_S
 
     def forget(self) -> None:
         self.bytes_per_s = self._forget_s = math.inf

@@ -23,10 +23,8 @@ RUN_ROWS = 8  # Feedback catches up after this many drafts, about as it does on 
 def hit_rates(model: Checkpoint, file: DrafterFile, samples: Sequence[Path], seconds: float) -> list[float]:
     """The file's, and that of retrieval, which it must beat to be worth having."""
     layers = LayerRange(model, range(1), KEPT_ROWS + PAGE_SLOTS, for_drafter=True)
-    drafters, (sequence, _) = (
-        (DistilledDrafter(file, layers), RetrievalDrafter(layers)),
-        layers.open(KEPT_ROWS, []),
-    )
+    drafters = (DistilledDrafter(file, layers), RetrievalDrafter(layers))
+    sequence, _ = layers.open(KEPT_ROWS, [])
     end_s, hits = time.monotonic() + seconds, np.zeros((len(samples), len(drafters)))
     for seed, sample in enumerate(map(Sample.load, samples)):
         states, finals = sample.first.floats(), sample.final.floats(slice(-ROWS, None))

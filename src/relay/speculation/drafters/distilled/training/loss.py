@@ -25,12 +25,10 @@ def training_dtype() -> torch.dtype:
 class Loss:
     def __init__(self, matrix: Tensor, gains: Tensor, frequencies: Tensor) -> None:
         """The model's LM head and its norm's gains. Tokens outside the readout have no frequency."""
-        self._matrix, self._gains, self._frequencies, self._dtype = (
-            matrix,
-            gains,
-            frequencies,
-            training_dtype(),
-        )
+        self._matrix = matrix
+        self._gains = gains
+        self._frequencies = frequencies
+        self._dtype = training_dtype()
         self._scored = max(SCORED_TOKENS, int(SCORED_SHARE * frequencies.count_nonzero()))
 
     def backward(self, network: Network, example: Example) -> float:
@@ -42,10 +40,8 @@ class Loss:
         expected, boosts = (expected * gains).to(self._dtype), (boosts * sharpness).to(self._dtype)
         with torch.no_grad():
             tokens, log_weights = self._draw_tokens(example)
-            matrix, hints = (
-                self._matrix[tokens],
-                (torch.arange(ROWS), torch.searchsorted(tokens, example.hinted)),
-            )
+            matrix = self._matrix[tokens]
+            hints = (torch.arange(ROWS), torch.searchsorted(tokens, example.hinted))
             matrix, log_weights = matrix.to(self._dtype), log_weights.to(self._dtype)
             wanted = torch.addmm(log_weights, (example.final * gains).to(self._dtype), matrix.T)
             logits = torch.addmm(log_weights, expected, matrix.T)

@@ -78,11 +78,9 @@ def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
 
     But each reads all the weights for each step, so there are only as many as have time for a full batch.
     """
-    checkpoint, cores, memory_bytes = (
-        job.checkpoint,
-        job.cores,
-        MEMORY_SHARE * psutil.virtual_memory().available,
-    )
+    checkpoint = job.checkpoint
+    cores = job.cores
+    memory_bytes = MEMORY_SHARE * psutil.virtual_memory().available
     config = checkpoint.config
     if model_bytes(checkpoint) < TINY_MODEL_BYTES:
         split = [split[0], range(split[0].stop, config.layers)]
@@ -115,10 +113,8 @@ def distill(
     weights = train(
         spec, _start(spec), seconds, job.cores, lambda rate: report(f"hit rate {rate:.3f}, {source}")
     )
-    label, tensors = (
-        Label(model.digest(), shape, 0, job.seconds / 60),
-        {n: x.detach().numpy() for n, x in weights.items()},
-    )
+    label = Label(model.digest(), shape, 0, job.seconds / 60)
+    tensors = {n: x.detach().numpy() for n, x in weights.items()}
     trained, untrained = hit_rates(model, DrafterFile(label, spec.tokens, tensors), held_out, evaluating_s)
     return DrafterFile(replace(label, hit_rate=trained), spec.tokens, tensors), untrained
 

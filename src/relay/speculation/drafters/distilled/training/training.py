@@ -122,15 +122,11 @@ def _work(seed: int, spec: TrainingSpec, shared: _Shared) -> None:
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)  # Sharp softmaxes make many, and they are slow.
     torch.manual_seed(seed)
-    vector, gradient, rng = (
-        shared.weights.clone(),
-        torch.zeros_like(shared.weights),
-        np.random.default_rng(seed),
-    )
-    network, loss = (
-        spec.network(spec.views(vector)),
-        Loss(spec.matrix, spec.gains, spec.frequencies),
-    )
+    vector = shared.weights.clone()
+    gradient = torch.zeros_like(shared.weights)
+    rng = np.random.default_rng(seed)
+    network = spec.network(spec.views(vector))
+    loss = Loss(spec.matrix, spec.gains, spec.frequencies)
     _trainable(network.weights, spec.views(gradient))
     while True:
         vector.data.copy_(shared.weights)
