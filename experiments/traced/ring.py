@@ -11,7 +11,7 @@ from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace
 from relay.backend.interface import Sampling
 from relay.control.plan import Peer, Plan, StageSpec
-from relay.ring.interface import Announce, Forward, Reply
+from relay.ring.interface import Announce, Forward, Respond
 from relay.ring.messages import Batch, Commits, Cost, Job, RingStatus, Submit
 from relay.testbed.profile import Profile
 from relay.worker.assignment import Assignment
@@ -129,7 +129,7 @@ class Ring:
                     self._post(self._arrival_s(index, message, now_s), (index + 1) % 4, message)
                 case Announce(status):
                     self.outcome.statuses.append(status)
-                case Reply(_, Commits(commits)):
+                case Respond(_, Commits(commits)):
                     for commit in commits:
                         self._commit(commit, now_s)
 

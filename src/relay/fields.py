@@ -10,7 +10,7 @@ MAX_STAGES = 1024
 Count = Annotated[int, Meta(ge=0, lt=2**31)]
 Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
-Chance = Annotated[float, Meta(ge=0, le=1)]
+Share = Annotated[float, Meta(ge=0, le=1)]
 Name = Annotated[str, Meta(max_length=300)]  # Of a node or a site; or an address.
 Text = Annotated[str, Meta(max_length=1000)]
 Tokens = tuple[Count, ...]

@@ -30,7 +30,7 @@ from relay.speculation.drafters.distilled.file import (
     read_drafter,
 )
 from relay.speculation.drafters.distilled.training.examples import plain_example
-from relay.speculation.drafters.distilled.training.network import Network, normed
+from relay.speculation.drafters.distilled.training.network import TorchDrafter, normed
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 from relay.speculation.interface import CANDIDATES, Candidates, Feedback, Hints
 from relay.speculation.prompt_lookup.ngram import hints_along
@@ -124,7 +124,7 @@ def trained(bench: Bench, run: int, skipped: slice) -> tuple[np.ndarray, Candida
     example.noted[skipped] = False
     weights = {name: torch.tensor(tensor) for name, tensor in file.tensors.items()}
     matrix = torch.tensor(read_floats(model, model.config.output_name))
-    network = Network(model.config, file.label.shape, file.tokens, weights, matrix)
+    network = TorchDrafter(model.config, file.label.shape, file.tokens, weights, matrix)
     expected, boosts = (part.numpy() for part in network(example))
     shortlist, choices = Shortlist.of(model, model.config.vocabulary, file.tokens), []
     for at in np.arange(ROWS).reshape(-1, run):

@@ -11,7 +11,7 @@ from relay.ring.interface import Effect, GatewayId
 from relay.ring.messages import ProtocolError
 from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
-from relay.worker.watchdog import Task
+from relay.worker.watchdog import Activity
 from tools.simulator.invariants import WindowOrder
 from tools.simulator.virtual_time import Action, Process
 
@@ -63,7 +63,7 @@ class VirtualEngine(Engine):
     def stall(self, duration_s: float) -> None:
         """Hold it up, as a long step or a slow disk would. The worker's heartbeats go on."""
         if not self.is_stalled:  # A thread that is already stuck cannot begin a new task.
-            self.task = Task(next(self._numbers))
+            self.task = Activity(next(self._numbers))
         self._stalled_until_s = max(self._stalled_until_s, self._clock.now_s + duration_s)
         self._wake_at(0)
 

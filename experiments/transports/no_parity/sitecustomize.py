@@ -5,4 +5,4 @@ PYTHONPATH=$PWD/experiments/transports/no_parity relay bench --packets --profile
 
 from relay.transport.datagrams import loss
 
-loss.FAILURE_CHANCE = 1
+loss.FAILURE_PROBABILITY = 1

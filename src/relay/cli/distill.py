@@ -71,7 +71,7 @@ def distill(
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
     with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
-        job = recipe.Job(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
+        job = recipe.Distillation(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
         teachers = (
             [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
             if url

@@ -105,7 +105,7 @@ class Links:
         for peer, link in self._open.items():
             if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
                 link.connection.abort()
-            elif self._me.role == "worker":  # A gateway's pings stand for its beats.
+            elif self._me.role == "worker":  # A gateway's pings stand for its heartbeats.
                 link.connection.send(HEARTBEAT, Priority.URGENT)
 
     def _dial(self, peer: Peer) -> Redialer:

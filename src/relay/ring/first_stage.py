@@ -13,7 +13,7 @@ from relay.backend.constraint import Constraints
 from relay.backend.interface import Ints
 from relay.fields import MAX_SECONDS
 from relay.ring.checks import check_submit, check_verdicts
-from relay.ring.interface import Announce, Effect, Forward, GatewayId, Reply, Step
+from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond, Step
 from relay.ring.lanes import Lanes
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
@@ -81,8 +81,8 @@ class FirstStage:
         try:
             check_submit(submit, self._cache.layers)
         except ProtocolError:  # A client wrote the job, so its gateway's link must not pay for it.
-            return [Reply(gateway, Admission(submit.ticket, "invalid"))]
-        return [Reply(gateway, self._scheduler.admit(gateway, submit, now_s))]
+            return [Respond(gateway, Admission(submit.ticket, "invalid"))]
+        return [Respond(gateway, self._scheduler.admit(gateway, submit, now_s))]
 
     def cancel(self, gateway: GatewayId, ticket: int) -> None:
         self._scheduler.cancel(gateway, ticket)
@@ -193,7 +193,7 @@ class FirstStage:
             effects.append(self._send((), b"", now_s, now_s))
         return effects
 
-    def _report_queued(self, now_s: float) -> list[Reply]:
+    def _report_queued(self, now_s: float) -> list[Respond]:
         tickets: dict[GatewayId, list[int]] = {}
         for sequence in (
             *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
@@ -202,7 +202,7 @@ class FirstStage:
             *self._scheduler.fetching,
         ):
             tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
-        return [Reply(gateway, Queued(tuple(each))) for gateway, each in tickets.items()]
+        return [Respond(gateway, Queued(tuple(each))) for gateway, each in tickets.items()]
 
     def _status(self, now_s: float) -> RingStatus:
         scheduler, budget = self._scheduler, self._scheduler.budget

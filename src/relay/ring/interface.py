@@ -15,7 +15,7 @@ class Forward(NamedTuple):
     message: Batch | Verdicts
 
 
-class Reply(NamedTuple):
+class Respond(NamedTuple):
     """Send to one gateway."""
 
     gateway: GatewayId
@@ -28,7 +28,7 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-Effect = Forward | Reply | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
+Effect = Forward | Respond | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
 
 
 class Step(NamedTuple):

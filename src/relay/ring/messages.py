@@ -12,7 +12,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from relay.backend.interface import Logprobs, Sampling
-from relay.fields import Chance, Count, Id, PageKeys, Seconds, Tokens
+from relay.fields import Count, Id, PageKeys, Seconds, Share, Tokens
 from relay.speculation.windows import Verdict, Verified, Window
 
 
@@ -63,7 +63,7 @@ class LinkReport(Struct, frozen=True, array_like=True):
 
     packet_bytes: Count = 0  # Zero while the link falls back to TCP, which hides its loss.
     round_trip_s: Seconds = 0
-    loss: Chance = 0  # A share of the last few seconds' packets.
+    loss: Share = 0  # A share of the last few seconds' packets.
     data_packets: Id = 0
     parity_packets: Id = 0
     lost_packets: Id = 0
@@ -90,7 +90,7 @@ class Load(Struct, frozen=True, array_like=True):
 
     cost: Cost
     held_s: Seconds = 0  # How long the latest batch spent here, waiting and running.
-    busy_share: Chance = 0
+    busy_share: Share = 0
     link_row_s: Seconds = 0
     link_queue_s: Seconds = 0  # Delay beyond the link's least.
     used_pages: Count = 0
@@ -123,7 +123,7 @@ class Batch(Struct, frozen=True, tag=True):
     loads: tuple[Load, ...] = ()  # Of the stages passed so far.
     # If set, links compress `states`, whose numbers take this many bytes each.
     pack_by: Literal[2, 4] | None = None
-    spare: Chance = 0  # As in `RingStatus`. The store may use some of it.
+    spare: Share = 0  # As in `RingStatus`. The store may use some of it.
     fetches: tuple[Fetch, ...] = ()
     is_long: bool = False  # It is one chunk of a long prompt, and other batches may overtake it.
     cleared: Id = 0  # It has overtaken no batch up to this serial.
@@ -248,7 +248,7 @@ class RingStatus(Struct, frozen=True, tag=True):
     waiting_rows: Id = 0
     reserved_pages: Count = 0
     capacity_pages: Count = 0
-    spare: Chance = 0  # The share of its capacity that committed rows do not need. Drafts may be using it.
+    spare: Share = 0  # The share of its capacity that committed rows do not need. Drafts may be using it.
     price: float = 0  # The tokens that a draft must be expected to gain, to be sent.
     trip_s: Seconds = 0
     answered: Id = 0  # The serial of the latest batch to have come back.

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 
 from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
-from relay.ring.interface import GatewayId, Reply
+from relay.ring.interface import GatewayId, Respond
 from relay.ring.kv_budget import KvBudget, Preempted
 from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
@@ -335,7 +335,7 @@ class Scheduler:
         sequence.next_tapped = row.position + 1
         return sequence.text
 
-    def on_verdicts(self, message: Verdicts, now_s: float) -> list[Reply]:
+    def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
         self.budget.on_answer(message.serial, message.loads, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
@@ -361,13 +361,13 @@ class Scheduler:
                 sequence.rebuild(min([state.held, *short]))
                 self.queue.add(sequence, now_s)
 
-    def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Reply]:
+    def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Respond]:
         sequences = [self._sequences[number] for number in set(numbers) if number in self._sequences]
         for sequence in sequences:
             self._end(sequence)
-        return [Reply(sequence.gateway, Admission(sequence.ticket, why)) for sequence in sequences]
+        return [Respond(sequence.gateway, Admission(sequence.ticket, why)) for sequence in sequences]
 
-    def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Reply]:
+    def _commit(self, verdicts: tuple[Verdict, ...], now_s: float) -> list[Respond]:
         """Append the verified tokens to their sequences and draft trees, and tell each gateway."""
         news = list(self._new_tokens(verdicts))
         tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
@@ -384,7 +384,7 @@ class Scheduler:
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):
                 self._grow(sequence)
-        return [Reply(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
+        return [Respond(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
 
     def _new_tokens(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:
         """The verdicts that extend their sequences' text, each with the slice of its tokens that are new.

@@ -24,7 +24,7 @@ from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.door import Door
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
-from relay.transport.link_shell import LinkShell, Port, Route
+from relay.transport.link_shell import LinkShell, Port, UdpPath
 from relay.transport.tls import Credentials, Holder, holder_of
 
 __all__ = ["MAX_FRAME_BYTES", "MAX_UNSENT_BYTES", "Connection", "Dialer", "Priority", "listen"]
@@ -50,7 +50,9 @@ class Connection(asyncio.Protocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange, route: Route | None) -> None:
+    def __init__(
+        self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange, route: UdpPath | None
+    ) -> None:
         self._route = route
         self._shell: LinkShell | None = None
         self._may_be_offered = not (route and route.peer)
@@ -192,10 +194,10 @@ class Listener:
 
     def __init__(self, sock: socket.socket, door: Door) -> None:
         self.sockets, self._door = [sock], door
-        self.route: Route | None = None
+        self.route: UdpPath | None = None
         try:
             if udp.IS_AVAILABLE:
-                self.route = Route(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
+                self.route = UdpPath(Port(self.sockets[0].family, self.sockets[0].getsockname()), None)
         except OSError as error:
             _log.warning("no UDP port, so links to this node will use TCP", reason=error.strerror)
 
@@ -226,13 +228,13 @@ async def listen(
     return listener
 
 
-def _route_beside(stream: tcp.Stream) -> Route | None:
+def _route_beside(stream: tcp.Dialed) -> UdpPath | None:
     """A UDP socket of our own, and where to send from it."""
     if udp.IS_AVAILABLE and stream.datagram_port is not None:
         with suppress(OSError):
             family, (host, _, *more) = stream.socket.family, stream.socket.getpeername()
             peer = udp.pack_address(family, (host, stream.datagram_port, *more))
-            return Route(Port(family, ("", 0)), peer)
+            return UdpPath(Port(family, ("", 0)), peer)
     return None
 
 

@@ -36,7 +36,7 @@ class Port:
                 shell.on_packets(its_packets, sender)
 
 
-class Route(NamedTuple):
+class UdpPath(NamedTuple):
     port: Port
     peer: udp.Address | None  # None for a listener, which answers to wherever the newest packet came from.
 
@@ -45,7 +45,7 @@ class LinkShell:
     def __init__(
         self,
         offer: Offer,
-        route: Route | None,
+        route: UdpPath | None,
         stream: asyncio.Transport,
         on_frames: Callable[[list[bytes]], None],
         on_error: Callable[[FrameError], None],

@@ -18,7 +18,7 @@ MAX_UNSENT_BYTES = 128 << 10
 DATAGRAM_PORT_HEADER = b"Relay-Datagram-Port"
 
 
-class Stream(NamedTuple):
+class Dialed(NamedTuple):
     socket: socket.socket  # Non-blocking.
     datagram_port: int | None  # At the same host.
 
@@ -78,11 +78,11 @@ def is_own(host: str) -> bool:
     return bool(host)
 
 
-async def connect(address: str, proxy: str | None) -> Stream:
+async def connect(address: str, proxy: str | None) -> Dialed:
     """To a peer that waits for us to speak first. Raises OSError."""
     sock = await _connect_directly(proxy or address)
     try:
-        return Stream(sock, split_address(address)[1] if proxy is None else await _open_tunnel(sock, address))
+        return Dialed(sock, split_address(address)[1] if proxy is None else await _open_tunnel(sock, address))
     except BaseException:
         sock.close()
         raise

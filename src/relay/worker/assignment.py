@@ -129,5 +129,5 @@ class Assignments:
 
     @property
     def peers(self) -> list[Peer]:
-        """Whom to keep a link to. The link to the stage before us is only for its beats."""
+        """Whom to keep a link to. The link to the stage before us is only for its heartbeats."""
         return list(filter(None, (*self.downstream, self.partner, self._previous_stage)))

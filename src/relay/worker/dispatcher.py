@@ -15,7 +15,7 @@ from relay.control.links import Links
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
-from relay.ring.interface import Announce, Effect, Forward, Reply
+from relay.ring.interface import Announce, Effect, Forward, Respond
 from relay.ring.messages import Batch, Cancel, Commits, Cost, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
@@ -140,7 +140,7 @@ class Dispatcher:
                     self._throttle_pages()
                 case Read() | Update():
                     self._ask_disk(effect)
-                case Reply(gateway, reply):
+                case Respond(gateway, reply):
                     self.callers.send(gateway, reply, can_wait=self._can_wait(reply))
                 case Announce(status):
                     self.callers.tell_gateways(status)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 from relay.control.wire import ToStage
-from relay.ring.interface import Effect, GatewayId, Reply
+from relay.ring.interface import Effect, GatewayId, Respond
 from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.speculation.drafters.distilled.file import DrafterFile
@@ -18,7 +18,7 @@ from relay.worker.assignment import Assignment, Shard
 from relay.worker.delay_line import DelayLine
 from relay.worker.loading import Loaded, newly_distilled
 from relay.worker.stage_runner import StageRunner
-from relay.worker.watchdog import Task
+from relay.worker.watchdog import Activity
 
 # Past this, messages are dropped. The ring recovers from a lost batch, and a gateway from the answer `full`.
 MAX_WAITING_BYTES = 256 * 2**20
@@ -42,7 +42,7 @@ class Engine:
         self._crashed: asyncio.Future[None] = self._loop.create_future()
         self._delivered_bytes = self._taken_bytes = 0  # Each is written by one thread.
         self._numbers = itertools.count()
-        self.task: Task | None = None
+        self.task: Activity | None = None
 
     async def run(self) -> None:
         """Ends only by raising what the thread raised."""
@@ -52,7 +52,7 @@ class Engine:
 
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def start_stage() -> None:
-            self.task = Task(next(self._numbers), is_loading=True)
+            self.task = Activity(next(self._numbers), is_loading=True)
             self._runner.prepare(shard)
             self._runner.assign(assignment, self._now_s())
 
@@ -86,7 +86,7 @@ class Engine:
             self._delivered_bytes += size
             self._inbox.put(receive)
         elif isinstance(message, Submit):
-            self._perform([Reply(source, Admission(message.ticket, "full"))])
+            self._perform([Respond(source, Admission(message.ticket, "full"))])
         elif isinstance(message, Cancel):
             # Dropping the link cancels all its requests.
             self._reject(source, "too many messages are waiting")
@@ -109,7 +109,7 @@ class Engine:
     def _turn(self) -> None:
         if not self._runner.is_mid_step:
             self._read_inbox()
-        self.task = Task(next(self._numbers))
+        self.task = Activity(next(self._numbers))
         self._emit(*self._runner.advance(self._now_s()))
 
     def _read_inbox(self) -> None:
@@ -121,7 +121,7 @@ class Engine:
                 task = self._inbox.get(timeout=wait_s)
             except queue.Empty:
                 return
-            self.task = Task(next(self._numbers))
+            self.task = Activity(next(self._numbers))
             task()
 
     def _emit(self, effects: list[Effect], not_before_s: float = 0) -> None:

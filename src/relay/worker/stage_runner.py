@@ -15,7 +15,7 @@ from relay.backend.nan_guard import NanGuard
 from relay.control.wire import ToStage
 from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
-from relay.ring.interface import Effect, GatewayId, Reply, Stage
+from relay.ring.interface import Effect, GatewayId, Respond, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
 from relay.ring.messages import Admission, Batch, Cancel, Submit, Verdicts
 from relay.ring.single_stage import SingleStage
@@ -33,7 +33,7 @@ from relay.worker.modelled_cost import ModelledCost
 _FORGIVEN_SHARE = 0.5
 
 
-class Output(NamedTuple):
+class Outgoing(NamedTuple):
     effects: list[Effect]
     not_before_s: float = -math.inf
 
@@ -148,7 +148,7 @@ class StageRunner:
                     and message.generation == self._assignment.plan.generation
                 ):
                     return self._first_stage.submit(source, message, now_s)
-                return [Reply(source, Admission(message.ticket, "stale"))]
+                return [Respond(source, Admission(message.ticket, "stale"))]
             case Cancel() if self._first_stage:
                 self._first_stage.cancel(source, message.ticket)
             case Pages() if self.store:
@@ -190,31 +190,31 @@ class StageRunner:
             return -math.inf
         return min(self._free_s, self._stage.wake_s) if self._may_step else self._stage.wake_s
 
-    def advance(self, now_s: float) -> Output:
+    def advance(self, now_s: float) -> Outgoing:
         """Do the one thing that is next, so that its effects leave before another is begun."""
         is_steps_turn = self.is_mid_step or (self._owes_a_step and now_s >= self._stage_wake_s)
         if self.store and not is_steps_turn and now_s >= self.store.loads.wake_s:
             self._owes_a_step = True  # Or a quick disk would keep it taking in pages until the last.
-            return Output([*self.store.loads.outgoing(now_s)])
+            return Outgoing([*self.store.loads.outgoing(now_s)])
         if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
-            return Output(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
+            return Outgoing(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
         if not self._stage or now_s < self._stage_wake_s:
-            return Output([])
+            return Outgoing([])
         self._may_step = True
         if self._next_part == "finish":
             self._next_part, self.leaves_s = "follow_up", max(self.leaves_s, now_s)
             self._ready_s = self.leaves_s
-            return Output(self._stage.finish(self.leaves_s), self.leaves_s)
+            return Outgoing(self._stage.finish(self.leaves_s), self.leaves_s)
         if self._next_part == "follow_up":
             self._next_part = None
             assert self.loaded
             self._free_s += self._floor.least_times(self._stage.follow_up(), self.loaded).drafter_s
-            return Output(self._store_pages(now_s), self.leaves_s)
+            return Outgoing(self._store_pages(now_s), self.leaves_s)
         if now_s >= self._stage.wake_s:
             self._ready_s = max(self._ready_s, now_s)
-            return Output(self._stage.tick(now_s))
+            return Outgoing(self._stage.tick(now_s))
         self._begin_step(self._stage, now_s)
-        return Output([])
+        return Outgoing([])
 
     def _begin_step(self, stage: Stage, now_s: float) -> None:
         """A step's modelled time runs from when the stage was free and had its inputs, not from when we woke.

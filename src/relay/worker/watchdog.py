@@ -26,7 +26,7 @@ class UnfitError(Exception):
     """This worker must stop."""
 
 
-class Task(NamedTuple):
+class Activity(NamedTuple):
     """What the computing thread is doing."""
 
     number: int
@@ -36,18 +36,18 @@ class Task(NamedTuple):
 class Watchdog:
     def __init__(self, nan_guard: NanGuard) -> None:
         self._nan_guard = nan_guard
-        self._task: Task | None = None
+        self._task: Activity | None = None
         self._held = HeartbeatTimer(0)  # It leaves out time in which the whole process was paused.
         self._longest_s = 0.0
         self._glitches_s: deque[float] = deque(maxlen=MAX_GLITCHES)
         self._glitches_seen = 0
 
-    def check(self, task: Task | None, cost: Cost, now_s: float) -> None:
-        """Call at every beat, with what a step of our stage should cost. Raises UnfitError."""
+    def check(self, task: Activity | None, cost: Cost, now_s: float) -> None:
+        """Call at every heartbeat, with what a step of our stage should cost. Raises UnfitError."""
         self._check_progress(task, cost, now_s)
         self._check_arithmetic(now_s)
 
-    def _check_progress(self, task: Task | None, cost: Cost, now_s: float) -> None:
+    def _check_progress(self, task: Activity | None, cost: Cost, now_s: float) -> None:
         if task is None or task != self._task:
             if self._task and not self._task.is_loading:
                 self._longest_s = max(self._longest_s, self._held.seconds)

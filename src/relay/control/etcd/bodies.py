@@ -64,7 +64,7 @@ class _Changes(Struct):
     canceled: bool = False
 
 
-class Watched(Struct):
+class Changed(Struct):
     result: _Changes
 
 

@@ -11,7 +11,7 @@ from contextlib import aclosing, suppress
 import httpx
 import msgspec
 
-from relay.control.etcd.bodies import EtcdError, Event, Json, Reply, Snapshot, Watched, advance, parse, under
+from relay.control.etcd.bodies import Changed, EtcdError, Event, Json, Reply, Snapshot, advance, parse, under
 
 CALL_TIMEOUT_S = 3.0
 MAX_WATCH_S = 120.0  # Bounds how long a watch can be dead while other connections to its endpoint live.
@@ -100,7 +100,7 @@ class Endpoint:
             client.stream("POST", "watch", content=content, timeout=timeout) as response,
         ):
             async for line in response.aiter_lines():
-                changes = parse(line, Watched).result
+                changes = parse(line, Changed).result
                 if changes.canceled:
                     return
                 if changes.events:

@@ -73,7 +73,7 @@ class Detokenizer:
         return before + self._stops.held if self.finish_reason else before
 
 
-class Found(NamedTuple):
+class Scanned(NamedTuple):
     before: str  # The text that can be released: up to the match, or up to what may yet begin one.
     match: str | None = None
     after: str = ""
@@ -88,18 +88,18 @@ class StringFinder:
         # Where in `held` each string could still begin. These only move on, so no place is tried twice.
         self._starts = [0] * len(wanted)
 
-    def feed(self, piece: str) -> Found:
+    def feed(self, piece: str) -> Scanned:
         text = self.held + piece
         pairs = list(zip(self._wanted, self._starts, strict=True))
         # The string that ends first wins, as it would if the text came a character at a time.
         if matches := [(at + len(each), at) for each, start in pairs if (at := text.find(each, start)) >= 0]:
             end, start = min(matches)
             self.held, self._starts = "", [0] * len(self._wanted)
-            return Found(text[:start], text[start:end], text[end:])
+            return Scanned(text[:start], text[start:end], text[end:])
         starts = [_possible_start(each, text, start) for each, start in pairs]
         cut = min(starts, default=len(text))
         self.held, self._starts = text[cut:], [start - cut for start in starts]
-        return Found(text[:cut])
+        return Scanned(text[:cut])
 
 
 def _possible_start(wanted: str, text: str, at: int) -> int:

@@ -31,7 +31,7 @@ MAX_WAVES = 8  # A head's row needs its parent's output, so a pass takes a *wave
 SHALLOW_DEPTH, MAX_WAITING_STATES = 2, 32
 
 
-class Pass(NamedTuple):
+class Walk(NamedTuple):
     answered: list[int]  # Indices of the paths that were reached.
     states: list[Floats]  # The network's state at the end of each of those.
     rows: int  # How many were run.
@@ -101,7 +101,7 @@ class PathCache:
             kept = held.waiting[MAX_LEAD_IN_ROWS:]
             self._open(text, position + 2 - len(kept)).waiting = kept
 
-    def run(self, paths: Sequence[Path]) -> Pass:
+    def run(self, paths: Sequence[Path]) -> Walk:
         self._passes, self._rows = self._passes + 1, {}
         depths = {self._find(path.text): len(path.drafts) for path in sorted(paths, key=_depth)}
         self.evict()
@@ -114,7 +114,7 @@ class PathCache:
                 ends[index] = branches, slot
         for _, wave in groupby(sorted(self._rows.values()), key=lambda row: row.wave):
             self._run_wave(list(wave))
-        return Pass(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
+        return Walk(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
 
     def _find(self, text: Sequence[int]) -> _Branches | None:
         branches = self._sequences.get(id(text))

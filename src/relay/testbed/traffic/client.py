@@ -41,7 +41,7 @@ _decode_event = msgspec.json.Decoder(_Event).decode
 
 
 @dataclass(frozen=True)
-class Client:
+class RecordingClient:
     http: aiohttp.ClientSession
     model: str
     on_tokens: Callable[[int, bool], None]  # How many came, and whether they are the request's first.

@@ -25,7 +25,7 @@ import aiohttp
 import msgspec
 import uvloop
 
-from relay.testbed.traffic.client import Client
+from relay.testbed.traffic.client import RecordingClient
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.record import Record, read_records
 from relay.testbed.traffic.workload import Request
@@ -44,7 +44,7 @@ class Load:
     repeat_for_s: float | None = None  # Ramp up to the concurrency, and go round the requests for this long.
     resumes: bool = False
     quiet_s: float = MAX_QUIET_S  # After this, a client that resumes takes its gateway for lost.
-    shun_s: float = 0.0  # See `Client`.
+    shun_s: float = 0.0  # See `RecordingClient`.
     hang_up_share: float = 0.0
     seed: int = 0
 
@@ -174,7 +174,7 @@ async def _run_clients(share: _Share, gateways: Gateways, model: str, out: Binar
             await send(request)
 
     async with _session(gateways, load) as http:
-        client = Client(http, model, share.count, load.resumes, gateways.tenant_keys, load.shun_s)
+        client = RecordingClient(http, model, share.count, load.resumes, gateways.tenant_keys, load.shun_s)
         if load.concurrency is None:
             await asyncio.gather(*map(send_on_time, load.requests))
         else:

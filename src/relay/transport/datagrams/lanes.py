@@ -19,7 +19,7 @@ class Priority(IntEnum):
     BULK = 2  # Yields to other links' traffic too.
 
 
-class Outbox:
+class FrameQueue:
     def __init__(self) -> None:
         self.waiting_bytes = 0
         self._lanes: list[deque[memoryview]] = [deque() for _ in Priority]

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from relay.transport.datagrams import formats
 from relay.transport.datagrams.acknowledger import Acknowledger
 from relay.transport.datagrams.formats import MAX_BLOCK_BYTES, MAX_BLOCKS_IN_FLIGHT, Block, Delivered, Offer
-from relay.transport.datagrams.lanes import Outbox, Priority
+from relay.transport.datagrams.lanes import FrameQueue, Priority
 from relay.transport.datagrams.prober import Prober
 from relay.transport.datagrams.receiver import Receiver
 from relay.transport.datagrams.sealing import Opener, Sealer
@@ -52,7 +52,7 @@ class Link:
         secrets = offer.dialer_secret, offer.listener_secret
         ours, theirs = secrets if is_dialer else reversed(secrets)
         self._sealer, self._opener = Sealer(offer.link_id, ours), Opener(theirs)
-        self._outbox, self._sender = Outbox(), Sender(self._sealer, now_s)
+        self._outbox, self._sender = FrameQueue(), Sender(self._sealer, now_s)
         self._prober = Prober(now_s if has_socket else math.inf)
         self._receiver = Receiver()
         self._acknowledger = Acknowledger(self._opener, self._receiver)

@@ -7,7 +7,7 @@ the least parity that lets it fail only rarely. So the same loss in bursts gets 
 import math
 from collections.abc import Sequence
 
-FAILURE_CHANCE = 2e-4  # A full ring sends 270 blocks a second, so it waits for a repair every 20 s.
+FAILURE_PROBABILITY = 2e-4  # A full ring sends 270 blocks a second, so it waits for a repair every 20 s.
 MAX_RUN = 16  # A longer one is an outage or a full queue, and no reason for parity.
 _SHORT_SPAN_S, _LONG_SPAN_S = 1.0, 15.0  # One sees loss begin, and the other sees rare loss.
 _REPORT_SPAN_S = 3.0
@@ -65,13 +65,15 @@ class LossMeter:
 
 
 def least_parity(shards: int, run_rates: dict[int, float]) -> int:
-    """`run_rates` has, for each length, the chance that a run of it begins at any one packet."""
+    """`run_rates` has, for each length, the probability that a run of it begins at any one packet."""
     most = shards + MAX_RUN // 2
     # Parity is lost too, and a run that began just before the block may reach into it.
     exposed = shards * (1 + 2 * sum(length * rate for length, rate in run_rates.items()))
     runs = {length: rate * (exposed + length - 1) for length, rate in run_rates.items()}
-    chances = [math.exp(-sum(runs.values()))]  # Of losing 0, 1, 2... packets, by Panjer's recursion.
-    while 1 - sum(chances) > FAILURE_CHANCE and (lost := len(chances)) <= most:
-        ways = (length * count * chances[lost - length] for length, count in runs.items() if length <= lost)
-        chances.append(sum(ways) / lost)
-    return len(chances) - 1
+    probabilities = [math.exp(-sum(runs.values()))]  # Of losing 0, 1, 2... packets, by Panjer's recursion.
+    while 1 - sum(probabilities) > FAILURE_PROBABILITY and (lost := len(probabilities)) <= most:
+        ways = (
+            length * count * probabilities[lost - length] for length, count in runs.items() if length <= lost
+        )
+        probabilities.append(sum(ways) / lost)
+    return len(probabilities) - 1

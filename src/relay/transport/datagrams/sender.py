@@ -60,8 +60,8 @@ class Sender:
     @property
     def stalled_s(self) -> float:
         """When the path is to be given up, unless the oldest block gets further."""
-        patience_s = max(_STALL_ROUND_TRIPS * self.congestion.round_trip_s, _MIN_STALL_S)
-        return self._progress_s + patience_s if self._blocks else math.inf
+        timeout_s = max(_STALL_ROUND_TRIPS * self.congestion.round_trip_s, _MIN_STALL_S)
+        return self._progress_s + timeout_s if self._blocks else math.inf
 
     @property
     def tail_probe_s(self) -> float:

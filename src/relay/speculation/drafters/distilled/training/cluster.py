@@ -19,10 +19,10 @@ from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.speculation.drafters.distilled.training.collecting import LONGEST_SAMPLE
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
-from relay.speculation.drafters.distilled.training.split import Stage
+from relay.speculation.drafters.distilled.training.split import StageRun
 
 TENANT = "relay-distill"
-PATIENCE_S = 1200.0  # For one whole answer.
+TIMEOUT_S = 1200.0  # For one whole answer.
 ATTEMPTS, RETRY_S = 12, 5.0
 
 
@@ -35,9 +35,11 @@ class ClusterTeacher:
         self, checkpoint: Checkpoint, first_layers: int, url: str, headers: Mapping[str, str]
     ) -> None:
         self._width, self._url = checkpoint.config.width, url
-        self._first_stage: Stage | None = Stage(checkpoint.path, range(first_layers), self.capacity_slots)
+        self._first_stage: StageRun | None = StageRun(
+            checkpoint.path, range(first_layers), self.capacity_slots
+        )
         self._lock = threading.Lock()
-        self._client = httpx.Client(headers=dict(headers), timeout=PATIENCE_S, limits=httpx.Limits())
+        self._client = httpx.Client(headers=dict(headers), timeout=TIMEOUT_S, limits=httpx.Limits())
 
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         (prompt,), (sampling,) = prompts, samplings

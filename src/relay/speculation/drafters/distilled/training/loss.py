@@ -9,7 +9,7 @@ from torch import Tensor
 
 from relay.speculation.drafters.distilled.training.agreement import replace_by_gradient
 from relay.speculation.drafters.distilled.training.examples import Example
-from relay.speculation.drafters.distilled.training.network import Network
+from relay.speculation.drafters.distilled.training.network import TorchDrafter
 from relay.speculation.drafters.distilled.training.samples import ROWS
 
 TEMPERATURES = 0.7, 1.5  # Cooler distributions teach little, and hotter ones are noise.
@@ -31,7 +31,7 @@ class Loss:
         self._dtype = training_dtype()
         self._scored = max(SCORED_TOKENS, int(SCORED_SHARE * frequencies.count_nonzero()))
 
-    def backward(self, network: Network, example: Example) -> float:
+    def backward(self, network: TorchDrafter, example: Example) -> float:
         """Add to the network's gradients, and return its mean agreement with the model."""
         sharpness = 1 / min(max(example.temperature, TEMPERATURES[0]), TEMPERATURES[1])
         with torch.autocast("cpu", torch.bfloat16, enabled=self._dtype == torch.bfloat16):

@@ -53,7 +53,7 @@ def normed(x: Tensor) -> Tensor:
     return functional.rms_norm(x, x.shape[-1:], eps=EPSILON)
 
 
-class Network:
+class TorchDrafter:
     def __init__(self, config: Config, shape: Shape, tokens: Ints, weights: Weights, matrix: Tensor) -> None:
         """`tokens` are the readout's, and `matrix` is the model's LM head."""
         self.weights, self._shape, self._matrix = weights, shape, matrix

@@ -46,7 +46,7 @@ Report = Callable[[str], None]  # Hears, from time to time, what is going on.
 
 
 @dataclass(frozen=True, slots=True)
-class Job:
+class Distillation:
     checkpoint: Checkpoint
     shape: Shape
     folder: Path  # For the samples.
@@ -73,7 +73,7 @@ def choose_shape(config: Config, first_layers: int) -> Shape:
     return replace(tight, wide_tokens=min(1 + int(spare / (2 * config.width)), readout))
 
 
-def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
+def local_teachers(job: Distillation, split: Sequence[range]) -> list[Teacher]:
     """Copies of the split model. Several with few threads each are quicker than one with many.
 
     But each reads all the weights for each step, so there are only as many as have time for a full batch.
@@ -100,7 +100,7 @@ def local_teachers(job: Job, split: Sequence[range]) -> list[Teacher]:
 
 
 def distill(
-    job: Job, teachers: Sequence[Teacher], prompts: Prompts, report: Report
+    job: Distillation, teachers: Sequence[Teacher], prompts: Prompts, report: Report
 ) -> tuple[DrafterFile, float]:
     """A drafter trained from random weights, and the hit rate that retrieval has on the same text."""
     model, shape, evaluating_s = job.checkpoint, job.shape, EVALUATING_SHARE * job.seconds

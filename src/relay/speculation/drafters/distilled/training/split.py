@@ -21,7 +21,7 @@ from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, 
 Result = TypeVar("Result")
 
 
-class Stage:
+class StageRun:
     """Runs one batch of texts at a time through a range of layers."""
 
     def __init__(self, model: Path, layers: range, capacity_slots: int) -> None:
@@ -55,14 +55,14 @@ class Stage:
         return [States.of(self._layers.recall(sequence, 0, length)) for sequence, length in texts]
 
 
-_stage: Stage  # Of this process.
+_stage: StageRun  # Of this process.
 
 
 def _load(model: Path, layers: range, capacity_slots: int, threads: int) -> None:
     global _stage
     end_with_parent()
     set_threads(threads)
-    _stage = Stage(model, layers, capacity_slots)
+    _stage = StageRun(model, layers, capacity_slots)
 
 
 def _call(method: Callable[..., Result], *arguments: Any) -> Result:
@@ -75,7 +75,7 @@ class StageProcess:
         self._loaded = self._pool.submit(_load, model, layers, capacity_slots, threads)
 
     def call(self, method: Callable[..., Result], *arguments: Any) -> Result:
-        """Run one of `Stage`'s methods there."""
+        """Run one of `StageRun`'s methods there."""
         self._loaded.result()
         return self._pool.submit(_call, method, *arguments).result()
 
@@ -98,7 +98,7 @@ class SplitModel:
     def write(self, prompts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
         texts, everyone = [list(prompt) for prompt in prompts], np.arange(len(prompts), dtype=np.int32)
         for stage in self._stages:
-            stage.call(Stage.begin, [len(text) + ROWS for text in texts], samplings)
+            stage.call(StageRun.begin, [len(text) + ROWS for text in texts], samplings)
         drawn = [self._extend(np.array([at]), text)[0] for at, text in enumerate(texts)]
         for _ in range(ROWS):
             for text, token in zip(texts, drawn, strict=True):
@@ -113,11 +113,11 @@ class SplitModel:
     def _extend(self, texts: Ints, tokens: list[int]) -> list[int]:
         rows: Any = np.array(tokens, np.int32)
         for stage in self._stages:
-            rows = stage.call(Stage.extend, texts, rows)
+            rows = stage.call(StageRun.extend, texts, rows)
         return list(rows)
 
     def _samples(self, texts: Sequence[list[int]], samplings: Sequence[Sampling]) -> list[Sample]:
-        firsts, finals = (stage.call(Stage.states) for stage in (self._stages[0], self._stages[-1]))
+        firsts, finals = (stage.call(StageRun.states) for stage in (self._stages[0], self._stages[-1]))
         return [
             Sample(np.array(text, np.int32), first, final, sampling.temperature)
             for text, first, final, sampling in zip(texts, firsts, finals, samplings, strict=True)

@@ -20,7 +20,7 @@ from relay.speculation.drafters.distilled.file import Shape
 from relay.speculation.drafters.distilled.training.examples import draw_example
 from relay.speculation.drafters.distilled.training.loss import Loss
 from relay.speculation.drafters.distilled.training.muon import Muon
-from relay.speculation.drafters.distilled.training.network import Network, Weights
+from relay.speculation.drafters.distilled.training.network import TorchDrafter, Weights
 from relay.speculation.drafters.distilled.training.orphans import end_with_parent
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
@@ -32,7 +32,7 @@ NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into ma
 FROZEN = ("input_scale", "final_scale")  # These are measured.
 WEIGHTS_AN_EXAMPLE = 3_000_000  # A worker takes more examples at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
-PATIENCE_S = 1.0
+POLL_S = 1.0
 BLEND = 0.005  # Of each new agreement, into the running mean.
 
 
@@ -47,8 +47,8 @@ class TrainingSpec(NamedTuple):
     gains: Tensor  # and its norm's gains.
     samples: Sequence[Path]
 
-    def network(self, weights: Weights) -> Network:
-        return Network(self.config, self.shape, self.tokens, weights, self.matrix)
+    def network(self, weights: Weights) -> TorchDrafter:
+        return TorchDrafter(self.config, self.shape, self.tokens, weights, self.matrix)
 
     def views(self, vector: Tensor) -> Weights:
         """One vector, cut into a drafter's tensors."""
@@ -85,11 +85,11 @@ def train(
     try:
         while started_s is None or time.monotonic() < end_s:
             for _ in range(max(4, workers)):
-                while not shared.handed_in.acquire(timeout=PATIENCE_S):
+                while not shared.handed_in.acquire(timeout=POLL_S):
                     team.join(0)  # Raises whatever a worker died of.
             started_s = started_s or time.monotonic()
             _take_gradient(shared, gradient)
-            done = (time.monotonic() - started_s) / max(end_s - started_s, PATIENCE_S)
+            done = (time.monotonic() - started_s) / max(end_s - started_s, POLL_S)
             optimizer.step(done)
             shared.weights.copy_(vector)
             report(float(shared.agreement))
