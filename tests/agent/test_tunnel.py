@@ -1,0 +1,57 @@
+"""The tunnel that carries etcd's peer traffic."""
+
+import asyncio
+import gc
+import socket
+import struct
+from contextlib import closing
+from types import SimpleNamespace
+
+import uvloop
+
+from relay.agent.etcd_tunnel import inner_url, tunnel
+from relay.control.joining.roster import Gateway, Roster
+from relay.processes import LOOPBACK, Ports
+from relay.transport.tls import Credentials
+
+TASKS = 4  # The test's, the connection's, and one for each direction.
+
+
+def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(credentials: Credentials) -> None:
+    complaints = []
+
+    async def reset_while_the_other_end_is_frozen(ports: Ports) -> None:
+        asyncio.get_running_loop().set_exception_handler(lambda _, what: complaints.append(what["message"]))
+        ours, theirs, proxy = (ports.reserve() for _ in range(3))
+        gateways = {
+            str(port): Gateway(1, f"registrar:{port}", f"https://{LOOPBACK}:{port}")
+            for port in (ours, theirs)
+        }
+        known = SimpleNamespace(name=str(ours), roster=Roster(gateways=gateways))
+        frozen: asyncio.Queue[asyncio.StreamWriter] = asyncio.Queue()
+
+        def freeze(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            writer.transport.pause_reading()
+            frozen.put_nowait(writer)
+
+        with closing(await asyncio.start_server(freeze, LOOPBACK, theirs, ssl=credentials.server_context())):
+            async with tunnel(credentials, known, LOOPBACK, ports.reserve(), proxy):
+                reader, writer = await asyncio.open_connection(LOOPBACK, proxy)
+                target = inner_url(gateways[str(theirs)].peer_url).removeprefix("https://")
+                writer.write(f"CONNECT {target} HTTP/1.1\r\n\r\n".encode())
+                assert b"200" in await reader.readline()
+                far = await frozen.get()
+                at_once = struct.pack("ii", 1, 0)
+                writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
+                while len(asyncio.all_tasks()) < TASKS:  # noqa: ASYNC110
+                    await asyncio.sleep(0)
+                writer.transport.abort()
+                while len(asyncio.all_tasks()) == TASKS:  # noqa: ASYNC110
+                    await asyncio.sleep(0)
+                gc.collect()
+                far.transport.abort()
+
+    with closing(Ports()) as ports:
+        uvloop.run(reset_while_the_other_end_is_frozen(ports))
+
+    assert complaints == []
