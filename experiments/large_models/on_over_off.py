@@ -1,12 +1,13 @@
 """How much faster is the cluster at a URL with speculation on than off? It asks for each in turn.
 
     python -m experiments.large_models.on_over_off http://HOST:8000 --streams 1 8 32 --record FILE
-    python -m experiments.large_models.speed --check FILE --model MODEL.gguf
+    python -m experiments.large_models.replay MODEL.gguf FILE
 
-A figure is the median stream's tokens a second, from its first token to its last, and then the median of the
-repeats. Each run has new random prompts and seeds, so neither the prefix cache nor prompt lookup helps. With
+A stream's speed is counted from its first token to its last, and a ratio is of the repeats' medians.
+Each run has new random prompts and seeds, so neither the prefix cache nor prompt lookup helps. With
 `--shared-tokens`, all prompts begin with the same text, which is read once beforehand: a long context without
-a long wait. `--modes on` measures any server, such as `llama-server`.
+a long wait. `--modes on` measures any server, such as `llama-server` or a ring started with
+`--speculation off`, and gives each the same requests.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import asyncio
 import json
 import random
 import time
+from collections.abc import Callable
 from pathlib import Path
 from statistics import median
 from typing import NamedTuple
@@ -21,6 +23,8 @@ from typing import NamedTuple
 import httpx
 
 from experiments.large_models.speed import ORDINARY_TOKENS, SAMPLING, Request, record
+
+LONE_OFF_TOKENS = 24
 
 
 class Stream(NamedTuple):
@@ -61,26 +65,28 @@ async def run(
         return await asyncio.gather(*(stream(client, request, fixed) for request in requests))
 
 
+FIGURES: dict[str, Callable[[list[Stream]], float]] = {
+    "median stream, tokens/s": lambda done: median(each.tokens_per_s for each in done),
+    "slowest stream, tokens/s": lambda done: min(each.tokens_per_s for each in done),
+    "latest first token, s": lambda done: max(each.first_token_s for each in done),
+}
+
+
 def compare(chosen: argparse.Namespace, streams: int) -> None:
-    speeds, waits_s = ({mode: [] for mode in chosen.modes} for _ in range(2))
+    runs: dict[str, list[list[Stream]]] = {mode: [] for mode in chosen.modes}
     for repeat in range(chosen.repeats):
         for mode in chosen.modes[:: -1 if repeat % 2 else 1]:
-            done = asyncio.run(run(chosen, mode, streams, str(repeat), chosen.new_tokens))
-            speeds[mode].append(median(each.tokens_per_s for each in done))
-            waits_s[mode].append(median(each.first_token_s for each in done))
+            # A lone stream without drafts is slow, and as fast over any length.
+            tokens = LONE_OFF_TOKENS if (mode, streams) == ("off", 1) else chosen.new_tokens
+            runs[mode].append(asyncio.run(run(chosen, mode, streams, str(repeat), tokens)))
             if chosen.record:
-                record(chosen.record, [each.answered for each in done])
-    for mode in chosen.modes:
-        listed = " ".join(f"{speed:.2f}" for speed in speeds[mode])
-        print(
-            f"{streams} streams, {mode}: {listed} tokens/s; first token after {median(waits_s[mode]):.3f} s"
-        )
-    if len(chosen.modes) == 2:
-        speed, wait = (median(each["on"]) / median(each["off"]) for each in (speeds, waits_s))
-        print(
-            f"{streams} streams, on over off: {speed:.2f}; the wait for the first token: {wait:.2f}",
-            flush=True,
-        )
+                record(chosen.record, [each.answered for each in runs[mode][-1]])
+    for name, figure in FIGURES.items():
+        values = {mode: [figure(done) for done in runs[mode]] for mode in chosen.modes}
+        cells = [f"{mode} {' '.join(f'{value:.2f}' for value in values[mode])}" for mode in chosen.modes]
+        if len(chosen.modes) == 2:
+            cells.append(f"on over off {median(values['on']) / median(values['off']):.2f}")
+        print(f"{streams} streams, {name}: {'; '.join(cells)}", flush=True)
 
 
 def main() -> None:
