@@ -85,6 +85,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   softmax that the ring corrects, so it is read out as a head is.
 - [Drafting with the heads that models ship with](heads.md). MTP, EAGLE-3 and siblings run on the ordinary layers, and
   only accepted rows' states come back to them.
+- [Measuring the heads](planted-grid.md). Three drafters at four hit rates, each against the off of the same ring and minute,
+  since a ring of its own drifted by 10%.
 - [A small sibling model as the drafter](draft-model.md). Its KV cache is filled on demand, so it costs nothing while
   drafting does not pay.
 - [Rows that look alike vote](retrieval.md). With no training, the signs of the first stage's states find what comes next:

@@ -20,7 +20,8 @@ with the first were driven and judged by a separate client that shares no code w
 | `9dc64cc` | A draft depth for each request, with drafts from n-grams and a drafter on the last stage | 1.50 |
 | `9fe4d89` | [A drafter on the first stage](first-drafters.md), [one draft budget](draft-budget.md), [draft trees](draft-trees.md), and [compiled scheduling](first-stage-cpu.md) | 2.72 |
 | `23befc1` | [A cheaper drafter](cheaper-drafter.md), and [datagram links](lossy-links.md) | 2.73 |
-| `92ee5de` | [A deep, pruned drafter](sparse-drafter.md), and [less real time in each step](real-time.md). These are [the current figures](../docs/benchmarks.md). | 2.96 |
+| `92ee5de` | [A deep, pruned drafter](sparse-drafter.md), and [less real time in each step](real-time.md). | 2.96 |
+| `bbfc474` | A dense drafter again, charged whole. These are [the current figures](../docs/benchmarks.md). | 2.64 |
 
 ## The first version, `9dc64cc`
 
@@ -126,8 +127,72 @@ streams, 2.64 when held at 300, 2.38 on `thin` and 2.21 at 600 streams. The targ
 At `b59ace9`, with one run each and two clusters at a time on another machine, 600 streams made 10.64 against off's 5.00,
 `repetitive` 103.1, `storm` 34.7, and `starve` 213 and 13.8. At `76b8b3c`, `thin` gave 2.19 to 2.29 times off on real packets.
 
+## The fourth version, `92ee5de`
+
+It had a pruned drafter, and ran on a machine that ran nothing else (AMD Zen 3, AVX2). Every run is listed.
+
+| case | median, off | median, on | on over off | target | slowest 1%; total, over off | first token p99, off; on, s |
+|---|---|---|---|---|---|---|
+| `steady` | 5.09, 5.14, 5.15 | 15.24, 15.25, 15.20 | **2.96** | 3.0 | 2.31; 2.39 | 0.55; 0.58 |
+| the same at `9fe4d89`, alternately | 5.05, 5.09, 5.08 | 13.97, 13.71, 13.95 | 2.75 | | 2.12; 2.28 | 0.55; 0.60 |
+| held at 300 streams | 5.22 | 14.44, 14.64, 14.52 | **2.78** | 2.85 | 2.07; 2.95 | 8.65; 8.26 |
+| on `thin` | 4.32, 4.32, 4.33 | 9.48, 9.48, 9.51 | **2.19** | 2.3 | 1.64; 1.93 | 11.09; 12.16 |
+| 600 streams | 4.94 | 10.26 | **2.08** | 2.0 | 1.62; 1.85 | 1.37; 1.43 |
+
+With speculation on, a cluster had the machine to itself, but for `thin`'s three, which ran together. With it off, up to
+four clusters shared the machine, which may have cost them 1%. The sustained load begins with 300 requests at once, hence
+its first tokens, and its later requests repeat their prompts with other seeds.
+
+| one run each, the two versions side by side | `repetitive` | `storm` | `starve`: easy requests; hot ones |
+|---|---|---|---|
+| median, on | 113.0 | 35.5 | 230; 13.5 |
+| the same at `9fe4d89` | 99.2 | 29.1 | 206; 12.5 |
+
+    relay bench --workload steady.jsonl.gz    # and with --streams 900 --concurrency 300, --profile thin, or --streams 600
+
+With the dense drafter back, `a349068` gave 13.82, 13.42 and 13.72, alternately with `0eb620f`'s 15.22, 15.01 and 15.05.
+
 ## The first real model
 
 At commit 9911cd2, SmolLM2 with the drafters of that time answered 21 HumanEval problems, on an overloaded machine. With 8 streams, completing a function
 ran at 2.7 and 2.8 times off when greedy and 2.5 at temperature 0.8. Editing one, where four fifths of the answer is copied, ran at 4.9 and 5.1 times, and
 at 7.3 and 9.0 for a lone stream. Commit 37506e3 has the full table, in `docs/real-model.md`, and its scripts, in `experiments/real_model/`.
+
+## Small trained models, at `b376e53`
+
+The workload is `fresh` (new code at temperature 0.8), over four stages with `harbourline`'s delays and no modelled
+cost. Speeds are the median request's tokens a second, and each cell lists its runs in order. Every output was exact.
+
+**8 streams**, on 32 quiet AVX2 cores at commit b376e53. Each run is 16 requests of 250 tokens, with a seed of its own.
+Off ran beside the others.
+
+| model | drafter | off | on | ratio | ratio of the slowest 1% | first token p99: off | on |
+|---|---|---|---|---|---|---|---|
+| SmolLM2 135M | retrieval | 5.51, 5.52, 5.42 | 11.2, 16.4, 14.9 | **2.0, 3.0, 2.7** | 1.5, 1.2, 1.4 | 1.0, 1.2, 1.7 s | 1.1, 1.2, 1.6 s |
+| Gemma 3 270M | retrieval | 5.33, 5.39, 5.18 | 12.6, 22.9, 20.8 | **2.4, 4.2, 4.0** | 1.5, 2.0, 1.8 | 1.3, 1.6, 1.8 s | 1.3, 1.6, 1.8 s |
+
+Up to three answers in 16 fell into loops. Without them the ratios are 2.0, 2.7, 2.7 and 2.4, 3.7, 3.5.
+
+**8 streams, distilled** for 20 minutes. The targets are 3.0 and 2.5, and no quiet machine had run the mended recipe.
+
+| the drafters | measured on | SmolLM2: ratio | slowest 1% | Gemma: ratio | slowest 1% |
+|---|---|---|---|---|---|
+| Hit rates 0.68 and 0.75, from 6 to 8 cores with bfloat16 | four quiet machines, and one overloaded; before b376e53 | **3.95** | 2.9 | **3.2** | 2.2 |
+| 0.49 and 0.48, from 16 AVX2 cores each, side by side, with [a fault since mended](distilling.md#what-twenty-minutes-gave) | the quiet runs above | 2.1, 2.6, 2.4 | 1.5, 1.3, 1.4 | 2.0, 2.5, 2.2 | 1.4, 1.5, 1.2 |
+| 0.66 and 0.78, from the mended recipe on 6 busy cores each, with PyTorch held to AVX2 | one machine at a load of 110 to 190, with `--threads 2`, at 37506e3 | 1.9, 3.6, 2.9 | 1.5, 2.1, 1.8 | 2.9, 3.5, 3.5 | 2.1, 2.2, 2.1 |
+
+The last line shows that distilling works again, and no more: that load slowed off to between 4.0 and 4.9 tokens a
+second, and two of its six pairs missed the first token's bound (3.7 s against 2.9, and against 2.2).
+
+**300 streams** of 500 tokens, SmolLM2 on four virtual machines of 8 cores (VNNI) with 0.1% packet loss, at commit
+b376e53. The drafter was distilled through that cluster for 20 minutes. Runs alternated.
+
+| drafter | off | on | ratio | ratio of the slowest 1% | first token p99: off | on |
+|---|---|---|---|---|---|---|
+| distilled | 5.22, 4.76, 4.74 | 9.90, 9.47, 9.31 | **1.90, 1.99, 1.96** | 1.47, 1.55, 1.50 | 0.9, 6.0, 2.1 s | 1.0, 1.0, 2.0 s |
+| retrieval | the last of those | 8.67 | 1.83 | 1.31 | 2.1 s | **4.0 s** |
+| distilled, at 37506e3, on new machines whose host took up to 21% of the time | 5.01 | 8.47 | 1.69 | 1.33 | 1.3 s | **9.6 s** |
+
+A sixth of the answers fell into loops; without them the first line's ratios are 1.83, 1.95 and 1.90. The prompts alone
+nearly fill this ring, so the first token's wait swings with the machines' neighbours. [The
+journal](saturated-stage.md) has the worse runs, and what holds the median under our goal of 2.5.
