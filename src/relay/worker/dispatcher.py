@@ -182,8 +182,8 @@ class Dispatcher:
 
 
 def _flaw(plan: Plan, me: Member, config: Config) -> str | None:
-    for spec in plan.stages:
-        cache_bytes = plan.capacity_pages * PAGE_SLOTS * slot_bytes(config, spec.layers)
-        if spec.worker == me.peer and cache_bytes > me.memory_bytes:
-            return "the plan's cache does not fit this worker"
-    return flaw(plan, config.layers)
+    if found := flaw(plan, config.layers):  # First, since the sum below takes as long as the layers are many.
+        return found
+    ours = (slot_bytes(config, spec.layers) for spec in plan.stages if spec.worker == me.peer)
+    fits = plan.capacity_pages * PAGE_SLOTS * sum(ours) <= me.memory_bytes
+    return None if fits else "the plan's cache does not fit this worker"
