@@ -67,17 +67,19 @@ OPTIONS = {
     "min_tokens": {"logit_bias": ((END, 100.0),), "stop_tokens": (END,), "stop_from": len(PROMPT) + 17},
     "reports": {"logprobs": 2, "prompt_logprobs": 1, "reports_states": True},
 }
+NEVER_BESIDE_A_GRAMMAR = {"allowed_tokens": tuple(range(1, 2000, 3))}
 
 
 def test_no_sampling_option_is_left_out_of_these_tests():
-    tested = {"seed", "grammar"}.union(*OPTIONS.values())
+    tested = {"seed", "grammar"}.union(*OPTIONS.values(), NEVER_BESIDE_A_GRAMMAR)
     assert tested == {field.name for field in fields(Sampling)}
 
 
 @pytest.mark.parametrize("grammar", GRAMMARS.values(), ids=GRAMMARS)
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
-    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(OPTIONS.values()))
+    options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
+    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
     unbroken = {job: sim.unsplit(job) for job in (Job("a", PROMPT, TOKENS, each) for each in samplings)}
     for job, tokens in unbroken.items():
         for cut in range(TOKENS):
