@@ -11,15 +11,18 @@ slowly = @echo "$(1)"; end='\n'; [ -t 1 ] && end='\r'; \
 	(s=0; while sleep 1 && kill -0 $$$$ 2>/dev/null; do printf "  %d s$$end" $$((s += 1)); done) & ticker=$$!; \
 	$(2); status=$$?; kill $$ticker; exit $$status
 
-.PHONY: help setup run test test-wheel lint format wheel plots clean
+.PHONY: help setup run test test-long test-wheel lint format wheel plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
 run: setup  ## Start the four cities, show a completion and keep serving. ARGS go to `relay up`.
 	exec $(BIN)/relay up --demo $(ARGS)
 
-test: setup $(VENV)/.tools  ## Run the tests. ARGS go to pytest.
-	$(BIN)/pytest --numprocesses=auto --dist=loadgroup $(ARGS)
+test: setup $(VENV)/.tools  ## Run the quick tests. ARGS go to pytest.
+	$(BIN)/pytest --numprocesses=auto --dist=loadgroup -m "not long" $(ARGS)
+
+test-long: setup $(VENV)/.tools  ## Run all the others: random faults, drills and fuzzing.
+	$(BIN)/pytest --numprocesses=auto --dist=loadgroup -m long $(ARGS)
 
 lint: $(VENV)/.tools  ## Format, style, types and the direction of imports.
 	$(BIN)/ruff format --check .

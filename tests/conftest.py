@@ -22,18 +22,57 @@ os.environ.update(NODE_ENVIRONMENT)
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("untimed")
 
+# What `make test-long` runs and `make test` does not, by the start of each test's id.
+LONG = (
+    # Random faults, sweeps and minutes of virtual time.
+    "simulator/test_seeds.py",
+    "simulator/test_hybrid.py::test_random_faults",
+    "simulator/test_long_prompts.py::test_random_faults",
+    "simulator/test_grammars.py::test_schemas_give_valid_output",
+    "simulator/test_harmful_requests.py",
+    "simulator/test_many_rings.py",
+    "simulator/test_never_slower.py",
+    "simulator/test_overload.py",
+    "simulator/test_replay.py::test_a_stream_resumed_at_any_position",
+    "simulator/test_store.py::test_a_lost_stage",
+    "simulator/test_twins.py",
+    # Each test starts a cluster of its own.
+    "agent/test_gateways.py",
+    "agent/test_habits.py",
+    "agent/test_hardships.py",
+    "agent/test_one_copy.py",
+    "agent/test_serving_alone.py",
+    "experiments/test_scale.py",
+    "gateway/test_fuzz.py",
+    "gateway/test_limits.py",
+    "speculation/test_distill_through_a_cluster.py",
+    "testbed/test_bad_hardware.py",
+    "testbed/test_bench.py",
+    "testbed/test_drills.py",
+    "testbed/test_hostile.py",
+    "testbed/test_stored_pages.py",
+    "testbed/test_up.py",
+    "testbed/test_wan.py",
+    # They compile the kernels again.
+    "model/test_invariance.py::test_an_avx2_build",
+    "model/test_kernels.py::test_layers_of_mixed_types",
+)
+
 
 @pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers() -> int:
-    """On a small machine none, which runs the tests in this process."""
-    processes = cores() // CORES_PER_TEST_PROCESS
+def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
+    """With one it is none, which runs the tests in this process. Two cores can bear two for quick tests."""
+    least = min(cores(), 2) if config.option.markexpr == "not long" else 1
+    processes = max(cores() // CORES_PER_TEST_PROCESS, least)
     return processes if processes > 1 else 0
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Send every user of the shared cluster to one process, so that it is started once."""
+    """Mark the long tests. Send every user of the shared cluster to one process, so that it starts once."""
     for item in items:
+        if item.nodeid.removeprefix("tests/").startswith(LONG):
+            item.add_marker(pytest.mark.long)
         if "cluster" in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group("cluster"))
 
