@@ -74,7 +74,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Ring {{ $labels.ring }} is busy with drafts that are nearly all wrong. Check that the drafter is this model's.
-      - alert: RelayLinkOnTcp
+      - alert: RelayLinkOnTcp  # Delete this one if you run with --tcp-only.
         expr: max by (source, target) (relay:link_packet_bytes{source!="this gateway"}) == 0
         for: 5m
         labels: {severity: warning}

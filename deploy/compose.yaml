@@ -1,10 +1,12 @@
 # A ring of two stages and a spare, on one host. From this folder:
 #
 #   docker compose up --detach --wait first
-#   RELAY_TOKEN=$(docker compose exec first relay token) docker compose up --detach --no-recreate
+#   (umask 077; echo "RELAY_TOKEN=$(docker compose exec -T first relay token)" >> .env)
+#   docker compose up --detach
 #   docker compose logs first     # It has the API keys.
 #
-# For a model of your own, put it in ./models and set MODEL=/models/NAME.gguf for both commands.
+# Keep .env: a machine that has joined still needs its token at each start, even after that has expired.
+# For a model of your own, put it in ./models, and first put MODEL=/models/NAME.gguf in .env.
 name: relay
 
 x-machine: &machine

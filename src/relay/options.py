@@ -32,6 +32,9 @@ DraftModel = Annotated[
         show_default="the model's own MTP head",
     ),
 ]
+SamplingOverride = Annotated[
+    str | None, Option(help='Sampling defaults, such as {"temperature": 0.7}.', show_default="the model's")
+]
 Speculation = Annotated[str, Option(help="adaptive, off or fixed:N.")]
 Standby = Annotated[bool, Option("--standby", help="Give each stage a standby, for a faster failover.")]
 TcpOnly = Annotated[bool, Option("--tcp-only", help="Use no UDP between nodes.")]
@@ -64,10 +67,7 @@ class ServingOptions:
         int | None,
         Option(min=2, help="The most tokens in a prompt and its output.", show_default="the model's"),
     ] = None
-    override_generation_config: Annotated[
-        str | None,
-        Option(help='Sampling defaults, such as {"temperature": 0.7}.', show_default="the model's"),
-    ] = None
+    override_generation_config: SamplingOverride = None
     suspect_after_s: Annotated[float, Option(min=0, help="Suspect a stage after this silence.")] = 0.8
     served_model_name: Annotated[
         str | None,

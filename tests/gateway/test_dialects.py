@@ -349,6 +349,16 @@ def test_llama_cpps_completion_is_a_completion_under_its_defaults(http):
     assert properties["n_ctx"] == http.get("/v1/models").json()["data"][0]["max_model_len"]
 
 
+def test_llama_cpps_own_spellings_and_its_overflow(http):
+    ask = {"prompt": PROMPT, "n_predict": 3, "return_tokens": True, "temperature": -1, "repeat_last_n": 64}
+
+    biased = http.post("/completion", json=ask | {"logit_bias": [[300, 100], [301, False]]})
+    overflow = http.post("/completion", json={"prompt": [1] * 9000, "n_predict": -2})
+
+    assert (biased.json()["tokens"], biased.headers["x-relay-ignored"]) == ([300] * 3, "repeat_last_n")
+    assert (overflow.status_code, overflow.json()["error"]["type"]) == (400, "exceed_context_size_error")
+
+
 def test_llama_cpps_form_of_tokenize_gives_pieces_and_can_leave_special_tokens_as_text(http):
     def tokens(content, **fields):
         return http.post("/tokenize", json={"content": content, **fields}).json()["tokens"]

@@ -18,7 +18,7 @@ from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.oracle import prepared_oracle
 from relay.testbed.traffic.workload import read_workload
-from tests.gateway.readings import PROMPT, connect
+from tests.gateway.readings import PROMPT, connect, reference
 
 OWN = {"temperature": 0.6, "top_k": 2, "repetition_penalty": 1.3}
 HELLO = [{"role": "user", "content": "hi"}]
@@ -106,3 +106,17 @@ def test_the_reference_the_benchmarks_oracle_and_a_cluster_agree_under_them(fold
             served = http.post("/v1/completions", json=ask).json()["choices"][0]["token_ids"]
 
     assert served == own == json.loads(out.read_text())["token_ids"] != plain
+
+
+def test_the_reference_takes_an_override_a_null_and_allowed_tokens_as_the_api_does(tmp_path):
+    line = {"id": 1, "prompt": PROMPT, "max_tokens": 20, "seed": 7}
+    workload, out = tmp_path / "workload.jsonl", tmp_path / "out.jsonl"
+    workload.write_text(
+        "\n".join(json.dumps(line | more) for more in ({"top_k": None}, {"allowed_token_ids": [60]}))
+    )
+    flags = [f"--out={out}", "--processes=1", '--override-generation-config={"top_k": 2}']
+
+    CliRunner().invoke(build_app(), ["reference", str(workload), *flags])
+
+    outputs = [json.loads(each)["token_ids"] for each in out.read_text().splitlines()]
+    assert outputs == [reference(20, top_k=2), [60] * 20]

@@ -86,11 +86,8 @@ class Shortlist:
             rows = np.flatnonzero(self.lists(hinted[some]))
             logits[rows, self._places[hinted[some][rows]]] += boosts[some][rows]
             for row, draw in enumerate(draws[some]):
-                if (
-                    draw.sampling.logit_bias
-                    or draw.allowed is not None
-                    or draw.position < draw.sampling.stop_from
-                ):
+                is_masked = draw.allowed is not None or draw.position < draw.sampling.stop_from
+                if is_masked or draw.sampling.logit_bias or draw.sampling.allowed_tokens:
                     self._adjust(logits[row, : self._count], draw)
             how = settings(draws[some])
             gumbel.rank(logits, self._count, self._ids, how, tokens[some], probabilities[some], threads())

@@ -23,7 +23,8 @@ class _Line(msgspec.Struct):
     prompt: str | list[int]
     max_tokens: int
     seed: int
-    logit_bias: dict[int, float] = {}  # As the API takes it.
+    logit_bias: dict[int, float] = {}  # As the API takes it, and likewise the next.
+    allowed_token_ids: list[int] = []
 
 
 def reference(
@@ -34,6 +35,7 @@ def reference(
     out: Annotated[Path, typer.Option(help='Gets {"id": ..., "token_ids": [...]} for each request.')],
     model: options.Model = None,
     processes: options.Processes = None,
+    override_generation_config: options.SamplingOverride = None,
 ) -> None:
     """Decode each request alone, one token at a time, ignoring end-of-text."""
     from rich.console import Console
@@ -45,9 +47,9 @@ def reference(
 
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()
-    defaults = sampling_defaults(checkpoint)
+    defaults = sampling_defaults(checkpoint, override_generation_config)
     try:
-        tasks = [_task(defaults | fields, tokenizer, checkpoint.config.context) for fields in lines]
+        tasks = [_task(fields, defaults, tokenizer, checkpoint.config.context) for fields in lines]
     except msgspec.ValidationError as error:
         raise UserError(f"{workload} is not a workload: {error}") from None
     outputs = track(
@@ -61,17 +63,20 @@ def reference(
         raise UserError(f"cannot write {out}: {error}") from None
 
 
-def _task(fields: dict[str, Any], tokenizer: "Tokenizer", context: int) -> "Task":
+def _task(fields: dict[str, Any], defaults: dict[str, Any], tokenizer: "Tokenizer", context: int) -> "Task":
     from relay.backend.interface import Sampling
     from relay.backend.reference import Task
 
+    fields = defaults | {name: value for name, value in fields.items() if value is not None}
     line = msgspec.convert(fields, _Line, str_keys=True)
     prompt = tokenizer.encode(line.prompt).ids if isinstance(line.prompt, str) else line.prompt
     if not prompt or not all(
-        0 <= token < tokenizer.get_vocab_size() for token in (*prompt, *line.logit_bias)
+        0 <= token < tokenizer.get_vocab_size()
+        for token in (*prompt, *line.logit_bias, *line.allowed_token_ids)
     ):
         raise UserError(f"{line.id} has an empty prompt, or a token outside the vocabulary")
     if len(prompt) + line.max_tokens - 1 > context:
         raise UserError(f"the prompt and max_tokens of {line.id} do not fit the model's {context} positions")
     recast = {"seed": line.seed % 2**64, "logit_bias": list(line.logit_bias.items()), "logprobs": None}
+    recast["allowed_tokens"] = line.allowed_token_ids
     return Task(prompt, msgspec.convert(fields | recast, Sampling), line.max_tokens)

@@ -80,12 +80,14 @@ class _Refusal(Response):
 
     def __init__(self, error: ApiError) -> None:
         super().__init__(msgspec.json.encode(error.body()), error.status, error.headers, "application/json")
-        self._anthropic_body = msgspec.json.encode(error.anthropic_body())
+        self._error = error
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["path"].startswith("/v1/messages"):
-            self.body = self._anthropic_body
-            self.headers["content-length"] = str(len(self.body))
+            self.body = msgspec.json.encode(self._error.anthropic_body())
+        elif scope["path"] in ("/completion", "/infill") and self._error.code == "context_length_exceeded":
+            self.body = msgspec.json.encode(self._error.body({"type": "exceed_context_size_error"}))
+        self.headers["content-length"] = str(len(self.body))
         await super().__call__(scope, receive, send)
 
 

@@ -24,7 +24,7 @@ class AdmissionControl:
     @property
     def context(self) -> int:
         """The longest sequence that both the model and some ring's KV cache can hold."""
-        slots = (PAGE_SLOTS * plan.capacity_pages for plan in self.cluster.view.plans.values())
+        slots = (PAGE_SLOTS * plan.capacity_pages for plan in self.cluster.view.plans.values() if plan.stages)
         return min(self._most_context, max(slots, default=self._most_context))
 
     def check_share(self, request: ParsedRequest) -> None:

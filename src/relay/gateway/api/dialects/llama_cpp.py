@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 from msgspec.structs import replace
-from pydantic import Field
+from pydantic import Field, field_validator
 
 from relay.gateway.api import fim
 from relay.gateway.api.blocks import Blocks
@@ -20,6 +20,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
 
+_IGNORED = ("samplers", "t_max_prompt_ms", "t_max_predict_ms", "repeat_last_n")
 _ANY_SEED = (-1, 2**32 - 1)
 
 
@@ -31,7 +32,7 @@ class ExtraFile(Body):
 
 class PlainBody(SamplingBody):
     prompt: str | TokenIds
-    n_predict: Annotated[int, Field(ge=-1)] = -1
+    n_predict: Annotated[int, Field(ge=-2)] = -1  # Either negative: until the context is full.
     max_tokens: Annotated[int, Field(ge=0)] | None = None
     n_indent: Annotated[int, Field(ge=0, le=256)] = 0
     stop: Stops = []
@@ -40,7 +41,7 @@ class PlainBody(SamplingBody):
     return_tokens: bool = False
     response_fields: list[str] = []  # A reply has them all.
 
-    temperature: Annotated[float, Field(ge=0, le=100)] = 0.8
+    temperature: Annotated[float, Field(le=100)] = 0.8
     top_k: Annotated[int, Field(ge=-1, lt=2**31)] = 40
     top_p: Annotated[float, Field(gt=0, le=1)] = 0.95
     min_p: Annotated[float, Field(ge=0, le=1)] = 0.05
@@ -50,6 +51,15 @@ class PlainBody(SamplingBody):
     samplers: list[str] = []
     t_max_prompt_ms: float = 0
     t_max_predict_ms: float = 0
+    repeat_last_n: int = 0  # A penalty always looks at the whole text.
+
+    @field_validator("logit_bias", mode="before")
+    @classmethod
+    def _from_pairs(cls, given: object) -> object:
+        """In llama.cpp's list of pairs, false bans a token."""
+        if isinstance(given, list) and all(isinstance(pair, list) and len(pair) == 2 for pair in given):
+            return {str(token): -100 if bias is False else bias for token, bias in given}
+        return given
 
 
 class InfillBody(PlainBody):
@@ -79,6 +89,7 @@ def _parse(
         "prompt": text,
         "seed": None if body.seed in _ANY_SEED else body.seed,
         "repetition_penalty": body.repeat_penalty or body.repetition_penalty,
+        "temperature": max(body.temperature, 0),
         "stop": body.stop,
         "stop_token_ids": list(map(model.token_named, ends)),
         "json_schema": body.json_schema,
@@ -86,13 +97,11 @@ def _parse(
         "return_token_ids": body.return_tokens or body.stream,
     }
     completion = CompletionBody.of(body.given(SamplingBody) | fields)
-    limit = body.max_tokens if body.n_predict == -1 else body.n_predict
+    limit = body.max_tokens if body.n_predict < 0 else body.n_predict
     prompt = model.encode(text, add_special_tokens=True) if isinstance(text, str) else text
     dialect = DialectFields([prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True)
     request = parse_generation(completion, dialect, model, tenant)
-    ignored = tuple(
-        name for name in ("samplers", "t_max_prompt_ms", "t_max_predict_ms") if getattr(body, name)
-    )
+    ignored = tuple(name for name in _IGNORED if getattr(body, name))
     syntax = Syntax(min_indent=body.n_indent) if body.n_indent else None
     return replace(request, syntax=syntax).with_options(ignored=ignored)
 
