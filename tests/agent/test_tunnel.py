@@ -48,10 +48,10 @@ def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(crede
                 writer.transport.abort()
                 while len(asyncio.all_tasks()) == TASKS:  # noqa: ASYNC110
                     await asyncio.sleep(0)
+                await asyncio.to_thread(int)  # Callbacks that are already due would still hold the task.
                 gc.collect()
+                assert complaints == []
                 far.transport.abort()
 
     with closing(Ports()) as ports:
         uvloop.run(reset_while_the_other_end_is_frozen(ports))
-
-    assert complaints == []
