@@ -63,7 +63,7 @@ garbage a quarter as often. We did not measure these changes apart.
 
 - **Killing every worker in turn** left 29 streams waiting 3.6 s for a repair, while 108 others were hedged in 0.7 s. We had
   blamed a twin that was behind in its copying. But a stream was hedged at most once in eight tokens, even if that hedge had been a
-  false alarm. In the simulator a false alarm and then a kill gave the same stall. False alarms no longer count.
+  false alarm. In the simulator a false alarm and then a kill gave the same stall. False alarms no longer count, and the drill now gives 1.10 s, for a bound of 1.0.
 - **A stage paused for 75 ms in every 100** went unnoticed because pings, though due every 230 ms, left only on heartbeats, every 300.
   They now have a timer of their own.
 - **A sound first stage was replaced as it first loaded.** It said that it was loading only after a second or two, and loading can hold
