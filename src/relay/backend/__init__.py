@@ -7,6 +7,6 @@
   `specification` says in plain NumPy what they must compute.
 - `formats`, `tensors`, `matrix`, `weights` and `weight_cache` load and pack quantized weights.
 - `sampler` draws tokens, and `grammar` and `constraint` mask them for structured output.
-- `drafter` is the distilled drafter's forward pass.
+- `draft_network` runs a head or a sibling, and `shortlist` reads out every learned drafter.
 - `reference` is the unsplit decoder that every other way of running a model must equal.
 """

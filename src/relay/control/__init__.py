@@ -1,8 +1,7 @@
-"""The control plane: who is in which ring, and which ring serves a request. No token waits for it.
+"""The control plane: who is in which ring. No token waits for it.
 
 - `plan` defines the records, which `membership` keeps in `etcd`.
 - The `planner` forms and repairs rings. Every gateway runs one, and `election` says whose plans count.
-- The `router` picks a ring for a request.
-- `links`, `wire` and `heartbeat` are how nodes talk to each other, on the `host`'s sockets.
+- `links` and `wire` are how nodes talk to each other, on the `host`'s sockets.
 - `joining` is the protocol by which machines enter a cluster.
 """

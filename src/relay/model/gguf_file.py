@@ -28,6 +28,9 @@ END_OF_TURN = {
     "<end_of_turn>",
     "<|return|>",
     "<|call|>",
+    "[e~[",
+    "[EOS]",
+    "[EOT]",
 }
 ROPE_DIVISORS = "rope_freqs.weight"
 SAMPLING_NAMES = {"temp": "temperature", "penalty_repeat": "repetition_penalty"}

@@ -2,7 +2,7 @@
 
 1. `routes` hands the body to the `preprocessor`, which parses it in a `process_pool`. There its dialect
    (`dialects/`) and `parsing` make a `ParsedRequest`. A chat's prompt comes from `conversation`.
-2. A `request_handler` takes the request through `admission` to the `Cluster`.
+2. A `request_handler` takes the request through `admission` to the gateway's `Rings`.
 3. Committed tokens come back through `choice`, which runs the `detokenizer` and the parser in `tools/`. The
    dialect's reply turns them into JSON, which `writers` put in the `send_buffer`.
 """
