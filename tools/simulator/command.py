@@ -37,10 +37,10 @@ def simulate(
     if workload:
         _replay_workload(workload, streams, profile, speculation)
     elif seed is not None:
-        from tools.simulator.random_run import RandomRun
+        from tools.simulator.random_run import play_seed
 
-        run = RandomRun(seed, tell=typer.echo, kinds=layers)
-        typer.echo(f"{run.play()}, digest {run.sim.clock.digest:08x}")
+        coverage, digest = play_seed(seed, layers, typer.echo)
+        typer.echo(f"{coverage}, digest {digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
         _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers)
     else:

@@ -33,6 +33,7 @@ FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
 RACED_STREAMS = 4
 PROVOKING_S = 120.0
+FULL_SHARE = 0.9
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
 FREEING_S = 10.0
@@ -49,6 +50,20 @@ class Coverage(NamedTuple):
     pages_read: int
 
 
+class PricedOut(SimulationError):
+    """The run proves nothing, since its ring was rightly too full to send a single draft."""
+
+
+def play_seed(seed: int, kinds: LayerKinds, tell: Callable[[str], object]) -> tuple[Coverage, int]:
+    """What the run saw, and its digest. One that is priced out is played again, with drafts at any price."""
+    try:
+        run = RandomRun(seed, tell, kinds)
+        return run.play(), run.sim.clock.digest
+    except PricedOut:
+        run = RandomRun(seed, tell, kinds, speculation="fixed:1")
+        return run.play(), run.sim.clock.digest
+
+
 class RandomRun:
     def __init__(
         self,
@@ -57,6 +72,7 @@ class RandomRun:
         kinds: LayerKinds = "attention",
         dearer: float = 1,
         layers: int = 4,
+        speculation: str | None = None,
     ) -> None:
         """Rows cost `dearer` times what is drawn for them."""
         self._rng, self._tell, self._dearer = Random(seed), tell, dearer
@@ -68,7 +84,7 @@ class RandomRun:
         )
         self._is_scarce = seed >= FIRST_SCARCE_SEED and seed // TOY_EVERY_SEEDS % 2 == 0
         self._expected: dict[Stream, list[int]] = {}
-        self.sim = self._cluster(seed)
+        self.sim = self._cluster(seed, speculation)
 
     def play(self) -> Coverage:
         """Raises SimulationError, or whatever the code under test does."""
@@ -99,7 +115,7 @@ class RandomRun:
         """A hung worker frees its pages by exiting, which may be only now."""
         return not any(worker.used_pages for worker in self.sim.workers.values() if worker.process.alive)
 
-    def _cluster(self, seed: int) -> Simulation:
+    def _cluster(self, seed: int, speculation: str | None) -> Simulation:
         rng = self._rng
         profile = Profile(
             hops_ms=tuple(rng.choice([1, 20, 60]) for _ in CITIES),
@@ -108,7 +124,8 @@ class RandomRun:
             layer_step_ms=rng.choice([1, 5]),
             layer_row_us=rng.choice([20, 400, 1500] if self._is_scarce else [20, 400]) * self._dearer,
         )
-        speculation = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
+        drawn = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
+        speculation = speculation or drawn
         sim = Simulation(
             seed=seed,
             tell=self._tell,
@@ -173,9 +190,18 @@ class RandomRun:
         deadline_s = self.sim.clock.now_s + PROVOKING_S
         while not seen(self._coverage()):
             if self.sim.clock.now_s > deadline_s:
-                raise SimulationError(f"the run saw no {what}, and so proves nothing")
+                error = PricedOut if self._is_priced_out() else SimulationError
+                raise error(f"the run saw no {what}, and so proves nothing")
             provoke()
             self.sim.run_for(1)
+
+    def _is_priced_out(self) -> bool:
+        """By the stages' own busy time, and not by the price alone, which might be wrong."""
+        statuses = self.sim.statuses
+        return self.sim.speculation.mode == "adaptive" and all(
+            not each.tally.drafts and max((load.busy_share for load in each.loads), default=0) > FULL_SHARE
+            for each in statuses
+        )
 
     def _provoke_rejects(self) -> None:
         sim = self.sim

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from relay.processes import NODE_ENVIRONMENT
 from relay.worker.warm import warm
 from tools.random_model import LayerKinds
-from tools.simulator.random_run import Coverage, RandomRun
+from tools.simulator.random_run import Coverage, play_seed
 
 
 class Clean(NamedTuple):
@@ -25,8 +25,7 @@ def try_seed(seed: int, kinds: LayerKinds = "attention") -> Clean | str:
     _settle()
     gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
     try:
-        run = RandomRun(seed, kinds=kinds)
-        return Clean(run.play(), run.sim.clock.digest)
+        return Clean(*play_seed(seed, kinds, lambda _: None))
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
         replay = f"python -m tools simulate --seed {seed}" + f" --layers {kinds}" * (kinds != "attention")
