@@ -69,6 +69,7 @@ The disk has a second condition, on the whole text. A load costs its stream a tr
 under 50 ms would be written and never read. We began with that as the bound, and 38% of `steady`'s pages were written. Seven
 pairs of runs on 8 cores could not tell the cost from noise. Four pairs on 32 quiet cores could: 13.21, 13.39, 13.49 and 13.38 tokens
 a second, against 13.84, 13.76, 13.79 and 13.88 with `--kv-disk-gb 0`. So a text is now written only if it takes 150 ms, about a trip.
+Each stage judged that for itself at first, and an audit found a short first stage keeping none of the texts that the others kept. All now go by the slowest.
 
 ## Traps
 

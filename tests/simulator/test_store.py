@@ -307,6 +307,13 @@ def test_a_new_spare_does_not_give_an_old_text_a_new_term():
     assert sim.plans[0].stages[2].spare and not sim.disks["late-9"].files
 
 
+def test_a_stage_with_fewer_layers_keeps_the_texts_that_the_others_keep():
+    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=250)
+    sim = after_a_turn(profile=profile, stages=3)
+    assert {len(spec.layers) for spec in sim.plans[0].stages} == {1, 2}
+    assert all(sim.disks[sim.stage(stage)].files for stage in range(3))
+
+
 def test_what_is_quicker_to_compute_is_neither_stored_nor_sent():
     sim = after_a_turn(profile=Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=3, layer_row_us=20), spares=1)
     assert not any(disk.files for disk in sim.disks.values())

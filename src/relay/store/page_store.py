@@ -37,8 +37,12 @@ class PageStore:
         self._ticked_s = -math.inf
         self.serve(None)
 
-    def serve(self, row_s: float | None) -> None:
-        """As a stage on which a row takes this long, or as a spare, which is sent only what is worth it."""
+    def serve(self, row_s: float | None, dearest_row_s: float = math.inf) -> None:
+        """As a stage on which a row takes this long, or as a spare, which is sent only what is worth it.
+
+        A text's length is judged by the ring's dearest stage, so that all stages keep the same texts.
+        """
+        self._dearest_row_s = dearest_row_s
         page_bytes, self.loads.row_s = self._layers.page_bytes, math.inf if row_s is None else row_s
         self._is_worth_writing = DISK.beats_computing(page_bytes, self.loads.row_s)
         self._is_worth_sending = LINK.beats_computing(page_bytes, self.loads.row_s)
@@ -81,7 +85,7 @@ class PageStore:
         return self._is_long(text_pages) and self._is_worth_writing and self._files.limit_bytes > 0
 
     def _is_long(self, text_pages: int) -> bool:
-        return text_pages * PAGE_SLOTS * self.loads.row_s >= LEAST_WRITTEN_S
+        return text_pages * PAGE_SLOTS * self._dearest_row_s >= LEAST_WRITTEN_S
 
     def receive(self, pages: Pages) -> list[Pages]:
         """Pages are named by their tokens, so they are right whichever generation sent them."""
