@@ -35,14 +35,17 @@ LONG = (
     "simulator/test_overload.py",
     "simulator/test_replay.py::test_a_stream_resumed_at_any_position",
     "simulator/test_store.py::test_a_lost_stage",
+    "simulator/test_stories.py::test_an_outage",
     "simulator/test_twins.py",
     # Each test starts a cluster of its own.
     "agent/test_gateways.py",
     "agent/test_habits.py",
     "agent/test_hardships.py",
+    "agent/test_joining.py",
     "agent/test_one_copy.py",
     "agent/test_serving_alone.py",
     "experiments/test_scale.py",
+    "gateway/test_failover.py",
     "gateway/test_fuzz.py",
     "gateway/test_limits.py",
     "speculation/test_distill_through_a_cluster.py",
@@ -60,10 +63,9 @@ LONG = (
 
 
 @pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
-    """With one it is none, which runs the tests in this process. Two cores can bear two for quick tests."""
-    least = min(cores(), 2) if config.option.markexpr == "not long" else 1
-    processes = max(cores() // CORES_PER_TEST_PROCESS, least)
+def pytest_xdist_auto_num_workers() -> int:
+    """On a small machine none, which runs the tests in this process."""
+    processes = cores() // CORES_PER_TEST_PROCESS
     return processes if processes > 1 else 0
 
 
