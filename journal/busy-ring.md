@@ -68,6 +68,13 @@ requests wait past the bound (100 s, for 10), and so does a long prompt beside a
 No prompt counts for more than an eighth of the default bound. That is deliberately untrue: eight agents with 100,000 tokens
 each would rather wait than be refused.
 
+**A waiting prompt was counted as cold.** So a burst of 32 requests on one cached prefix of 12,000 tokens got 429s on real machines, though
+the ring had time for them. A long prompt is now counted without what it shares with one of its tenant's 64 newest open requests. The router's
+memory of prefixes would have served too, but it outlasts the cache many times over, and would hide just the overload in which prefixes are evicted.
+The burst is served in virtual time and on one machine; four machines have not run it again. Two things are left. Prompts that have reached the
+ring while their shared start is still being read count in full. And the KV cache's grants count a shared page for each stream, so a burst that
+does not fit that way waits.
+
 ## One budget
 
 *Spare* is one less the share of the bottleneck's time that committed rows take, less the backlog. Hedges, moves and help

@@ -26,7 +26,7 @@ The first window does not ask for earlier rows, so the first token never waits f
 context for a trip, and then starts again with 256. The first stage's own tap never travels. `ring/feedback.py` is all of it,
 and the distilled drafter's feedback now goes the same way. Retrieval, which never read its feedback, is no longer sent any.
 
-**A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and the last 1,024 for a sibling. Reading
+**A drafter sees only the end of a prompt:** 256 tokens for a head, and the first and [up to](#a-sibling-after-a-long-prompt) the last 1,024 for a sibling. Reading
 12,000 would cost a 1B sibling as much as a whole stage's share of the prompt. Prompt lookup still searches all of it. A planted
 drafter reads two tokens, so it cannot show what this costs. Trained siblings can. These are hit rates after six prompts of
 4,000 tokens of code, at temperature 0.8 (`python -m experiments.drafters.lead_in MODEL SIBLING`):
@@ -113,6 +113,41 @@ Beyond that, the drafts' profit at the measured hit rate must pay for it. That c
 
 **The first token.** Drafts overtake a long prompt's chunks at every stage, but the price counted only chunks that had yet to leave. It
 now counts those in flight too, and no head reads back while there are any.
+
+## A sibling after a long prompt
+
+**At a context of 12,000 a sibling gained nothing, and broke the floor. We found three causes, and its hit rate was not among them.** On
+[four machines](planted-grid.md) it gave 0.96 of off for one stream and 0.92 for eight. The mends have run only in virtual time and on one busy machine,
+so we do not know how much of that miss each cause made. The machine ran a quarter of everything: 8 of the 8B's layers and 4 of the sibling's, on
+two cores a stage (`planted --layers`, then `relay up` and `on_over_off --shared-tokens 12000 --new-tokens 64`).
+
+1. **Reading was not priced.** 1,024 rows stop the first stage for over a second, and every stream waits. Eight streams with answers of 64 tokens
+   ended before the sibling had read them all.
+2. **A gain and a cost had different units.** A draft's gain is counted for each unit of its row's weight, which at 12,000 was measured at 2 to 12. It
+   was compared with the drafter's cost, which does not grow with the context. A head is cheap enough to pass anyway.
+3. **A step's fixed cost was stuck.** A ring whose first work was a long prompt fitted it to the chunks, at 112 ms where about 20 was true. Only short
+   contexts taught the fit, so it stayed there, and a pass of the drafter seemed to cost 126 rows. A step that beats the fit now corrects it.
+
+| on over off, on one machine; hit rate 0.75 | 1 stream | 8 | 32 |
+|---|---|---|---|
+| before, on a ring that had served short prompts first; one run | 1.81 | 0.97 | |
+| 2 mended, and a first try at 1; on a new ring | 1.00 | 1.02 | |
+| **all three**, on two new rings | 2.87, 2.84 | 1.83, 1.51 | 1.08, in one run |
+| all three, at a hit rate of 0 | 1.00 | 1.02 | |
+
+A sibling now reads for a share of the time that the stream has left. That is judged by `max_tokens`, or by the ring's recent answers if those were
+shorter. The share is 1.5%, plus 0.15 times the square of its proven hit rate's margin over the price, which is roughly what drafts save. It reads
+16 to 1,024 tokens. These are from virtual time at an 8B's costs, at hit rates of 0, 0.3 and 0.75 (`speed_after_a_long_prompt`, in `test_never_slower.py`):
+
+| streams, and tokens in an answer | 1, 16 | 1, 64 | 8, 16 | 8, 64 | 8, 256 | 32, 64 |
+|---|---|---|---|---|---|---|
+| always 1,024 | 0.88, 0.97, 1.5 | 0.96, 1.4, 2.5 | 0.76, 0.76, 0.76 | 0.88, 0.88, 0.88 | 0.93, 0.95, 1.2 | 0.91, 0.91, 0.90 |
+| 3% of the time, and at least 64 | 0.97, 1.6, 2.6 | 0.98, 1.05, 2.6 | 0.86, 1.1, 1.4 | 0.948, 1.2, 1.8 | 0.96, 1.0, 1.8 | 0.96, 0.88, 1.2 |
+| **a share that it earns** | 0.97, 1.7, 2.8 | 0.98, 1.7, 2.6 | **0.92**, 1.2, 1.8 | 0.954, 1.3, 1.9 | 0.96, 1.1, 1.9 | 0.96, 0.99, 1.2 |
+
+One cell still misses: a new ring's first four seconds, with a sibling that is never right. **These drafters lose nothing by reading less, and a trained
+one does,** as the table above shows. So they flatter the change, and would have favoured reading nothing; the two constants are a judgement. A head's 256
+rows are still unpriced, which may be why the 35B's slowest of 32 streams made 0.86.
 
 ## The split
 

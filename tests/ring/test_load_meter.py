@@ -37,3 +37,15 @@ def test_long_contexts_teach_their_own_cost_and_leave_that_of_a_row_alone():
         load_meter.observe_step(far, step, step, step + seconds)
     assert load_meter.cost.row_s == approx(40e-6, rel=0.05)
     assert load_meter.cost.far_slot_s == approx(1e-8, rel=0.05)
+
+
+def test_a_fixed_cost_that_chunks_overstated_is_corrected_though_every_context_is_long():
+    load_meter = LoadMeter(Cost(0.02, 0.001))
+    for step in range(8):  # A chunk's rows take twice what the prior says.
+        load_meter.observe_step(ran(100, 0), step, step, step + 0.22)
+    assert load_meter.cost.step_s > 0.1
+
+    far = ran(1, 0)._replace(rows=Rows(*np.full((3, 1), 12_000, np.int32)))
+    for step in range(8, 20):
+        load_meter.observe_step(far, step, step, step + 0.03)
+    assert load_meter.cost.step_s < 0.04

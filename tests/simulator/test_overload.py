@@ -167,6 +167,22 @@ def test_retry_after_says_when_a_request_would_be_taken(early_s, is_served):
     assert (not again.failures) == is_served
 
 
+@pytest.mark.parametrize("shares_the_prefix", [True, False])
+def test_a_burst_on_one_cached_prefix_is_not_refused_as_if_each_prompt_were_cold(shares_the_prefix):
+    sim = cluster(max_queue_s=40, checkpoint=tiny_checkpoint(context=4096), capacity_pages=8192, poison=False)
+    prefix = job(sim.rng, "a", 2560, 1).prompt
+    sim.submit(prefix, 1)
+    sim.finish()
+
+    heads = (prefix if shares_the_prefix else job(sim.rng, "a", 2560).prompt for _ in range(32))
+    jobs = [Job("tenant", head + job(sim.rng, "a").prompt, 4, Sampling(0)) for head in heads]
+    streams = [sim.submit_job(each, retries=False) for each in jobs]
+    sim.run_for(10)
+
+    assert any(stream.failures for stream in streams) != shares_the_prefix
+    assert not shares_the_prefix or all(stream.tokens == sim.unsplit(stream.job) for stream in streams)
+
+
 def test_eight_long_prompts_are_taken_at_once_and_no_chat_waits_behind_them():
     sim = cluster(1 / 240, checkpoint=tiny_checkpoint(context=100_100), capacity_pages=60_000, poison=False)
     agents = [sim.submit_job(job(sim.rng, f"agent-{number % 2}", 100_000)) for number in range(8)]

@@ -16,7 +16,7 @@ from relay.model.draft_model import DraftModel, open_draft_model
 from relay.options import ServingOptions
 from relay.ring.messages import Job
 from relay.speculation.drafters.draft_model import HintBoost, TrainedDrafter
-from relay.speculation.drafters.path_cache import CATCH_UP_ROWS, LEAD_IN_ROWS, PathCache
+from relay.speculation.drafters.path_cache import CATCH_UP_ROWS, LEAD_IN_ROWS, LEAST_LEAD_IN_ROWS, PathCache
 from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Hints, Path
 from relay.worker.loading import load
@@ -94,6 +94,13 @@ def test_only_the_end_of_a_long_prompt_is_read_over_several_passes_and_once_only
     assert np.array_equal(
         passes[-1].states[0], last_state(sibling_layers(), [text[0], *text[1 - LEAD_IN_ROWS :]])
     )
+
+
+@pytest.mark.parametrize(("budget", "rows"), [(0, LEAST_LEAD_IN_ROWS), (200.5, 200)])
+def test_less_of_it_is_read_if_the_answer_cannot_repay_that(budget, rows):
+    done = sibling_cache().run([Path([1] * 2000, (), budget)])
+
+    assert done.answered and done.rows == rows
 
 
 @pytest.mark.parametrize("padding", [-64, 0, 128])

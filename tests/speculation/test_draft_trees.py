@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from relay.backend.interface import Sampling
 from relay.speculation.interface import Candidates
 from relay.speculation.prompt_lookup.ngram import hints_along
+from relay.speculation.tree.budget import DraftBudget
 from relay.speculation.tree.forest import Drafts, Forest, Outcome
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.selection import Rules, Terms
@@ -65,6 +66,17 @@ def test_a_close_call_sends_both_choices_and_a_long_shot_stays():
     forest = planted(stream((1, 2, 3)))
     advise(forest, {4: 0.5, 5: 0.4, 6: 0.02})
     assert next_step(forest) == Drafts(start=3, position=3, tokens=[4, 5], parent_offsets=[1, 2])
+
+
+def test_a_long_context_makes_drafts_dearer_but_not_the_drafter():
+    def is_run(price: float) -> bool:
+        """With a 1B sibling's costs, where a row of its 8B weighs five."""
+        terms = TERMS._replace(price=price, far_share=4e-4, fixed_rows=6.0)
+        budget = DraftBudget(0.6)
+        _on_trial, plan = (budget.plan(planted(stream(range(12_000))), terms, None) for _ in range(2))
+        return plan.queries is not None
+
+    assert is_run(price=0.1) and not is_run(price=0.2)
 
 
 def test_a_token_that_a_drafter_names_twice_is_sent_once():

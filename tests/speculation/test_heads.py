@@ -165,6 +165,15 @@ def test_a_rare_token_can_be_drafted_once_it_has_been_seen_and_until_many_others
     assert best() == 7
 
 
+def test_a_drafter_names_only_the_tokens_that_a_request_allows():
+    matrix = np.zeros((64, 16), np.float32)
+    matrix[7], matrix[4] = 2, 1
+    shortlist = Shortlist("F32", matrix.view(np.uint8), 64, np.arange(64, dtype=np.int32))
+    draw = Draw(Sampling(0, temperature=0, allowed_tokens=(3, 4)), 1)
+
+    assert shortlist.top_k(np.ones((1, 16), np.float32), NONE, NONE, [draw], 1)[0][0, 0] == 4
+
+
 class Ring:
     """A simulated ring, which records the states that its head is given."""
 

@@ -48,9 +48,8 @@ class Shortlist:
         name = owner.config.output_name
         rows = Table(owner, name).rows
         first = np.arange(min(len(rows), vocabulary, COMMON_TOKENS + RECENT_TOKENS), dtype=np.int32)
-        return Shortlist(
-            owner.tensors[name].kind, rows, vocabulary, first if commonest is None else commonest
-        )
+        ids = first if commonest is None else commonest
+        return Shortlist(owner.tensors[name].kind, rows, vocabulary, ids)
 
     def _rounded(self, rows: Bytes) -> Bytes:
         return rows if self._kind == self._stored_kind else widen(self._stored_kind, rows)
@@ -86,9 +85,7 @@ class Shortlist:
             rows = np.flatnonzero(self.lists(hinted[some]))
             logits[rows, self._places[hinted[some][rows]]] += boosts[some][rows]
             for row, draw in enumerate(draws[some]):
-                is_masked = draw.allowed is not None or draw.position < draw.sampling.stop_from
-                if is_masked or draw.sampling.logit_bias or draw.sampling.allowed_tokens:
-                    self._adjust(logits[row, : self._count], draw)
+                self._adjust(logits[row, : self._count], draw)
             how = settings(draws[some])
             gumbel.rank(logits, self._count, self._ids, how, tokens[some], probabilities[some], threads())
         return tokens, probabilities

@@ -6,14 +6,17 @@ so one tenant's flood delays another's request by one of its own.
 
 import math
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Container, Reversible, Sequence
+from itertools import islice
 
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
+from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
 from relay.placement.timing import HEARTBEAT_S
 
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
+_COMPARED = 64  # A long prompt is compared with this many of its tenant's newest requests.
 _GOES_ON = 3
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 _MEMORY_S, _MEMORY_REQUESTS = 5.0, 20  # A queue's speed is measured over the longer of these.
@@ -35,8 +38,9 @@ class FairQueue:
     def mean_s(self) -> float:
         return self._work_s / max(len(self), 1)
 
-    def add(self, record: Record, work_s: float, *, is_back: bool = False) -> None:
+    def add(self, record: Record, ring: Ring, *, is_back: bool = False) -> None:
         """One that `is_back` from a full ring stays ahead of its tenant's others."""
+        work_s = ring.work_s(record.length - record.shared_tokens, record.length)
         is_alone = record.job.tenant not in self._tenants
         own = self._tenants.setdefault(record.job.tenant, OrderedDict())
         own[record], self._all[record], self._work_s = work_s, None, self._work_s + work_s
@@ -108,6 +112,14 @@ class Queues:
         kept = math.exp(-HEARTBEAT_S / max(_MEMORY_S, _MEMORY_REQUESTS * short.mean_s))
         self._waited_s = kept * self._waited_s + (HEARTBEAT_S if short and is_serving else 0)
         self._started_s *= kept
+
+
+def note_sharing(record: Record, open_records: Reversible[Record]) -> None:
+    """What a long prompt shares with an open request is read only once. A closed one's may be evicted."""
+    if record.lane == "long":
+        record.prefixes = frozenset(prefixes_of(record.job)[1:])
+        steps = (len(record.prefixes & each.prefixes) for each in islice(reversed(open_records), _COMPARED))
+        record.shared_tokens = PREFIX_STEP_TOKENS * max(steps, default=0)
 
 
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:

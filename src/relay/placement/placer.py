@@ -12,7 +12,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from relay.control.plan import Peer, Plan
-from relay.placement.admission import Queues, can_start, unread_tenants
+from relay.placement.admission import Queues, can_start, note_sharing, unread_tenants
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
@@ -54,7 +54,8 @@ class Placer:
         record = Record(job, list(committed), now_s, now_s)
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         if not (rings := [ring for ring in alive if record.length < ring.slots]):
-            return record, self._fail_unplaced(record)
+            reason = Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE
+            return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
         excess_s = self.admission.wait_s(record, rings, now_s) - self.timing.max_queue_s
@@ -69,13 +70,14 @@ class Placer:
             return record, effects + self.fail(record, Reason.FULL)
         if self._isolation.reopen(record, now_s):
             return record, effects + self.fail(record, Reason.HARMFUL)
-        self._records.setdefault(job.tenant, {})[record] = None
+        note_sharing(record, self._records.setdefault(job.tenant, {}))
+        self._records[job.tenant][record] = None
         self._count += 1
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
         # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
-        queue.add(record, rings[0].work_s(record.length, record.length), is_back=bool(committed))
+        queue.add(record, rings[0], is_back=bool(committed))
         return record, effects + (self._start_queued(now_s) if may_pass else [])
 
     def cancel(self, record: Record, now_s: float) -> list[Effect]:
@@ -102,9 +104,6 @@ class Placer:
     def fail(self, record: Record, reason: Reason) -> list[Effect]:
         record.failure = reason
         return [*self.close(record), Wake(record)]
-
-    def _fail_unplaced(self, record: Record) -> list[Effect]:
-        return self.fail(record, Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE)
 
     def _fits_nowhere(self, record: Record) -> bool:
         return bool(self._rings) and all(record.length >= ring.slots for ring in self._rings.values())
@@ -202,8 +201,7 @@ class Placer:
             if ring.status.sequences:
                 record.advanced_s = now_s  # It is waiting its turn.
             if not (record.last or record.placements):
-                work_s = ring.work_s(record.length, record.length)
-                self.admission.queues[record.lane].add(record, work_s, is_back=True)
+                self.admission.queues[record.lane].add(record, ring, is_back=True)
             return effects
         if reason := FINAL_OUTCOMES.get(answer.outcome):
             return effects + self.fail(record, reason)
@@ -266,10 +264,9 @@ class Placer:
         return effects
 
     def _ready_for(self, record: Record, now_s: float) -> list[Ring]:
-        able = (
-            r for r in self._rings.values() if r.takes("start") and (r, record.lane) not in self._reserved
-        )
-        return _best(ring for ring in able if record.length < ring.slots and can_start(record, ring, now_s))
+        free = (ring for ring in self._rings.values() if (ring, record.lane) not in self._reserved)
+        able = (ring for ring in free if ring.takes("start") and record.length < ring.slots)
+        return _best(ring for ring in able if can_start(record, ring, now_s))
 
     def _start_queued(self, now_s: float) -> list[Effect]:
         return [effect for lane in self.admission.queues for effect in self._start_lane(lane, now_s)]

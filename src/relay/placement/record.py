@@ -54,6 +54,8 @@ class Record:
     prompt_logprobs: Sequence[Logprobs] = ()
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
+    prefixes: frozenset[bytes] = frozenset()  # The names of a long prompt's.
+    shared_tokens: int = 0  # With another open request, as it arrived.
     failure: Reason | None = None
     placements: list[Placement] = field(default_factory=list)  # The older first.
     last: Ring | None = None  # Where it last ran. None until it has begun.

@@ -9,6 +9,7 @@ from array import array
 from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from hashlib import blake2b
+from itertools import pairwise
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
@@ -64,7 +65,7 @@ class Router:
         if len(rings) == 1:
             return rings[0].status.ring
         allowed = _lightly_loaded(job, rings)
-        prefixes = _prefixes(job)
+        prefixes = prefixes_of(job)
         known = [prefix for prefix in reversed(prefixes) if prefix in self._homes]
         self._matches.append(known[0] if known else None)
         if known and self._is_popular(known[0], job, len(rings)):
@@ -112,13 +113,11 @@ def _lightly_loaded(job: Job, rings: Sequence[Candidate]) -> dict[int, float]:
     return {ring.status.ring: ring.load for ring in rings if ring.wait_s(0) <= soonest_s + SLACK_S}
 
 
-def _prefixes(job: Job) -> list[bytes]:
+def prefixes_of(job: Job) -> list[bytes]:
     """Names for the tenant's prompt up to its first page, and up to each whole step after that."""
     digest = blake2b(job.tenant.encode(errors="surrogatepass") + b"\0", digest_size=16)
-    names = []
-    start = 0
-    for stop in (PAGE_SLOTS, *range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)):
+    names, stops = [], range(PREFIX_STEP_TOKENS, len(job.prompt) + 1, PREFIX_STEP_TOKENS)
+    for start, stop in pairwise((0, PAGE_SLOTS, *stops)):
         digest.update(array("I", job.prompt[start:stop]))
         names.append(digest.digest())
-        start = stop
     return names

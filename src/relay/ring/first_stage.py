@@ -45,9 +45,6 @@ class FirstStage:
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
         self._speculation = speculation
-        # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
-        slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
-        self._slowest_layers = cache.layers.count * (slowest_s / own_s if own_s else 1)
         self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
@@ -66,7 +63,7 @@ class FirstStage:
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
-        self._scheduler.policy = self._speculation.policy(drafter, self._slowest_layers)
+        self._scheduler.policy = self._speculation.policy(drafter, self._scheduler.slowest_layers)
         self._scheduler.lead_in_rows = drafter.lead_in_rows if drafter and drafter.taps else None
         self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
         self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.levels_ahead else None

@@ -95,10 +95,7 @@ class KvBudget:
             del self._grants[tenant], self._held[tenant]
 
     def _is_outweighed(self, tenant: str) -> bool:
-        """Whether another tenant holds clearly more.
-
-        If so it is preempted, so that this one can still draft.
-        """
+        """Whether another tenant holds clearly more. That one is preempted, so that this one can draft."""
         return max(self._held.values(), default=0) > _CLEARLY_MORE * (
             self._held[tenant] + pages_for(LEAN_SLOTS)
         )

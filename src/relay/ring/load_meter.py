@@ -35,7 +35,8 @@ class LoadMeter:
         self._held_s = max(now_s - arrived_s, 0)
         self._recent.observe(len(ran.outputs), now_s - began_s)
         if rows := len(ran.computed):
-            self._learn_cost(rows, _far_slots(ran), now_s - began_s)
+            far_slots = int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())
+            self._learn_cost(rows, far_slots, now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
             done = self._work
             self._work = Work(done.steps + 1, done.rows + rows, done.seconds + now_s - began_s)
@@ -47,7 +48,9 @@ class LoadMeter:
 
     def _learn_cost(self, rows: int, far_slots: int, seconds: float) -> None:
         if far_slots > rows * _FAR_SLOTS_A_ROW:
-            self._context.observe(far_slots, seconds - self._steps.cost.of(rows))
+            self._context.observe(far_slots, extra_s := seconds - self._steps.cost.of(rows))
+            if extra_s < 0:  # The fit is too high, and if all contexts are long nothing else will say so.
+                self._steps.observe(rows, seconds)
         else:
             self._steps.observe(rows, max(seconds - far_slots * self._context.far_slot_s, 0))
 
@@ -68,7 +71,3 @@ class LoadMeter:
             loading=tuple(cache.loading),
             fell_short=tuple(cache.fell_short.items()),
         )
-
-
-def _far_slots(ran: StepOutput) -> int:
-    return int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())

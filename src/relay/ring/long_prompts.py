@@ -81,19 +81,17 @@ class LongPrompts:
         if sequence.unsent <= PAGE_SLOTS and not (self._prompts or self._chunks):
             return False
         work = sequence.unsent * self._budget.weight(sequence.slots + sequence.unsent // 2)
+        shares = (share_a_page(sequence, other, prompt.done_slots) for other, prompt in self._prompts.items())
         if not (
             (sequence.unsent > PAGE_SLOTS and work * self._budget.row_s > LONG_S)
             or any(chunk.sequence is sequence for chunk in self._chunks)
-            or (sequence.is_new and any(share_a_page(sequence, *pair) for pair in self._read_so_far()))
+            or (sequence.is_new and any(shares))
         ):
             return False
         own = 1 + sum(each.job.tenant == sequence.job.tenant for each in self._prompts)
         due = self._clock + sequence.unsent * own * (_RESUMING_SHARE if sequence.has_begun else 1)
         self._prompts[sequence] = _Prompt(due, work, sequence.slots, now_s)
         return True
-
-    def _read_so_far(self) -> Iterator[tuple[Sequence, int]]:
-        return ((sequence, prompt.done_slots) for sequence, prompt in self._prompts.items())
 
     def discard(self, sequence: Sequence) -> None:
         self._prompts.pop(sequence, None)

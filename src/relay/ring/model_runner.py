@@ -116,6 +116,4 @@ def _within_vocabulary(candidates: Candidates, vocabulary: int) -> Candidates:
     """A token that the model lacks, such as -1 for padding, is given no probability, so is never sent."""
     tokens, probabilities, extra_rows = candidates
     is_known = (tokens >= 0) & (tokens < vocabulary)
-    return (
-        candidates if is_known.all() else Candidates(tokens * is_known, probabilities * is_known, extra_rows)
-    )
+    return Candidates(tokens * is_known, probabilities * is_known, extra_rows)

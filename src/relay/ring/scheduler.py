@@ -54,6 +54,8 @@ from relay.speculation.tree.queries import Queries
 from relay.speculation.tree.selection import Terms
 from relay.speculation.windows import MAX_LEAD_IN_ROWS, Verdict, Verified, Window
 
+_FIRST_ANSWER_TOKENS, _BLEND = 256.0, 0.1
+
 
 class StepPlan(NamedTuple):
     """The decision for one step, like vLLM's `SchedulerOutput`."""
@@ -78,6 +80,9 @@ class Scheduler:
         """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
         self.budget = TokenBudget(costs, row_bytes, now_s, cache.layers.efficient_rows, cache.layers.count)
+        # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
+        slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
+        self.slowest_layers = cache.layers.count * (slowest_s / own_s if own_s else 1)
         self.tally = Tally()
         self.long = LongPrompts(self.budget)
         self.queue = WaitingQueue(row_bytes, self.long)
@@ -92,6 +97,7 @@ class Scheduler:
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
+        self._answer_tokens = _FIRST_ANSWER_TOKENS  # A moving mean. Most stop well short of `max_tokens`.
         self._ended: list[int] = []
         self.fetching: dict[Sequence, float] = {}  # With the serial of the batch that tells the other stages.
 
@@ -182,6 +188,7 @@ class Scheduler:
 
     def _end(self, sequence: Sequence) -> None:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
+        self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
         self.kv.release(sequence)
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
@@ -265,8 +272,13 @@ class Scheduler:
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
-        drafts = self._forest.drafts_down_to(queries)
-        return [Path(each.text, own) for each, own in zip(sequences, drafts, strict=True)]
+        # Every stream waits while one's prompt is read, so they share each trip.
+        trip_rows = self.budget.trip_s / self.budget.row_s / max(self.budget.streams, 1)
+        a_token = queries.reading_share * trip_rows * self.slowest_layers
+        return [
+            Path(each.text, own, a_token * min(each.total - len(each.text), self._answer_tokens))
+            for each, own in zip(sequences, self._forest.drafts_down_to(queries), strict=True)
+        ]
 
     def _plan_drafts(
         self, roots: dict[int, int], room: int, waiting_rows: int, has_prompts: bool, now_s: float
@@ -302,9 +314,8 @@ class Scheduler:
         drafts, _, noting, tapped = drafting
         windows, noted, serial, no_drafts = [], [], self.budget.serial + 1, Drafts()
         # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
-        tap_room = (
-            0 if self.queue.prompts or self.long or max(rows.values(), default=0) > 1 else MAX_LEAD_IN_ROWS
-        )
+        has_prompts = self.queue.prompts or self.long or max(rows.values(), default=0) > 1
+        tap_room = 0 if has_prompts else MAX_LEAD_IN_ROWS
         for number in {**rows, **drafts}:
             sequence, speculating = self._sequences[number], number in drafts or number in self._forest
             committed, own = rows.get(number, 0), drafts.get(number, no_drafts)

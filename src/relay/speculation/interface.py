@@ -4,6 +4,7 @@ To add one, subclass `Drafter` and write `draft`. A drafter cannot change an ans
 verified. It only proposes: the draft budget decides which of its candidates are sent.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -18,6 +19,7 @@ class Path(NamedTuple):
 
     text: Sequence[int]  # The committed tokens. It is the same list, growing, for all the sequence's life.
     drafts: Sequence[int]
+    reading_budget: float = math.inf  # What reading the text may cost, in the units of `draft_share`.
 
 
 class Hints(NamedTuple):

@@ -73,7 +73,7 @@ class TrainedDrafter(Drafter):
         # Each of a step's first rows reads experts of its own, so deeper drafts would delay their root.
         self.levels_ahead = 1 if served.config.experts else MAX_LEVELS_AHEAD
         self._network = load_network(draft, served, capacity_pages * PAGE_SLOTS)
-        self._paths, self.boost = PathCache(self._network), HintBoost()
+        self._paths, self.boost = PathCache(self._network, self.draft_share), HintBoost()
 
     def absorb(self, feedback: Feedback) -> None:
         states = self._network.state_of(feedback.states)

@@ -2,7 +2,7 @@
 
 It is never told of a rollback, a preemption or an ending, and any step of the ring may skip it. It runs
 whatever it lacks of a path when it is asked for that path. So while drafting does not pay, it costs nothing.
-It starts near the end of a prompt, so neither does a long one cost it more than a short one.
+It reads only a prompt's end, and a sibling only as much of that as the rest of the answer can repay.
 
 A head's committed rows are run on the served model's true states, and the rows of its tree on its own.
 """
@@ -21,7 +21,7 @@ from relay.speculation.interface import Path
 from relay.speculation.windows import MAX_LEAD_IN_ROWS
 
 CATCH_UP_ROWS = 256  # The most committed rows in one pass, so that a new prompt holds up no step.
-LEAD_IN_ROWS = 1024  # How much of a prompt's end a sibling reads. See journal/heads.md.
+LEAST_LEAD_IN_ROWS, LEAD_IN_ROWS = 16, 1024  # How much of a prompt's end a sibling reads: journal/heads.md.
 MAX_SIBLING_ROWS = 4096  # Past this it starts again, since its attention would cost as much as a stage's.
 MAX_TREE_SLOTS = 512  # Past half of this, a tree is dropped, and its live drafts are run again.
 MAX_IDLE_PASSES = 256  # A sequence that has not been asked about for this long is taken to have ended.
@@ -84,8 +84,8 @@ class _Row(NamedTuple):
 
 
 class PathCache:
-    def __init__(self, network: DraftNetwork) -> None:
-        self._network, self._layers = network, network.layers
+    def __init__(self, network: DraftNetwork, row_cost: float = 1) -> None:
+        self._network, self._layers, self._row_cost = network, network.layers, row_cost
         # A sequence's text is one list for all its life, so that list names it. The least recent is first.
         self._sequences: dict[int, _Branches] = {}
         self._passes = 0
@@ -93,7 +93,7 @@ class PathCache:
 
     def absorb(self, text: Sequence[int], position: int, state: Floats) -> None:
         """Give a head the served model's state at a position. After a gap, its context starts again there."""
-        held = self._find(text)
+        held = self._find(Path(text, ()))
         if not held or held.start + held.in_place + len(held.waiting) != position + 1:
             held = self._open(text, position + 1)
         held.waiting.append(state.copy())  # A view would keep its whole batch.
@@ -103,10 +103,11 @@ class PathCache:
 
     def run(self, paths: Sequence[Path]) -> Walk:
         self._passes, self._rows = self._passes + 1, {}
-        depths = {self._find(path.text): len(path.drafts) for path in sorted(paths, key=_depth)}
+        depths = {self._find(path): len(path.drafts) for path in sorted(paths, key=lambda p: len(p.drafts))}
         self.evict()
-        asked = (each for each in depths if each and self._sequences.get(id(each.text)) is each)
-        ready = {each for each in sorted(asked, key=_lag) if self._catch_up(each, depths[each])}
+        asked = [each for each in depths if each and self._sequences.get(id(each.text)) is each]
+        asked.sort(key=lambda each: len(each.tail))
+        ready = {each for each in asked if self._catch_up(each, depths[each])}
         ends = {}
         for index, path in enumerate(paths):
             branches = self._sequences.get(id(path.text))
@@ -116,11 +117,12 @@ class PathCache:
             self._run_wave(list(wave))
         return Walk(list(ends), [branches.states[slot] for branches, slot in ends.values()], len(self._rows))
 
-    def _find(self, text: Sequence[int]) -> _Branches | None:
+    def _find(self, path: Path) -> _Branches | None:
+        text, most_rows = path.text, min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4)
         branches = self._sequences.get(id(text))
-        most_rows = min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4)
         if not self._network.is_head and (not branches or len(text) - branches.start > most_rows):
-            branches = self._open(text, max(len(text) - min(LEAD_IN_ROWS, most_rows // 2), 0))
+            rows = min(max(path.reading_budget / self._row_cost, LEAST_LEAD_IN_ROWS), LEAD_IN_ROWS)
+            branches = self._open(text, max(len(text) - min(int(rows), most_rows // 2), 0))
         if branches:
             self._sequences[id(text)], branches.last_pass = self._sequences.pop(id(text)), self._passes
         return branches
@@ -146,7 +148,7 @@ class PathCache:
 
     def _catch_up(self, branches: _Branches, depth: int) -> bool:
         """Put committed rows in place, dropping the tree, if it is time to. False if some must wait."""
-        tail, is_head = branches.tail, self._network.is_head
+        handle, tail, is_head = branches.handle, branches.tail, self._network.is_head
         kept = branches.follow(tail)
         is_on_tree = len(kept) == len(tail) and len(branches.children) < MAX_TREE_SLOTS // 2
         due = min(len(tail), len(branches.waiting)) if is_head else len(tail)
@@ -156,13 +158,13 @@ class PathCache:
         kept = [] if is_head else kept[: due - 1]
         first = branches.in_place + len(kept)
         count = min(due - len(kept), max(CATCH_UP_ROWS - len(self._rows), 1))
-        self._layers.rewind(branches.handle, first, kept)
-        self._layers.settle(branches.handle, first + count - 1)
+        self._layers.rewind(handle, first, kept)
+        self._layers.settle(handle, first + count - 1)
         for slot in range(first, first + count):
             # A sibling is lost without the token that starts every text.
             token = branches.text[branches.start + slot if slot or is_head else 0]
-            true_state = branches.waiting[slot - first] if is_head else None
-            self._add(_Row(0, branches.handle, slot, slot - 1, token, branches, true_state))
+            state = branches.waiting[slot - first] if is_head else None
+            self._rows[handle, slot] = _Row(0, handle, slot, slot - 1, token, branches, state)
         branches.in_place, branches.children, branches.states = first + count, {}, {}
         del branches.waiting[:count]
         return len(kept) + count == due
@@ -171,8 +173,8 @@ class PathCache:
         """Add the rows that the path lacks, and return its last slot. None if it is out of reach for now."""
         tokens, is_head = [*branches.tail, *drafts], self._network.is_head
         slots = [branches.in_place - 1, *branches.follow(tokens)]
-        parent, missing = slots[-1], tokens[len(slots) - 1 :]
-        wave = pending.wave + 1 if (pending := self._rows.get((branches.handle, parent))) else 0
+        handle, parent, missing = branches.handle, slots[-1], tokens[len(slots) - 1 :]
+        wave = pending.wave + 1 if (pending := self._rows.get((handle, parent))) else 0
         if (
             len(branches.children) + len(missing) > MAX_TREE_SLOTS
             or branches.in_place + len(tokens) > self._layers.context
@@ -181,12 +183,9 @@ class PathCache:
             return None
         for level, token in enumerate(missing, wave):
             slot = branches.children[parent, token] = branches.in_place + len(branches.children)
-            self._add(_Row(level * is_head, branches.handle, slot, parent, token, branches))
+            self._rows[handle, slot] = _Row(level * is_head, handle, slot, parent, token, branches)
             parent = slot
         return parent
-
-    def _add(self, row: _Row) -> None:
-        self._rows[row.handle, row.slot] = row
 
     def _run_wave(self, rows: list[_Row]) -> None:
         handles, slots, parents, tokens = np.array([row[1:5] for row in rows], np.int32).T
@@ -201,11 +200,3 @@ class PathCache:
         for row, state in zip(rows, states, strict=True):
             if row.slot >= row.branches.in_place - 1:
                 row.branches.states[row.slot] = state.copy()
-
-
-def _depth(path: Path) -> int:
-    return len(path.drafts)
-
-
-def _lag(branches: _Branches) -> int:
-    return len(branches.text) - branches.start - branches.in_place

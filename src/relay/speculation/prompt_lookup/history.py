@@ -26,9 +26,7 @@ class History:
     def add(self, tenant: str, text: Sequence[int], prompt_length: int) -> None:
         """Remember the output of a sequence that has ended."""
         if len(text) > prompt_length:
-            latest = np.array(
-                text[max(prompt_length - _PROMPT_TOKENS, len(text) - TENANT_TOKENS, 0) :], np.int32
-            )
+            latest = np.array(text[max(prompt_length - _PROMPT_TOKENS, 0) :][-TENANT_TOKENS:], np.int32)
             self._texts[tenant] = np.concatenate([self._texts.pop(tenant, _NOTHING), latest])[-TENANT_TOKENS:]
             if len(self._texts) > MAX_TENANTS:
                 self._texts.popitem(last=False)

@@ -29,6 +29,8 @@ _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pa
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
+# Any drafter may read a prompt for this share of a stream's time, and a proven one more: journal/heads.md.
+_LEAST_READING, _EARNED_READING, _UNPROVEN_TRIALS = 0.015, 0.15, 10
 _AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
@@ -73,7 +75,9 @@ class DraftBudget:
         # look at the price that the slowest one would pay.
         price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
         may_query = self._query_rows is not None and price < _QUERY_PRICE
-        self._record(*forest.take_drafter_record())
+        hits, trials = forest.take_drafter_record()
+        fade = _RECORD_FADE**trials
+        self._hits, self._trials = self._hits * fade + hits, self._trials * fade + trials
         pass_cost = terms.price * ((self._query_rows or 0) + self._note_rows) * (1 + terms.fixed_rows)
         is_resting = self._hit_rate < min(pass_cost, _POOR_HIT_RATE)
         terms = terms._replace(has_drafter=may_query and not is_resting and self._surplus > 0)
@@ -106,10 +110,6 @@ class DraftBudget:
     def _hit_rate(self) -> float:
         return self._hits / self._trials
 
-    def _record(self, hits: int, trials: int) -> None:
-        fade = _RECORD_FADE**trials
-        self._hits, self._trials = self._hits * fade + hits, self._trials * fade + trials
-
     def _probe(self, forest: Forest, terms: Terms) -> Queries | None:
         """One row now and then, so that a drafter that is not in use can show that it has improved."""
         if self._probed not in forest or self._probes >= _PROBES_A_STREAM:
@@ -123,7 +123,8 @@ class DraftBudget:
 
     def _ask(self, queries: Queries, terms: Terms) -> Queries:
         self._asked_s = terms.now_s
-        return queries
+        margin = max(self._hits / (self._trials + _UNPROVEN_TRIALS) - terms.price, 0)
+        return queries._replace(reading_share=_LEAST_READING + _EARNED_READING * margin**2)
 
     def _queries(self, forest: Forest, terms: Terms) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""

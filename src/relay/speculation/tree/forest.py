@@ -151,9 +151,8 @@ class Forest:
         """
         records = np.empty(MAX_QUERIES, QUERY)
         count, gain, offered = choose_queries(self._trees, terms, float(row_cost), least_gain, records)
-        records = (
-            records[:count] if only is None else records[:count][records["sequence"][:count] == only][:1]
-        )
+        records = records[:count]
+        records = records if only is None else records[records["sequence"] == only][:1]
         samplings = [self._samplings[sequence] for sequence in records["sequence"].tolist()]
         draws = list(map(Draw, samplings, (records["position"] + 1).tolist()))
         for number, sequence in enumerate(records["sequence"].tolist() if self._guides else ()):

@@ -12,7 +12,7 @@ from relay.backend.kernels.jit import kernel
 from relay.speculation.interface import Hints
 from relay.speculation.prompt_lookup.ngram import LONGEST_MATCH
 from relay.speculation.tree.nodes import Trees, can_grow, doubt, node_at
-from relay.speculation.tree.selection import Terms, gain_after
+from relay.speculation.tree.selection import Terms, gain_after, slot_weight
 
 QUERY = np.dtype([("sequence", "i8"), *((name, "i4") for name in ("slot", "position", "hint", "matched"))])
 Records = Any  # An array of `QUERY`.
@@ -25,6 +25,7 @@ class Queries(NamedTuple):
     draws: list[Draw]  # For each row, how the token after it will be sampled.
     gain: float  # The tokens that these queries are expected to gain, less their cost.
     offered: int  # How many rows there were to choose from.
+    reading_share: float = 0.0  # Of the time that a stream has left, in which its prompt may be read.
 
     @property
     def sequences(self) -> list[int]:
@@ -53,7 +54,8 @@ def choose_queries(
                 continue
             offered += 1
             if_certain = gain_after(tree, node, terms)
-            gain = if_certain * doubt(node) - row_cost
+            # A long context makes a draft's row dearer, but not the drafter's, which reads only its end.
+            gain = if_certain * slot_weight(node.position, terms.far_share) * doubt(node) - row_cost
             if gain > 0 and if_certain >= least_gain:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position

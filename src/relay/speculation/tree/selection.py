@@ -29,7 +29,7 @@ from relay.speculation.tree.nodes import (
 # A heap entry: minus the expected gain (so the best sorts first), the sequence, the parent's slot, the token.
 Candidate = tuple[float, int, int, int]
 
-_row_weight = inline(row_weight)
+slot_weight = inline(row_weight)
 
 
 class Rules(NamedTuple):
@@ -78,7 +78,7 @@ def grow_best_first(trees: Trees, terms: Terms) -> int:
         if _has_room(tree, node_at(tree, parent), terms.rules):
             grow(tree, parent, token, terms.now_s)
             _offer_after(tree, sequence, tree.state[0].stop - 1, terms, heap)
-            room, spent = room - _row_weight(parent, terms.far_share), spent + 1
+            room, spent = room - slot_weight(parent, terms.far_share), spent + 1
         if heap:
             heapq.heappush(turns, (heap[0][0] * (1 - spent / terms.room), tenant, spent))
     return int(room)
@@ -150,7 +150,7 @@ def greatest_boost(trees: Trees, terms: Terms) -> float:
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
     """The expected gain, for each unit of row weight, of a child of `parent` that is certain to match."""
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
-    boost = _fairness_boost(own_speed, terms) / _row_weight(parent.position, terms.far_share)
+    boost = _fairness_boost(own_speed, terms) / slot_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     timeliness = 1 - terms.rules.lateness * late_s * own_speed
     # However late, a correct draft still gains the tokens that its stream makes in one step.
