@@ -25,10 +25,11 @@ from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.workload import Request
-from relay.transport.certificates import NODE_LIFE, Authority
+from relay.transport.certificates import Authority
 from relay.transport.connection import Connection, listen
 from relay.transport.frames import header
 from relay.transport.tls import Credentials
+from tools.certificates import NODE_LIFE
 from tools.chaos.findings import tracebacks
 from tools.chaos.forged_messages import Forger
 from tools.random_model import write_random_checkpoint
