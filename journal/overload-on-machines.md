@@ -45,6 +45,22 @@ That made a later stage the slowest, and showed two faults in how the first pace
 The expected wait also remembered too much. Its memory was 5 s of prompts' work, which is 20 s when streams have most of the ring,
 and completions come in waves about that long. It is now 5 s by the clock, or twenty requests' work if that is more.
 
+## One tenant
+
+A cluster without keys is often one tenant, and our runs had forty. A review offered one tenant's requests, of 40 tokens in and 128
+out, at four times the capacity with a bound of 10 s, in virtual time. As the ring filled, they waited up to 33 s.
+
+| | longest wait, s |
+|---|---|
+| A tenant's own prompts get a fifth of a step too, as others' did | 19.9 |
+| three tenths instead | 19.2 |
+| a fifth, and for its first 10 s a queue is priced with its answers, up to twice their prompts | 17.5 |
+| **for its first 30 s, and up to four times** | 12.2 |
+
+That share begins once a prompt has waited a second on the ring. The price is that a burst is refused sooner than it need be, if
+`max_tokens` overstates its answers. With 400 tokens out, **9 of 291 still waited up to 67 s,** where the p99 had been 97. We think that the
+tenant has then taken all its places, so that nothing starts until its first answers end, and the estimate does not see that coming.
+
 ## Twins
 
 | at twice and four times the capacity | first token's p99, s | longest gap, s | a refusal's p99, s | hedged | back to normal, s |

@@ -103,3 +103,16 @@ def test_steps_do_not_grow_with_a_fixed_cost_that_the_fit_has_overstated():
     before = budget.step_rows(waiting_rows=10**6)
     budget.on_answer(budget.on_send(began_s=0), (fitted, fitted), now_s=0.2)
     assert budget.step_rows(waiting_rows=10**6) == before
+
+
+def test_a_slower_later_stage_is_sent_whole_steps_while_prompts_pile_up():
+    toy, costs = toy_checkpoint(), [Cost(0.001, 0.00001), Cost(0.001, 0.0001)]
+    cache = StageCache(LayerRange(toy, range(1), 8192))
+    scheduler = Scheduler(cache, costs, 512, None, timeless_constraints(toy), now_s=0)
+    for ticket in range(10):
+        scheduler.admit(0, Submit(0, ticket, Job("", (ticket,) * 500, 1, Sampling(0)), ()), now_s=0)
+
+    plans = filter(None, (scheduler.schedule(now_ms / 1000) for now_ms in range(100)))
+
+    sizes = [sum(len(window.tokens) for window in plan.windows) for plan in plans]
+    assert len(sizes) > 2 and min(sizes) > 0.9 * scheduler.step_rows

@@ -365,6 +365,14 @@ def test_the_largest_tenants_early_requests_wait_little_longer_than_they_were_pr
     assert waits_s[int(0.99 * len(waits_s))] < 15
 
 
+def test_a_lone_tenants_streams_do_not_keep_out_the_requests_that_it_was_promised_as_overload_began():
+    sim = cluster(max_queue_s=10, poison=False, capacity_pages=20_000)
+    jobs = (job(sim.rng, "a", max_tokens=128) for _ in range(400))
+    streams = [sim.submit_job(each, number / 12, retries=False) for number, each in enumerate(jobs)]
+    sim.run_until(lambda: all(stream.tokens or stream.failures for stream in streams))
+    assert max(wait_s(stream) for stream in streams if stream.tokens) < 15
+
+
 @pytest.mark.parametrize("max_queue_s", [3, 300])
 def test_a_stream_that_resumes_on_another_gateway_passes_its_tenants_queue(max_queue_s):
     sim = cluster(gateway_count=2, max_queue_s=max_queue_s, poison=False)

@@ -18,6 +18,8 @@ from relay.placement.timing import HEARTBEAT_S
 LONG_PROMPTS = 16
 _COMPARED = 64  # A long prompt is compared with this many of its tenant's newest requests.
 _GOES_ON = 3
+_ONSET_S = 30.0  # About how long a ring takes to fill with streams.
+_MOST_OUTPUT = 4  # Streams' rows for each row of a prompt, since prompts are sure of a fifth of a step.
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 _MEMORY_S, _MEMORY_REQUESTS = 5.0, 20  # A queue's speed is measured over the longer of these.
 _PRIOR_S = 0.5  # Until more than this has been measured, a queue is taken to move at its rings' full speed.
@@ -98,7 +100,11 @@ class Queues:
             sent = Counter(each.record.job.tenant for ring in rings for each in ring.owed_s[record.lane])
             work_s = queue.work_ahead_s(record.job.tenant, sent) / len(rings)
         # Streams take their share of a ring first, and other gateways theirs.
-        return work_s * (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
+        slowness = (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
+        if record.lane == "short" and queue and queue.lasted_s < _ONSET_S:
+            # A new queue moves quickly only until those that it has started begin to take their share.
+            slowness = max(slowness, 1 + min(record.job.max_tokens / record.length, _MOST_OUTPUT))
+        return work_s * slowness
 
     def on_start(self, record: Record, work_s: float) -> None:
         """`work_s` is spread over all the rings."""

@@ -215,7 +215,7 @@ class Scheduler:
         elif self.queue.rows > self.step_rows and not budget.links_are_slowest:
             room = self.step_rows  # Throughput is what counts, and half steps would pay twice the fixed cost.
         committed, left = self.queue.take(
-            room, budget.even_share(len(self)), budget.far_share, self._may_begin
+            room, budget.even_share(len(self)), budget.far_share, self._may_begin, now_s
         )
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.

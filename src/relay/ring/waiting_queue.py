@@ -21,6 +21,7 @@ from relay.speculation.row_weight import row_weight
 # on a busy ring, the streams that have recovered would leave no room for the rest.
 _TOKEN_SHARE_IN_RECOVERY = 0.1
 _PROMPT_SHARE = 0.2  # Of a step. Otherwise one tenant's streams could keep every other's prompts out.
+_OWN_PROMPT_WAIT_S = 1.0  # Then its own get that share too, since a gateway has promised them a turn.
 # How many times shorter a prompt must be to pass. With less, the longest waits on an overloaded ring grow by
 # a quarter.
 _MUCH_SHORTER = 8
@@ -104,6 +105,7 @@ class WaitingQueue:
         max_tokens: int,
         far_share: float,
         may_begin: Callable[[Sequence, Iterable[Sequence]], bool] = lambda *_: True,
+        now_s: float = -math.inf,
     ) -> Taken:
         """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
 
@@ -113,7 +115,8 @@ class WaitingQueue:
         if resuming:
             max_tokens = min(max_tokens, math.ceil(room * _TOKEN_SHARE_IN_RECOVERY))
         streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
-        reserved = room * _PROMPT_SHARE if self._tenants.keys() - streaming and not resuming else 0
+        is_owed = self._tenants.keys() - streaming or self.longest_wait_s(now_s) > _OWN_PROMPT_WAIT_S
+        reserved = room * _PROMPT_SHARE if is_owed and not resuming else 0
         rows, room = self._take_tokens(room - reserved, max_tokens, far_share)
         room += reserved
         kept = room * (1 - _NEARLY_RESUMED_SHARE)
