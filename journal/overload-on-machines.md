@@ -61,6 +61,19 @@ That share begins once a prompt has waited a second on the ring. The price is th
 `max_tokens` overstates its answers. With 400 tokens out, **9 of 291 still waited up to 67 s,** where the p99 had been 97. We think that the
 tenant has then taken all its places, so that nothing starts until its first answers end, and the estimate does not see that coming.
 
+## Old against new
+
+For an hour we feared that the ring had lost a quarter of its capacity: `0eb620f` had served 22.5 requests a second, and we never saw
+more than 20. Run one after the other on the same machines, it served 14.7 and `115270a` 15.9. That is one pair.
+
+| four machines, at twice and four times the capacity | offered as its capacity | completions a second | first token's p99, s | back to normal, s |
+|---|---|---|---|---|
+| `8dd2a4e`, no spare | 17.6, measured | 16.4 | | |
+| `096eb6c`, with a last stage twice as slow as usual | 21 | 13.2; 15.3 | 14.2; 14.3 | 8.2 |
+| `115270a`, with a host that took a third of the time at the end | 15.9, measured | 13.1; 15.6 | 13.6; 26.9 | 39.9 |
+
+A queue's wait is promised from its present speed. If the ring then slows threefold, those already in it wait that much longer.
+
 ## Twins
 
 | at twice and four times the capacity | first token's p99, s | longest gap, s | a refusal's p99, s | hedged | back to normal, s |
