@@ -2,8 +2,8 @@
 
 **Admission was sound, and what lay under it was not.** A step's fitted fixed cost fed on itself, a small model's first stage had
 too many layers, and mirroring flooded twins that had just recovered. With those mended, twins behind one gateway keep every bound
-on waits, gaps and refusals. **Four machines still miss on completions,** and we could not separate our share of that from the
-machines', whose speed varied twofold. [The figures](../docs/overload.md) have their own page.
+on waits, gaps and refusals. **Four machines complete 0.83 of their capacity as overload begins, for an aim of 0.85,** and 0.98
+after that. Their speed varied twofold, which spoiled several runs. [The figures](../docs/overload.md) have their own page.
 
 **The problem.** Offered twice its capacity, SmolLM2's ring completed 17.6 a second in one run and 11.5 in a later one. We suspected
 the store of pages, the thread pool and drafts. We then printed each stage's rows, steps, busy time and fitted cost every 5 s, and
