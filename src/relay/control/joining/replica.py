@@ -197,6 +197,8 @@ def _write(path: Path, start: int, content: bytes) -> None:
         with path.open("r+b") as file:
             file.seek(start)
             file.write(content)
+            file.flush()
+            os.fsync(file.fileno())  # Or after a power cut the machine is late, fetching it again.
     except OSError as error:
         raise UserError(
             f"cannot write {path} ({error.strerror}); make room, or choose another --state-dir"
