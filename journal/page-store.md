@@ -92,12 +92,25 @@ Brisbane's stage to a machine in Perth, though the ring was broken anyway, and s
 simulator had restarted every worker at the same instant, and missed it.
 
 Now a stage is not given away unless that makes the ring whole. Stages whose own cities and machines are back choose
-first. And while a ring's machines are returning, a late one has 10 s before a stranger takes its stage
+first. And while a ring's machines are returning, a late one has 5 s before a stranger takes its stage
 (`control/planner/repair.py`).
 
 The next restart took 10.7 s, and showed a second way to the same fault. A repair also hands on the stages of machines
 that have no lease, and so gave Melbourne's to the spare. The ring happened to go home before the turn came. That is
 mended too, but shown only in the simulator.
+
+A power cut of six machines, gateways included, found a third. Three of four stages went to machines without their pages,
+though two of their owners were back within 3 s. Both rules above asked who was *known* to be down, and a gateway that has
+just started knows that of nobody: it gives each worker 1.5 s to answer, and etcd renews the dead machines' leases when it
+restarts. So the first machine to return got its stage at once. That used up the only sign that the ring was restarting,
+and what followed was treated as one failover after another. Now a worker that a gateway has never heard may be gone, and the
+wait covers every machine that may be gone, whether or not it is yet taken for dead. We did not make a new planner wait for a
+fixed time, since that would also delay the repair of a single stage. With the real machines' times the simulator too
+gave a stage away too soon, and no longer does (`test_a_planner_that_has_just_started_waits_for_late_machines`).
+
+In the simulator, losing one to three stages or a city takes just as long to mend as before. One case is slower: several stages
+are lost and one's worker is back in half a second, before the first repair. That is a restart, so the others now get their 5 s
+(6.2 to 6.5 s in all, from 1.5 to 4.0). The same power cut made one gateway fetch most of the model again, so pieces are now synced.
 
 ## The second restart that found nothing
 

@@ -114,6 +114,34 @@ def test_machines_that_come_back_one_by_one_get_their_own_layers(back_s):
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+@pytest.mark.parametrize("off_s", [0.1, 17])  # The dead machines' leases still stand, or have lapsed.
+@pytest.mark.parametrize("second_gateway_s", [2.5, 5.4])
+@pytest.mark.parametrize(
+    ("back_s", "moved"),  # Of each stage's machine, after the first gateway.
+    [((0, 20.2, 7.5, 5.7), [1]), ((0, 9, 7.5, 5.7), []), ((0, 5, 4, 1.5), [])],
+)
+def test_a_planner_that_has_just_started_waits_for_late_machines(back_s, moved, second_gateway_s, off_s):
+    sim = cluster(gateway_count=2)
+    for site in ("sydney", "perth"):
+        sim.start_worker(f"{site}-9", site)
+    sim.submit(PROMPT, 5)
+    sim.finish()
+    sim.run_for(10)
+    before = sim.plans[0]
+    returns_s = {"gateway-0": 0, "gateway-1": second_gateway_s, "sydney-9": 1, "perth-9": 0.8}
+    for name, after_s in (returns_s | dict(zip(map(sim.stage, range(4)), back_s, strict=True))).items():
+        sim.crash(name, power_loss=True)
+        sim.clock.after(off_s + after_s, partial(sim.restart, name))
+
+    sim.run_for(off_s + min(max(back_s), 5.7 + 5) + 3)
+
+    assert sim.is_whole
+    keepers = [(spec.worker.name, spec.spare and spec.spare.name) for spec in before.stages]
+    assert [stage for stage in range(4) if sim.stage(stage) not in keepers[stage]] == moved
+    next_turn(sim)
+    assert [stage for stage, rows in enumerate(rows_computed(sim)) if rows >= 2 * PAGE_SLOTS] == moved
+
+
 @pytest.mark.parametrize("kinds", KINDS)
 def test_pages_that_have_left_memory_come_back_from_the_disk(kinds):
     sim = after_a_turn(kinds, capacity_pages=40)

@@ -19,6 +19,7 @@ class Observation:
     unheard_s: Mapping[Peer, float] = field(default_factory=dict)  # Workers that no longer answer...
     deaf: Set[Peer] = frozenset()  # ...and those of them that still send.
     stragglers: Set[Peer] = frozenset()
+    unmet: Set[Peer] = frozenset()  # Never yet heard. To a gateway that has just started, the dead are these.
 
     def policy(self, plan: Plan) -> Policy:
         return POLICIES[self.states.get(plan.generation, State.DOWN)]
@@ -94,6 +95,7 @@ class Monitor:
             {peer: seconds for peer, seconds in unheard_s.items() if seconds >= limit_s},
             {peer for peer, contact in contacts if contact.deaf_s >= limit_s},
             {plan.stages[stage].worker for plan, stage in culprits if stage is not None},
+            {peer for peer, contact in contacts if not contact.was_heard},
         )
 
 

@@ -18,6 +18,7 @@ class Contact:
         self._timed_s = -math.inf
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
         self._least_s = math.inf
+        self.was_heard = False
 
     def silent_s(self, now_s: float) -> float:
         return now_s - self._heard_s
@@ -39,7 +40,7 @@ class Contact:
     def hear(self, now_s: float) -> None:
         if self.silent_s(now_s) > self._timing.unheard_s:
             self._echoed_s = now_s  # Our pings were cut off too.
-        self._heard_s = now_s
+        self._heard_s, self.was_heard = now_s, True
 
     def on_echo(self, sent_s: float, now_s: float) -> None:
         self._echoed_s = now_s

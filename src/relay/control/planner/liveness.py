@@ -105,7 +105,7 @@ class Liveness:
 
     def may_be_gone(self, peer: Peer) -> bool:
         """Whether it is unheard, unless its lease has lasted for long enough to show that it lives."""
-        unheard_s = self.seen.unheard_s.get(peer)
+        unheard_s = self.seen.unheard_s.get(peer, 0 if peer in self.seen.unmet else None)
         return unheard_s is not None and (unheard_s < self._timing.distrust_s or not self.member(peer))
 
     def is_draining(self, peer: Peer) -> bool:

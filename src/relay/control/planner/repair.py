@@ -74,14 +74,15 @@ def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan |
 
 
 def is_restarting(decision: Decision, ring: int) -> bool:
-    """Whether its own machines are coming back, and a repair now would give a late one's stage away."""
-    old, free = decision.plans[ring], decision.unassigned()
+    """Whether its own machines are coming back, and a repair now would leave a late one out."""
+    old, free, liveness = decision.plans[ring], decision.unassigned(), decision.liveness
     is_one_back = any(spec.worker.name == member.peer.name for spec in old.stages for member in free)
     if not (is_one_back and (plan := _mended(decision, old, free))):
         return False
     return any(
-        new.worker.name not in (was.worker.name, was.spare and was.spare.name)
-        or not decision.liveness.member(new.worker)
+        liveness.may_be_gone(was.worker) or not liveness.member(was.worker)
+        if new.worker == was.worker
+        else new.worker.name not in (was.worker.name, was.spare and was.spare.name)
         for was, new in zip(old.stages, plan.stages, strict=True)
     )
 
