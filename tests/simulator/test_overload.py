@@ -167,6 +167,23 @@ def test_retry_after_says_when_a_request_would_be_taken(early_s, is_served):
     assert (not again.failures) == is_served
 
 
+def test_a_prompt_sent_twice_is_still_paid_for_when_its_first_copy_hangs_up():
+    sim = cluster(max_queue_s=40, checkpoint=tiny_checkpoint(context=4096), capacity_pages=8192, poison=False)
+    ahead, kept = job(sim.rng, "a", 2560, 4), []
+    for _ in range(40):
+        sim.submit_job(ahead, retries=False)
+
+    for _ in range(50):
+        cold = job(sim.rng, "a", 2560, 4)  # It takes a stage 5 s.
+        first_copy = sim.submit_job(cold, retries=False)
+        kept.append(sim.submit_job(cold, retries=False))
+        sim.run_for(0.001)
+        first_copy.cancel()
+    sim.run_for(0.1)
+
+    assert sum(not stream.failures for stream in kept) <= 8
+
+
 @pytest.mark.parametrize("shares_the_prefix", [True, False])
 def test_a_burst_on_one_cached_prefix_is_not_refused_as_if_each_prompt_were_cold(shares_the_prefix):
     sim = cluster(max_queue_s=40, checkpoint=tiny_checkpoint(context=4096), capacity_pages=8192, poison=False)

@@ -60,6 +60,16 @@ class FairQueue:
         elif ends_turn:
             self._tenants.move_to_end(record.job.tenant)
 
+    def pass_on(self, record: Record, ring: Ring) -> None:
+        """It ends unread, so the next that shares its start must pay for that."""
+        own = self._tenants.get(record.job.tenant, OrderedDict())
+        for heir in own:
+            if heir.shared_tokens > record.shared_tokens and heir.prefixes & record.prefixes:
+                heir.shared_tokens = record.shared_tokens
+                work_s = ring.work_s(heir.length - heir.shared_tokens, heir.length)
+                own[heir], self._work_s = work_s, self._work_s + work_s - own[heir]
+                return
+
     def __contains__(self, tenant: str) -> bool:
         return tenant in self._tenants
 

@@ -97,6 +97,8 @@ class Placer:
             placement.ring.left.append((placement.ring.answered_s, record))
         effects = self.placements.withdraw_all(record)
         self.placements.lost.pop(record, None)
+        if record.prefixes and not record.tokens and self._rings:
+            self.admission.queues["long"].pass_on(record, next(iter(self._rings.values())))
         self.admission.queues[record.lane].remove(record)
         self._isolation.on_close(record)
         return effects
