@@ -154,7 +154,9 @@ def test_a_prompts_progress_is_reported_and_one_that_is_cancelled_midway_frees_t
 @pytest.mark.parametrize(("dearer", "layers"), [(20, 4), (7, 12)])
 @pytest.mark.parametrize("seed", range(6))
 def test_random_faults_change_no_token_when_many_prompts_are_long(seed, kinds, dearer, layers):
-    RandomRun(seed, kinds=kinds, dearer=dearer, layers=layers).play()
+    run = RandomRun(seed, kinds=kinds, dearer=dearer, layers=layers)
+    run.play()
+    assert not run.was_priced_out
 
 
 def test_a_nan_between_a_chunks_layers_changes_no_token():

@@ -50,18 +50,13 @@ class Coverage(NamedTuple):
     pages_read: int
 
 
-class PricedOut(SimulationError):
-    """The run proves nothing, since its ring was rightly too full to send a single draft."""
-
-
 def play_seed(seed: int, kinds: LayerKinds, tell: Callable[[str], object]) -> tuple[Coverage, int]:
-    """What the run saw, and its digest. One that is priced out is played again, with drafts at any price."""
-    try:
-        run = RandomRun(seed, tell, kinds)
-        return run.play(), run.sim.clock.digest
-    except PricedOut:
-        run = RandomRun(seed, tell, kinds, speculation="fixed:1")
-        return run.play(), run.sim.clock.digest
+    """What the run saw, and its digest. One whose ring was too full to draft must also pass with drafts."""
+    run = RandomRun(seed, tell, kinds)
+    coverage = run.play()
+    if run.was_priced_out:
+        coverage = RandomRun(seed, tell, kinds, speculation="fixed:1").play()
+    return coverage, run.sim.clock.digest
 
 
 class RandomRun:
@@ -84,6 +79,7 @@ class RandomRun:
         )
         self._is_scarce = seed >= FIRST_SCARCE_SEED and seed // TOY_EVERY_SEEDS % 2 == 0
         self._expected: dict[Stream, list[int]] = {}
+        self.was_priced_out = False
         self.sim = self._cluster(seed, speculation)
 
     def play(self) -> Coverage:
@@ -190,8 +186,10 @@ class RandomRun:
         deadline_s = self.sim.clock.now_s + PROVOKING_S
         while not seen(self._coverage()):
             if self.sim.clock.now_s > deadline_s:
-                error = PricedOut if self._is_priced_out() else SimulationError
-                raise error(f"the run saw no {what}, and so proves nothing")
+                if what in ("reject", "stale window") and self._is_priced_out():
+                    self.was_priced_out = True
+                    return
+                raise SimulationError(f"the run saw no {what}, and so proves nothing")
             provoke()
             self.sim.run_for(1)
 
