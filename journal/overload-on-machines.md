@@ -99,6 +99,14 @@ garbage a quarter as often. We did not measure these changes apart.
   the interpreter from the start. A worker now says so from when it has no layers.
 - **The wait for a restarting ring's late machines** began again with each one's return. It is now 5 s in all.
 
+## A seed that proved nothing, and then something
+
+Seeds 2286 and 770127 failed for provoking no reject. Their rings were rightly too full to draft, so we played such seeds again with
+`fixed:1` in place of their own run. A reviewer found that looser, and finished the dropped run: 812 streams failed as stalled on a
+sound ring. While any stream resumes, the others' decode rows get a tenth of a step. With `--stall-s 3` they ran out of time, were
+resumed, and held up the next. The first stage told gateways which prompts were only waiting, and now tells them of decode rows too.
+Such a seed must now pass both runs.
+
 ## What is left
 
 `placement/` and `gateway/rings.py` are no smaller. We found no rule there without a test that fails without it. Deleting two

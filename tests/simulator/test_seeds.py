@@ -57,6 +57,11 @@ def test_random_faults_break_no_promise(first):
         pytest.fail("\n".join(failures))
 
 
+def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
+    """On this seed's full ring each such failure was resumed, and so held up the next."""
+    assert not isinstance(outcome := try_seed(2286), str), outcome
+
+
 @pytest.mark.parametrize("first", range(FIRST_SCARCE_SEED, FIRST_SCARCE_SEED + 80, 2 * SEEDS_A_TEST))
 def test_nor_do_they_on_uneven_machines_under_a_flood(first):
     test_random_faults_break_no_promise(first)

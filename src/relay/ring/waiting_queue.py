@@ -52,8 +52,8 @@ class WaitingQueue:
         """Prompts that are `long` are handed to that."""
         self._long = long
         self._row_bytes = row_bytes  # To count a sequence's header as rows.
-        self._tokens: dict[Sequence, None] = {}
-        self._prompts: dict[Sequence, float] = {}  # Since when each has waited.
+        self._tokens: dict[Sequence, float] = {}  # Since when each has waited.
+        self._prompts: dict[Sequence, float] = {}  # Likewise.
         self._tenants: dict[str, _Tenant] = {}  # In the order of their turns.
         self._turns = 0
 
@@ -70,8 +70,8 @@ class WaitingQueue:
         return now_s - next(iter(self._prompts.values()), now_s)
 
     def waiting_since(self, since_s: float) -> list[Sequence]:
-        """The prompts that came no later than this."""
-        return [sequence for sequence, added_s in self._prompts.items() if added_s <= since_s]
+        """Those that came no later than this. Decode rows too may wait long, while other streams resume."""
+        return [each for each, added_s in (self._tokens | self._prompts).items() if added_s <= since_s]
 
     def add(self, sequence: Sequence, now_s: float) -> None:
         if self._long is not None and self._long.accepts(sequence, now_s):
@@ -80,7 +80,7 @@ class WaitingQueue:
         if sequence in self._prompts:
             return
         if sequence.unsent == 1 and sequence.header_bytes < self._row_bytes:
-            self._tokens[sequence] = None
+            self._tokens.setdefault(sequence, now_s)
             return
         self._tokens.pop(sequence, None)
         self._prompts[sequence] = now_s
