@@ -21,7 +21,8 @@ with the first were driven and judged by a separate client that shares no code w
 | `9fe4d89` | [A drafter on the first stage](first-drafters.md), [one draft budget](draft-budget.md), [draft trees](draft-trees.md), and [compiled scheduling](first-stage-cpu.md) | 2.72 |
 | `23befc1` | [A cheaper drafter](cheaper-drafter.md), and [datagram links](lossy-links.md) | 2.73 |
 | `92ee5de` | [A deep, pruned drafter](sparse-drafter.md), and [less real time in each step](real-time.md). | 2.96 |
-| `bbfc474` | A dense drafter again, charged whole. These are [the current figures](../docs/benchmarks.md). | 2.64 |
+| `bbfc474` | A dense drafter again, charged whole. | 2.64 |
+| `6640881` | The same drafter, with on and off measured on one machine. These are [the current figures](../docs/benchmarks.md). | 2.72 |
 
 ## The first version, `9dc64cc`
 
@@ -151,6 +152,24 @@ its first tokens, and its later requests repeat their prompts with other seeds.
     relay bench --workload steady.jsonl.gz    # and with --streams 900 --concurrency 300, --profile thin, or --streams 600
 
 With the dense drafter back, `a349068` gave 13.82, 13.42 and 13.72, alternately with `0eb620f`'s 15.22, 15.01 and 15.05.
+
+## The dense drafter again, `bbfc474`
+
+| `steady`, at `bbfc474` | median | slowest 1% | total | first token p99, s |
+|---|---|---|---|---|
+| off, on another such machine at `f057f6e` | 5.16 | 5.00 | 1,138 | 0.55 |
+| on, three runs | 13.48, 13.64, 13.86 | 10.62 | 2,489 | 0.58 |
+| on over off | **2.64** | 2.12 | 2.19 | |
+
+The later 2.72 is from another machine, where on was 2% faster and off 1% slower. The two commits were not run alternately, so that is no proven gain.
+
+| one run each, the two versions side by side | `repetitive` | `storm` | `starve`: easy requests; hot ones |
+|---|---|---|---|
+| median, on | 97.6 | 22.3 | 201; 13.2 |
+| the same at `9fe4d89` | 95.5 | 23.6 | 211; 12.7 |
+
+So `storm` and the easy requests were 5% below `9fe4d89`. Sharing the machine slowed both versions: alone, `storm` made 29.6, where
+`9fe4d89` once made 29.5 to 29.9.
 
 ## The first real model
 

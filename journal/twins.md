@@ -102,6 +102,9 @@ and going home has no deadline. In the run below, going home is the ripple of ha
 
 ![Every stream's gaps through eleven faults, on separate machines](../docs/plots/failover-machines.png)
 
+**Figures since replaced.** At `e22fa48`, six drills with 1% loss (one-way cuts, hangs or no etcd) left gaps of 0.78 to 1.05 s on a busy machine.
+With a city lost and no spares, the last stream was back in 12.7 s and the stages were home in 29. Going home cost many streams over a second (1.7 s on a busy machine).
+
 ## What still misses
 
 On 32 cores shared by two clusters, five of 24 faults of one stage left gaps of 1.00 to 1.07 s, and killing every worker
