@@ -59,3 +59,15 @@ tunnel would be wrong for a laptop on an unrelated VPN, so it keeps its default 
 
 A `serve` for one machine used to open three ports to the network. It now keeps them on loopback, and so must be given `--advertise` before
 another machine can join. Both its start-up and `relay token` say so.
+
+## Tests on two cores
+
+`make test` took 40 minutes on two cores. Most of that was random faults, sweeps, and tests that each start a cluster. Those 710 are
+now `make test-long`, by one list in `tests/conftest.py`, and CI runs both. The other 1,433 still include a stage killed under a
+real client. In a fresh clone (`taskset -c 0,1 make test`, on a machine that was otherwise busy):
+
+| | |
+|---|---|
+| two test processes | Given up at 5% after five minutes. Their clusters starved each other. |
+| one process, with the simulator's stories | 14 minutes, and 3 more to install and compile |
+| **one process, without them** | 9 minutes, and 12 with the set-up |
