@@ -78,7 +78,7 @@ A queue's wait is promised from its present speed. If the ring then slows threef
 
 | at twice and four times the capacity | first token's p99, s | longest gap, s | a refusal's p99, s | hedged | back to normal, s |
 |---|---|---|---|---|---|
-| `24ae3f0` | 63; 90 | 3.6; 7.3 | 0.40; 77 | 0.45% | 45 |
+| `247a111` | 63; 90 | 3.6; 7.3 | 0.40; 77 | 0.45% | 45 |
 | cheaper arrivals, and the step and split above | 11.2; 11.4 | 1.6; 4.2 | 0.19; 1.11 | 2.2% | 39.9 |
 | **and the pacing, the thread pool and what follows** | 9.8; 12.1 | 1.5; 1.9 | 0.14; 0.26 | 0.15% | 15.5 |
 
