@@ -273,12 +273,16 @@ class Placer:
     def _start_queued(self, now_s: float) -> list[Effect]:
         return [effect for lane in self.admission.queues for effect in self._start_lane(lane, now_s)]
 
+    def _late_tenants(self, now_s: float) -> set[str]:
+        """Those whose short prompt is the oldest on a ring, and has used half of its time there."""
+        oldest = (each for ring in self._rings.values() for each in islice(ring.owed_s["short"], 1))
+        return {each.record.job.tenant for each in oldest if now_s - each.placed_s > self.timing.due_s / 2}
+
     def _start_lane(self, lane: Lane, now_s: float) -> list[Effect]:
         """Tenants take turns. But all who hold some of a ring give way to a request that is due."""
         effects: list[Effect] = []
         queue, rings, passed = self.admission.queues[lane], list(self._rings.values()), set(self._crowded)
-        sent = (each for ring in rings for each in islice(ring.owed_s[lane], lane == "short"))
-        late = {each.record.job.tenant for each in sent if now_s - each.placed_s > self.timing.due_s / 2}
+        late = self._late_tenants(now_s) if lane == "short" else set()
         while queue:
             passed |= unread_tenants(lane, rings)
             due = queue.arrived_before(now_s - self.timing.due_s)

@@ -54,7 +54,7 @@ class Record:
     prompt_logprobs: Sequence[Logprobs] = ()
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
-    prefixes: frozenset[bytes] = frozenset()  # The names of a long prompt's.
+    prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is long.
     shared_tokens: int = 0  # With another open request, as it arrived.
     failure: Reason | None = None
     placements: list[Placement] = field(default_factory=list)  # The older first.

@@ -106,7 +106,7 @@ class StageCache:
         self._paused: _Paused | None = None
         self._ended: set[int] = set()  # Ended sequences that `_live_sequences` does not yet account for.
         self.loading: dict[int, SequenceState] = {}
-        self.fell_short: dict[int, int] = {}  # The slots that such a load gave, until a window comes.
+        self.fell_short: dict[int, int] = {}  # The slots of each load that ended early, until a window comes.
 
     def _has_room(self, pages: int) -> bool:
         """The first stage's KV budget ensures room, unless a sequence's ending was lost on its way here."""
