@@ -1,6 +1,6 @@
 # The size of the source
 
-**The wheel's source was to end this round no longer than it began, at 39,670 lines. It missed by 1,910, and that is after
+**The wheel's source was to end this round no longer than it began, at 39,670 lines. It missed by 1,960, and that is after
 about 4,000 lines of tools had merely moved out of it.** A search for dead and repeated code gave back only 99 lines. What
 remains is features, so reaching the number means giving one up. None was, and none was moved to make the count.
 
