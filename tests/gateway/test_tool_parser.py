@@ -4,7 +4,7 @@ import json
 from itertools import pairwise
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from relay.gateway.api.blocks import Blocks
@@ -101,10 +101,19 @@ def test_calls_are_read_back_as_they_were_written(form, calls, cuts):
 
 
 @given(st.sampled_from(CallFormat), texts)
+@example(XML, "<function=text>")
 def test_text_without_a_call_is_passed_on_whole(form, text):
-    parts = read(form, text)
+    blocks = Blocks()
 
-    assert any(kind != "text" for kind, _ in parts) or "".join(content for _, content in parts) == text
+    blocks.extend(deltas(Syntax(calls=form, tools=TOOLS), text))
+
+    assert blocks.of("call") or blocks.joined("text") == text
+
+
+def test_a_call_that_names_only_its_namespace_is_text():
+    text = 'Before. <|tool_call_begin|>functions.{"text": "a"}'
+
+    assert read(CallFormat.KIMI, text) == [("text", text)]
 
 
 @pytest.mark.parametrize(

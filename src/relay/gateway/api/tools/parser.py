@@ -56,6 +56,7 @@ class OutputParser:
             self.is_done = True
 
     def _emit(self, kind: Kind, text: str = "") -> None:
+        assert text or kind != "call", "a call has a name"
         self.calls += kind == "call"
         if text or kind == "end":
             self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
@@ -150,16 +151,17 @@ class OutputParser:
             return (yield from self._json_call())
         name, closing = yield from scanner.text_until(f"\n<[{{{marks.named[:1]}")
         scanner.put_back(closing)
-        if not closing or len(name.split()) != 1:
+        tool = name.strip().removeprefix(marks.namespace)
+        if not closing or not tool or len(name.split()) != 1:
             return taken + name
         if marks.parameter:
             yield from self._pass_over(marks.named)
-            yield from self._parameters(name.strip(), *marks.parameter[:3])
+            yield from self._parameters(tool, *marks.parameter[:3])
             return None
         between, brace = yield from scanner.text_until("{")  # It may hold the model's own id for the call.
         scanner.put_back(brace)
         if brace:
-            yield from self._json_arguments(name.strip().removeprefix(marks.namespace))
+            yield from self._json_arguments(tool)
         return None if brace else taken + name + between
 
     def _json_call(self) -> Step[str | None]:
