@@ -24,7 +24,9 @@ from relay.gateway.api.tools.syntax import (
     END_CALL,
     END_THINK,
     MARKS,
+    OPENED,
     THINK,
+    THOUGHTS,
     CallFormat,
     Marks,
     Reasoning,
@@ -46,7 +48,8 @@ To call one, reply with:
 
 class Rendered(NamedTuple):
     tokens: list[int]
-    reasoning: Reasoning
+    reasoning: Reasoning  # What the model may do. Some think whatever they are asked.
+    before_forced: Reasoning  # What a grammar that forces a reply leaves room for.
     call_format: CallFormat
 
 
@@ -92,12 +95,13 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     if chat.continue_final_message:
         text = _cut(text)
     tokens = model.encode(text, add_special_tokens=chat.add_special_tokens)
-    may_think = variables.get("enable_thinking", True) and not chat.continue_final_message
-    if template.reasoning == "harmony":  # Its replies have headers, whatever was asked.
-        may_think = not chat.continue_final_message
-    reasoning = _reasoning(text, template.reasoning if may_think else "none")
+    reply = flatten(chat.messages[-1].content) if chat.continue_final_message else None
+    reasoning = _reasoning(text, reply, template.reasoning)
+    is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
     own_format = template.call_format if wording.tools != "in plain words" else None
-    return Rendered(tokens, reasoning, own_format or CallFormat.TAGGED_JSON)
+    return Rendered(
+        tokens, reasoning, "none" if is_spared else reasoning, own_format or CallFormat.TAGGED_JSON
+    )
 
 
 def _variables(chat: Conversation) -> JsonObject:
@@ -310,7 +314,14 @@ def _cut(text: str) -> str:
     return kept if rest.startswith(" ") else kept.rstrip()
 
 
-def _reasoning(prompt: str, own: Reasoning) -> Reasoning:
+def _reasoning(prompt: str, reply: str | None, own: Reasoning) -> Reasoning:
+    """Only the prompt decides, since the model sees nothing else. `reply` is what it continues."""
     if prompt.rstrip().endswith(THINK):
         return "open"
-    return "none" if prompt.rstrip().endswith(END_THINK) else own
+    if reply is None:
+        return "none" if prompt.rstrip().endswith(END_THINK) else own
+    if own not in OPENED:
+        return "none"
+    if reply.lstrip().startswith(THOUGHTS[own].begin) and THOUGHTS[own].end not in reply:
+        return OPENED[own]
+    return "none" if reply.strip() else own

@@ -108,6 +108,7 @@ def _must_call(body: ChatBody) -> bool:
 
 def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
     form, answer = rendered.call_format, constraint_of(body)
+    reasoning = rendered.before_forced if answer or _must_call(body) else rendered.reasoning
     answer = answer and answer._replace(grammar=grammars.as_answer(answer.grammar, rendered.reasoning))
     if tools and (answer or _must_call(body)):
         one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
@@ -119,7 +120,7 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
     return answer and OutputConstraint(
-        answer.field, grammars.after_reasoning(answer.grammar, rendered.reasoning, form)
+        answer.field, grammars.after_reasoning(answer.grammar, reasoning, form)
     )
 
 

@@ -55,8 +55,10 @@ def after_reasoning(grammar: str, reasoning: Reasoning, form: CallFormat = CallF
         return grammar
     before, after = MARKS[form].around_thought or ("", marks.then)
     thinking = f"thought {_literal(after)}"
-    thinking = f"({_literal(before + marks.begin)} {thinking})?" if marks.begin else thinking
-    return f"start: {thinking} rest\nthought[lazy]: {_ANY} {_literal(marks.end)}\nrest: {_nested(grammar)}"
+    start = f"{thinking} rest"
+    if marks.begin:  # Lazy, or a grammar that begins with any text would take the thought for that.
+        start = f"(opening {thinking})? rest\nopening[lazy]: {_literal(before + marks.begin)}"
+    return f"start: {start}\nthought[lazy]: {_ANY} {_literal(marks.end)}\nrest: {_nested(grammar)}"
 
 
 def _more(marks: Marks) -> str:

@@ -139,15 +139,18 @@ class Thought(NamedTuple):
 
 
 # Whether the output begins with reasoning: never, because the prompt opened it, or if it opens it itself.
-Reasoning = Literal["none", "open", "possible", "bracketed", "harmony"]
+Reasoning = Literal["none", "open", "possible", "bracketed", "open_bracket", "harmony"]
 THOUGHTS: dict[Reasoning, Thought] = {
     "open": Thought("", END_THINK, "\n\n"),
     "possible": Thought(THINK, END_THINK, "\n\n"),
     "bracketed": Thought("[THINK]", "[/THINK]"),
+    "open_bracket": Thought("", "[/THINK]"),
     "harmony": Thought(
         f"<|channel|>analysis{MESSAGE}", END_MESSAGE, "<|start|>assistant", f"<|channel|>final{MESSAGE}"
     ),
 }
+# The thoughts that a model opens itself, and what each is once the prompt has opened it.
+OPENED: dict[Reasoning, Reasoning] = {"possible": "open", "bracketed": "open_bracket"}
 # The JSON types that each parameter of each tool may have. XML does not show whether 12 is a string.
 ParameterTypes = dict[str, dict[str, frozenset[str]]]
 
