@@ -17,6 +17,7 @@ from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 
 from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.backend.grammar_parser import GrammarError as GrammarError
+from relay.backend.schema_numbers import rounded_keyword, without_rounded_keywords
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
@@ -33,6 +34,7 @@ _FREE_TEXT = re.compile(r'"(?:\\.|[^"\\])*"|(?:#|//)[^\n]*|/(?:\\.|[^/\\])+/|<(?
 _REFUSED = re.compile(r"\b(?!(?:capture|stop_capture|suffix)\b)\w+\s*=|<\[|%llguidance(?!\s*\{\s*\})|\A\s*\{")
 # Outside free text, any of these means that llguidance may see free text elsewhere than we do.
 _UNREAD = re.compile(r'["/<\\]|[^ -~\t\r\n]')
+_SCHEMA = re.compile(r"%json\s*(?=\{)")
 
 
 def json_grammar(schema: Mapping[str, object]) -> str:
@@ -43,7 +45,8 @@ def json_rule(schema: Mapping[str, object], *, lenient: bool = False) -> str:
     """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
     # As `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens.
     spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
-    return f"%json {json.dumps({**schema, 'x-guidance': {**spacing, 'lenient': lenient}})}"
+    guided = {**schema, "x-guidance": {**spacing, "lenient": lenient}}
+    return f"%json {json.dumps(without_rounded_keywords(guided) if lenient else guided)}"
 
 
 def regex_grammar(pattern: str) -> str:
@@ -121,11 +124,13 @@ class Grammars:
             raise GrammarError("this model has no end-of-text token, with which to finish")
         if len(grammar.encode()) > MAX_GRAMMAR_BYTES:
             raise GrammarError(f"it is longer than {MAX_GRAMMAR_BYTES} bytes")
-        syntax = _FREE_TEXT.sub(" ", grammar)
+        syntax = _FREE_TEXT.sub(lambda text: " " * len(text[0]), grammar)
         if refused := _REFUSED.search(syntax):
             raise GrammarError(f"Relay does not support '{refused[0].strip()}' in a grammar")
         if stray := _UNREAD.search(syntax):
             raise GrammarError(f"it has a stray {stray[0]!r}")
+        for opening in _SCHEMA.finditer(syntax):
+            _check_numbers(grammar, opening.end())
         parser = Parser.start(lambda: self.matcher(grammar))
         state = GrammarState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
         if not any(state.mask):
@@ -148,6 +153,15 @@ class Grammars:
             state = state.after(tokens[first : first + REPLAY_TOKENS])
             if time.thread_time() - began_s > MAX_REPLAY_S:
                 raise GrammarError("it is too costly to resume")
+
+
+def _check_numbers(grammar: str, schema_start: int) -> None:
+    try:
+        keyword = rounded_keyword(grammar, schema_start)
+    except (ValueError, ArithmeticError, RecursionError):
+        raise GrammarError("a schema in it is not JSON, or is too deep") from None
+    if keyword:
+        raise GrammarError(f"a number in '{keyword}' has too many digits to be enforced exactly")
 
 
 @functools.lru_cache(maxsize=2)

@@ -1,0 +1,67 @@
+"""Finds the numbers of a JSON schema that llguidance would round, and so enforce as other numbers.
+
+It holds every number as a double, reads long decimals inexactly, and cuts an integer's bounds to 64 bits.
+"""
+
+import json
+from collections.abc import Iterator
+from decimal import Decimal
+from typing import Any
+
+_EXACT_INTEGERS = 2**53
+_EXACT_POWERS_OF_TEN = 22
+_INT64 = range(-(2**63), 2**63)
+_INT64_LIMITS = (("minimum", _INT64[0]), ("maximum", _INT64[-1]))  # Rounded, and then cut back to themselves.
+_STEPPED = {"exclusiveMinimum", "exclusiveMaximum", "multipleOf"}  # The next integer must be exact too.
+_ENFORCED = {"const", "enum", "minimum", "maximum", *_STEPPED}
+_BY_NAME = {"properties", "patternProperties", "$defs", "definitions"}  # Their keys are no keywords.
+
+_decode = json.JSONDecoder(parse_float=Decimal).raw_decode
+
+
+def rounded_keyword(text: str, start: int) -> str | None:
+    """A keyword that would be rounded, in the schema that is written from `start`. Raises ValueError."""
+    return next((keyword for _, keyword in _rounded(_decode(text, start)[0])), None)
+
+
+def without_rounded_keywords(schema: dict[str, Any]) -> dict[str, Any]:
+    copy: dict[str, Any] = json.loads(json.dumps(schema))
+    for holder, keyword in list(_rounded(copy)):
+        del holder[keyword]
+    return copy
+
+
+def _rounded(schema: object) -> Iterator[tuple[dict[str, Any], str]]:
+    """A `$ref` may point anywhere, so every object is taken for a schema."""
+    if isinstance(schema, list):
+        for each in schema:
+            yield from _rounded(each)
+    elif isinstance(schema, dict):
+        for keyword, value in schema.items():
+            if keyword in _ENFORCED and not _is_exact(keyword, value):
+                yield schema, keyword
+            elif keyword in _BY_NAME and isinstance(value, dict):
+                yield from _rounded([*value.values()])
+            else:
+                yield from _rounded(value)
+
+
+def _is_exact(keyword: str, value: object) -> bool:
+    if isinstance(value, dict):
+        value = [*value.values()]
+    if isinstance(value, list):
+        return all(_is_exact(keyword, each) for each in value)
+    if type(value) not in (int, float, Decimal) or (keyword, value) in _INT64_LIMITS:
+        return True
+    written = Decimal(str(value))
+    if not written.is_finite() or written.copy_abs() >= _INT64.stop:
+        return False
+    double = float(written)
+    if abs(double) >= _EXACT_INTEGERS and (
+        keyword in _STEPPED or not written == double == Decimal(str(double))
+    ):
+        return False
+    # A decimal is read as its digits times a power of ten, which is right if both are exact.
+    _, digits, exponent = written.as_tuple()
+    has_exact_parts = Decimal((0, digits, 0)) < _EXACT_INTEGERS and abs(int(exponent)) <= _EXACT_POWERS_OF_TEN
+    return isinstance(value, int) or has_exact_parts
