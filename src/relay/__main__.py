@@ -1,6 +1,11 @@
 """`python -m relay` is the `relay` command."""
 
-from relay.cli import main
+import sys
 
 if __name__ == "__main__":
+    if not sys.flags.safe_path:
+        del sys.path[0]  # The current folder, which may be a model's, with Python files of its own.
+
+    from relay.cli import main
+
     main()

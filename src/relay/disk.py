@@ -1,7 +1,7 @@
 """A node's own files: written whole or not at all, and in a folder that one process has to itself.
 
 Relay deletes only what it made. It works only in a folder that it found empty, and even there it removes
-nothing but by a name that it would have given.
+nothing but by a name that it would have given. A name that came from outside leads nowhere but down.
 """
 
 import fcntl
@@ -10,15 +10,17 @@ import re
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import IO, Generic, TypeVar
 
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
 MARK, LOCK = "made-by-relay", "lock"
+_PART = r"(?!\.\.?(/|\Z))[^/\x00-\x1f]+"
+NAME_PATTERN = rf"\A{_PART}(/{_PART})*\Z"  # A relative path with no `.`, `..` or control character.
 _EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.
 
 Value = TypeVar("Value")
@@ -58,15 +60,25 @@ def state_home() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "relay"
 
 
-def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:
-    """Write a private file atomically: after a power cut it is either the old one or the new one."""
-    if path.is_file() and path.read_bytes() == content:
-        return
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+def inside(root: Path, name: str) -> Path:
+    """Where a file that a peer or a model has named belongs. Raises UserError if that is not under `root`."""
+    path = root / name
+    if not re.match(NAME_PATTERN, name) or not path.parent.resolve().is_relative_to(root.resolve()):
+        raise UserError(f"the name {name!r} leads out of {root}")
+    return path
+
+
+@contextmanager
+def replacing(path: Path, mode: int = 0o600, *, keep_existing: bool = False) -> Iterator[IO[bytes]]:
+    """Write a file under another name, which it changes for `path` on success. Raises OSError.
+
+    After a power cut the file is the old one or the new one, and the new one if the block had ended.
+    """
+    descriptor, name = tempfile.mkstemp(".partial", dir=path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            file.write(content)
+            os.fchmod(descriptor, mode)
+            yield file
             file.flush()
             os.fsync(descriptor)
         with suppress(FileExistsError):
@@ -80,10 +92,31 @@ def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> N
         os.close(folder)
 
 
-def remove_digests(folder: Path, *, but: Path | None = None) -> None:
+def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:
+    """Write a private file, in a private folder if it has none yet."""
+    if path.is_file() and path.read_bytes() == content:
+        return
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with replacing(path, keep_existing=keep_existing) as file:
+        file.write(content)
+
+
+def check_replaceable(path: Path, kind: str, is_of_kind: Callable[[Path], bool]) -> None:
+    """Raises UserError if a command's output would destroy anything but an earlier output of its kind."""
+    try:
+        is_free = not path.exists() or (path.is_file() and (not path.stat().st_size or is_of_kind(path)))
+    except OSError as error:
+        raise UserError(f"cannot write {path}: {error.strerror}") from None
+    if not is_free:
+        raise UserError(f"{path} is not {kind}, so it is left alone; move it, or choose another --out")
+
+
+def remove_digests(folder: Path, *, but_holding: Iterable[Path] = ()) -> None:
     """Delete the folders in it that are named for a digest, as Relay's models and etcd's disks are."""
+    places = {place for path in but_holding for place in (path.parent.resolve() / path.name, path.resolve())}
     for each in folder.glob("*"):
-        if re.fullmatch("[0-9a-f]{16}", each.name) and each != but:
+        is_in_use = any(place.is_relative_to(each.resolve()) for place in places)
+        if re.fullmatch("[0-9a-f]{16}", each.name) and not is_in_use:
             shutil.rmtree(each, ignore_errors=True)
 
 

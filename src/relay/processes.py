@@ -16,7 +16,8 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 LOOPBACK = "127.0.0.1"
-RELAY = (sys.executable, "-m", "relay")
+PYTHON = (sys.executable, "-P")  # Or it would import from the current folder, which may be a model's.
+RELAY = (*PYTHON, "-m", "relay")
 MAX_LOG_TAIL_BYTES = 4096
 POLL_S = 0.1
 # Below those that the kernel hands out, so a worker finds the UDP port of the same number free too.

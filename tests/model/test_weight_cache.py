@@ -1,7 +1,9 @@
 """Packed weights are mapped from disk at the next start, and nothing on that disk can change an answer."""
 
+import gc
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
 import psutil
@@ -105,7 +107,7 @@ def test_what_is_long_unused_or_half_written_is_deleted(kept, folder):
         (kept / name).touch()
         os.utime(kept / name, (0, 0))
 
-    answer(folder)
+    weight_cache.sweep()
 
     assert len(list(kept.iterdir())) == MATRICES
 
@@ -120,3 +122,38 @@ def test_the_kv_cache_takes_memory_only_as_it_is_used(kept, folder):
     states = feed(model, model.open(200_000, [])[0], 0, [1] * 100)
 
     assert np.isfinite(states).all() and psutil.Process().memory_info().rss - before < 100 * 2**20
+
+
+def age(kept):
+    for file in kept.iterdir():
+        os.utime(file, (0, 0))
+    return {file: file.open("rb") for file in kept.iterdir()}
+
+
+def survivors(held):
+    with ExitStack() as stack:
+        return sum(os.fstat(stack.enter_context(file).fileno()).st_nlink for file in held.values())
+
+
+def test_a_restart_after_weeks_of_serving_finds_its_files(kept, folder):
+    answer(folder)
+    held = age(kept)
+
+    answer(folder)
+
+    assert survivors(held) == MATRICES
+
+
+def test_files_that_are_in_use_do_not_age(kept, folder):
+    model = whole_model(open_checkpoint(folder))
+    held = age(kept)
+
+    weight_cache.sweep()
+    del model
+    gc.collect()
+    weight_cache.sweep()  # As another worker on this machine might, while this one restarts.
+    assert survivors(held) == MATRICES
+
+    held = age(kept)
+    weight_cache.sweep()
+    assert survivors(held) == 0

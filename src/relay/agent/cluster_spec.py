@@ -1,5 +1,6 @@
 """Writes the `ClusterSpec`, on the machine of `relay serve`: the model's files, checksums and settings."""
 
+import re
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -12,6 +13,8 @@ from relay.control.joining.manifest import File, describe_file
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import next_stamp
+from relay.disk import NAME_PATTERN
+from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
@@ -30,7 +33,9 @@ def write_spec(
     drafter = ("drafter", roots["drafter"]) if serving.drafter else ("model", default_path(checkpoint))
 
     def named(root: str, path: Path) -> str:
-        return f"{root}/{path.relative_to(roots[root].parent)}"
+        if not re.match(NAME_PATTERN, name := f"{root}/{path.relative_to(roots[root].parent)}"):
+            raise UserError(f"joiners could not be sent {str(path)!r}; give a path with a plainer name")
+        return name
 
     paths = {named("model", path): path for path in (*tensors, *(e.file for e in checkpoint.header_extents))}
     paths |= {named(option, path): path for option in given for path in _files_at(roots[option])}

@@ -18,7 +18,7 @@ from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
-from relay.disk import write_whole
+from relay.disk import inside, write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
 from relay.transport import certificates
@@ -65,7 +65,7 @@ def enrol(
     write_whole(folder.worker.certificate, response.certificate)
     note_gateways(folder.worker, response.gateways)
     for name, content in response.secrets.items():
-        write_whole(folder.secrets / name, content)
+        write_whole(inside(folder.secrets, name), content)
     if response.roster:
         write_whole(folder.api_keys, response.roster.api_keys.text.encode())
         folder.save_roster(response.roster)

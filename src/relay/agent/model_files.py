@@ -1,20 +1,27 @@
-"""This machine's copy of the model's files, kept in step with the latest cluster spec."""
+"""This machine's copy of the model's files, kept in step with the latest cluster spec.
+
+Each set of files has a folder of its own, so none is ever left over from an earlier spec, and none that is
+in use is changed. An earlier folder goes only once the next is laid out and recorded.
+"""
 
 import asyncio
 import hashlib
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
+from typing import get_args, get_type_hints
 
 import msgspec
 
 from relay.agent.cluster_spec import with_new_drafter
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.client import Registrars
+from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Fetcher, Replica
-from relay.disk import remove_digests, write_whole
+from relay.disk import inside, remove_digests, write_whole
 from relay.errors import UserError
+from relay.options import ServingOptions
 from relay.terminal import Terminal
 
 
@@ -52,12 +59,14 @@ class ModelFiles:
     def _use(self, replica: Replica) -> None:
         write_whole(self._folder.replica, msgspec.json.encode(replica))
         self.replica = replica
+        remove_digests(self._folder.files, but_holding=map(Path, replica.paths.values()))
 
 
 async def copy_files(
     folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> Replica:
     """Fetch a spec's files. A worker's tensors wait until it has a stage. Raises UserError."""
+    _check_options(spec)
     if isinstance(own_copy, Replica):  # Another agent's, on this host.
         return Replica(spec, own_copy.paths, is_whole=True)
     replica = _place(folder, spec, own_copy)
@@ -75,17 +84,51 @@ async def copy_files(
     return replica
 
 
+def _check_options(spec: ClusterSpec) -> None:
+    """They become our nodes' flags. Any other flag, such as a folder to write in, is ours to choose."""
+    kinds = get_type_hints(ServingOptions)
+    of_files = {name for name, kind in kinds.items() if Path in get_args(kind)}
+    given = {name for name, value in spec.options.items() if value is not None}
+    strange = (given - (kinds.keys() - of_files)) | (spec.file_options.keys() - of_files)
+    if strange:
+        raise UserError(
+            f"the cluster asks for the setting {min(strange)!r}, which this machine does not take from it; "
+            "install the same version of Relay on every machine"
+        )
+
+
 def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Replica:
-    """Decide where each file goes, and delete those of any earlier model."""
+    """Decide where each file goes, and put there those that this machine already has."""
     is_gateway = folder.node_authority.exists()
-    root = folder.files / hashlib.sha256(msgspec.json.encode(spec.digests, order="sorted")).hexdigest()[:16]
-    remove_digests(folder.files, but=root)
+    lasting = {name: file for name, file in spec.files.items() if name != spec.drafter}
+    root = folder.files / hashlib.sha256(msgspec.json.encode(lasting, order="sorted")).hexdigest()[:16]
+    names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
+    paths = {name: inside(root, name) for name in names}
+    held = _held_files(folder)
+    remove_digests(folder.files, but_holding=[root, *held.values(), *filter(None, [own_copy])])
     for name, file in spec.files.items():
         if file.has_tensors:
-            original = own_copy and _counterpart(own_copy.absolute(), spec, name)
-            _link(root / name, original)
-    names = (*spec.files, spec.model, spec.drafter, *spec.file_options.values())
-    return Replica(spec, {name: str(root / name) for name in names}, is_whole=is_gateway or bool(own_copy))
+            _link(paths[name], own_copy and _counterpart(own_copy.absolute(), spec, name))
+        if file in held:
+            _carry_over(held[file], paths[name], folder)
+    if spec.drafter not in spec.files:
+        paths[spec.drafter].unlink(missing_ok=True)
+    return Replica(spec, {name: str(path) for name, path in paths.items()}, is_gateway or bool(own_copy))
+
+
+def _held_files(folder: StateFolder) -> dict[File, Path]:
+    if not folder.replica.exists():
+        return {}
+    last = Replica.load(folder.replica)
+    return {file: last.path(name) for name, file in last.spec.files.items()}
+
+
+def _carry_over(held: Path, path: Path, folder: StateFolder) -> None:
+    """Never an operator's own file, since a copy gets holes. What cannot be linked is fetched."""
+    if not held.is_symlink() and held.resolve().is_relative_to(folder.files.resolve()):
+        with suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.hardlink_to(held)
 
 
 def _counterpart(own_copy: Path, spec: ClusterSpec, name: str) -> Path:

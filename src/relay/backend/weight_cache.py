@@ -3,6 +3,8 @@
 A file is named for what it was made from, so it is never stale, and ends with a checksum, so a damaged one
 is made again. Processes that map the same file share its memory. Without room on disk, a tensor stays
 in memory.
+
+A file may be a joiner's only copy. So its time says when it was last in use, not when it was last opened.
 """
 
 import hashlib
@@ -10,25 +12,32 @@ import mmap
 import os
 import re
 import shutil
+import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from relay.backend.formats import Bytes
 from relay.backend.memory import HUGE_PAGE_BYTES, reserve, use_huge_pages
-from relay.model.disk_cache import cache_folder, replacing
+from relay.disk import replacing
+from relay.model.disk_cache import cache_folder
 
 KEPT_FROM_BYTES = 2**19  # Smaller tensors are packed in a millisecond or two.
 SPARE_DISK_BYTES = 2 * 2**30
 UNUSED_LIMIT_S = 14 * 24 * 3600
+SWEEP_EVERY_S = 3600
 PARTIAL_LIMIT_S = 3600  # By then its writer has died.
 CHECKSUM_BYTES = 4
 CHUNK_BYTES = 2**20
 _OUR_NAMES = re.compile(r"[0-9a-f]{64}|\w+\.partial")
+
+_mapped: WeakKeyDictionary[mmap.mmap, Path] = WeakKeyDictionary()
+_mapped_lock = threading.Lock()
 
 
 def cached(key: object, size_bytes: int, make: Callable[[], Iterable[Bytes]], *, resident: bool) -> Bytes:
@@ -53,18 +62,29 @@ def file_of(key: object) -> Path:
 
 
 def sweep() -> None:
-    """Delete what nobody has mapped for a long time. A process that still maps it keeps its memory."""
-    with suppress(OSError):
-        for file in cache_folder("weights").iterdir():
-            limit_s = PARTIAL_LIMIT_S if file.suffix else UNUSED_LIMIT_S
-            if _OUR_NAMES.fullmatch(file.name) and time.time() - file.stat().st_mtime > limit_s:
+    """Note that this process's files are still in use, and delete those that nobody has used for long."""
+    with _mapped_lock:
+        in_use = set(_mapped.values())
+    for file in cache_folder("weights").glob("*"):
+        limit_s = PARTIAL_LIMIT_S if file.suffix else UNUSED_LIMIT_S
+        with suppress(OSError):
+            if file in in_use:
+                os.utime(file)
+            elif _OUR_NAMES.fullmatch(file.name) and time.time() - file.stat().st_mtime > limit_s:
                 file.unlink()
 
 
+def _has_room(folder: Path, size_bytes: int) -> bool:
+    return shutil.disk_usage(folder).free >= size_bytes + SPARE_DISK_BYTES
+
+
 def _write(file: Path, size_bytes: int, pieces: Iterable[Bytes]) -> None:
+    file.parent.mkdir(parents=True, exist_ok=True)
+    if not _has_room(file.parent, size_bytes):
+        sweep()
+    if not _has_room(file.parent, size_bytes):
+        raise OSError("the disk is nearly full")
     with replacing(file) as stream:
-        if shutil.disk_usage(file.parent).free < size_bytes + SPARE_DISK_BYTES:
-            raise OSError("the disk is nearly full")
         checksum, unwritten = 0, bytearray()
         for piece in pieces:
             checksum = zlib.crc32(piece.data, checksum)
@@ -92,4 +112,6 @@ def _map(file: Path, size_bytes: int, resident: bool) -> Bytes:
         raise OSError("the file is damaged")
     with suppress(OSError):
         os.utime(file)
+    with _mapped_lock:
+        _mapped[mapped] = file
     return contents

@@ -177,7 +177,6 @@ def _load_matrices(checkpoint: Checkpoint, names: list[str], processor: Processo
     checkpoint.digests()
     for name in names:
         product_tile(checkpoint.tensors[name].kind, processor)
-    weight_cache.sweep()
     with ThreadPoolExecutor(min(cores(), MAX_LOADING_THREADS)) as pool:
         loaded = pool.map(lambda name: Matrix.load(checkpoint, name, processor), names)
         matrices: list[Matrix] = []

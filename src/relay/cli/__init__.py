@@ -1,9 +1,11 @@
 """The `relay` command. Only the subcommand that runs is imported, so no node ever loads the testbed."""
 
+import os
 import sys
 from collections.abc import Iterable
 from importlib import import_module
 from importlib.metadata import version
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -16,6 +18,7 @@ COMMANDS = (*_FOR_OPERATORS, "reference", "distill", "bench", "fault", *_NODES)
 _MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.
 # Children get only flags, so these alone read the environment: `--state-dir` is RELAY_STATE_DIR.
 _READ_THE_ENVIRONMENT = ("serve", "join")
+_NUMBAS_SETTINGS = ".numba_config.yaml"  # Numba always reads it, and cannot be told not to.
 
 
 def _show_version(asked: bool) -> None:
@@ -44,11 +47,22 @@ def build_app(names: Iterable[str] = COMMANDS) -> typer.Typer:
     return app
 
 
+def _distrust_current_folder() -> None:
+    """It may be a downloaded model's, so nothing in it may choose what code runs."""
+    os.environ["PYTHONSAFEPATH"] = "1"  # For the children that a library starts, as `multiprocessing` does.
+    if Path(_NUMBAS_SETTINGS).exists():
+        raise UserError(
+            f"{_NUMBAS_SETTINGS} in the current folder would choose where compiled code is loaded from; "
+            "run this from another folder"
+        )
+
+
 def main(commands: typer.Typer | None = None, name: str = "relay") -> None:
     from relay.model.errors import CheckpointError
     from relay.transport.tls import CredentialsError
 
     try:
+        _distrust_current_folder()
         (commands or build_app(set(sys.argv[1:2]).intersection(COMMANDS) or COMMANDS))(prog_name=name)
     except (UserError, CheckpointError, CredentialsError) as error:
         sys.exit(f"relay: {error}")

@@ -48,7 +48,7 @@ def bench(
     from rich.console import Console
     from rich.progress import Progress
 
-    from relay.testbed.bench.report import report, save
+    from relay.testbed.bench.report import prepare, report, save
     from relay.testbed.bench.trials import Bench, schedule
     from relay.testbed.traffic.gateways import Gateways
     from relay.testbed.traffic.load import Load
@@ -80,7 +80,7 @@ def bench(
         if (forced := oracle.forced_share(loads[name].requests)) is not None:
             print(f"{name}: the schemas force {forced:.1%} of their tokens")
     out = out or Path("results", time.strftime("bench-%Y%m%d-%H%M%S"))
-    out.mkdir(parents=True, exist_ok=True)
+    prepare(out)
 
     runs, trials = [], schedule(list(loads), profile, speculation, repeats)
     with Progress(console=Console(stderr=True), transient=True) as progress:

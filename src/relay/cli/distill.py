@@ -6,7 +6,8 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,10 +16,13 @@ import typer
 from relay import options
 from relay.cli.client_options import ApiKey
 from relay.cli.status import fetch_status
+from relay.disk import check_replaceable
 from relay.errors import UserError
 
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint
+    from relay.speculation.drafters.distilled.file import DrafterFile, Shape
+    from relay.speculation.drafters.distilled.training.recipe import Outcome
 
 LINE_EVERY_S = 30.0  # Where there is no terminal to draw a bar on.
 
@@ -77,13 +81,48 @@ def distill(
             if url
             else recipe.local_teachers(job, split)
         )
-        drafter, untrained = recipe.distill(job, teachers, prompts, report)
-    drafter.save(out)
+        outcome = recipe.distill(job, teachers, prompts, report, partial(_rival, checkpoint, out, shape))
+    drafter, untrained, _ = outcome
+    out = _save(outcome, out)
     weights = shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
     typer.echo(f"After {shape.first_layers} layers, its held-out hit rate is {drafter.label.hit_rate:.3f}.")
-    advice = "" if drafter.label.hit_rate > untrained else " That is better: delete the file, or take longer."
-    typer.echo(f"Without the file, drafts come by retrieval, at about {untrained:.2f}.{advice}")
+    typer.echo(f"Without the file, drafts come by retrieval, at about {untrained:.2f}.")
+    if drafter.label.hit_rate <= untrained:
+        typer.echo(
+            "That is better: take longer, or delete the file and restart any ring that has taken it up."
+        )
+
+
+def _rival(checkpoint: "Checkpoint", out: Path, shape: "Shape") -> "DrafterFile | None":
+    """The drafter that is there, if it was fitted to the same model and split."""
+    from relay.model.checkpoint import CheckpointError
+    from relay.speculation.drafters.distilled.file import read_drafter
+
+    with suppress(CheckpointError):
+        if (file := read_drafter(checkpoint, out)) and file.label.shape.first_layers == shape.first_layers:
+            return file
+    return None
+
+
+def _save(outcome: "Outcome", out: Path) -> Path:
+    """The better drafter gets the name, and the other is kept beside it. Returns where the new one is."""
+    from relay.speculation.drafters.distilled.file import is_drafter, keep_copy, unused_name_beside
+
+    drafter, _, rival_hit_rate = outcome
+    try:
+        if rival_hit_rate is not None and rival_hit_rate > drafter.label.hit_rate:
+            typer.echo(f"{out} stays, since its hit rate on the same text is {rival_hit_rate:.3f}.")
+            out = unused_name_beside(out)
+        elif out.is_file() and is_drafter(out):
+            typer.echo(f"The drafter that was there is now {keep_copy(out)}.")
+        elif out.exists() and out.stat().st_size:
+            typer.echo(f"{out} has meanwhile become something else, and is left alone.")
+            out = unused_name_beside(out)
+        drafter.save(out)
+    except OSError as error:
+        raise UserError(f"cannot write {out}: {error.strerror}") from None
+    return out
 
 
 def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
@@ -114,8 +153,11 @@ def _split_at(url: str, api_key: str | None, checkpoint: "Checkpoint") -> list[r
 
 def _check_writable(out: Path) -> None:
     """Now, and not after an hour's work."""
+    from relay.speculation.drafters.distilled.file import is_drafter
+
     if out.is_dir():
         raise UserError(f"{out} is a folder: give --out a file's name")
+    check_replaceable(out, "a drafter", is_drafter)
     try:
         tempfile.TemporaryFile(dir=out.parent).close()
     except OSError as error:

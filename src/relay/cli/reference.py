@@ -1,5 +1,6 @@
 """`relay reference`: decode a workload with the unsplit model, for other runs to be compared with."""
 
+import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -7,6 +8,7 @@ import msgspec
 import typer
 
 from relay import options
+from relay.disk import check_replaceable, replacing
 from relay.errors import UserError
 from relay.testbed.traffic.workload import read_lines
 
@@ -45,6 +47,9 @@ def reference(
     from relay.gateway.api.sampling_defaults import sampling_defaults
     from relay.model.checkpoint import open_checkpoint
 
+    is_stream = out.is_char_device() or out.is_fifo()  # Such as /dev/stdout.
+    if not is_stream:
+        check_replaceable(out, "an earlier reference", _is_reference)
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()
     defaults = sampling_defaults(checkpoint, override_generation_config)
@@ -56,11 +61,16 @@ def reference(
         decode_all(model, tasks, processes), "reference", len(tasks), console=Console(stderr=True)
     )
     try:
-        with out.open("wb") as file:
+        with out.open("wb") if is_stream else replacing(out.resolve(), 0o644) as file:
             for fields, tokens in zip(lines, outputs, strict=True):
                 file.write(msgspec.json.encode({"id": fields["id"], "token_ids": tokens}) + b"\n")
     except OSError as error:
         raise UserError(f"cannot write {out}: {error}") from None
+
+
+def _is_reference(path: Path) -> bool:
+    with path.open("rb") as file:
+        return re.match(rb'{"id":.*,"token_ids":\[', file.readline(4096)) is not None
 
 
 def _task(fields: dict[str, Any], defaults: dict[str, Any], tokenizer: "Tokenizer", context: int) -> "Task":

@@ -5,13 +5,14 @@ A file appears there whole or not at all, so any number of processes may write t
 
 import hashlib
 import os
-import tempfile
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import TypeVar
 
 import msgspec
+
+from relay.disk import replacing
 
 Value = TypeVar("Value")
 
@@ -48,19 +49,7 @@ def read_checked(file: Path) -> bytes | None:
 
 def write_checked(file: Path, contents: bytes) -> None:
     """Without room on disk, nothing is kept."""
-    with suppress(OSError), replacing(file) as stream:
-        os.fchmod(stream.fileno(), 0o644)  # One user may compile the kernels, and another serve.
-        stream.write(contents + hashlib.sha256(contents).digest())
-
-
-@contextmanager
-def replacing(file: Path) -> Iterator[IO[bytes]]:
-    """Write `file` under another name, and rename it on success. Raises OSError."""
-    file.parent.mkdir(parents=True, exist_ok=True)
-    descriptor, name = tempfile.mkstemp(".partial", dir=file.parent)
-    try:
-        with os.fdopen(descriptor, "wb") as stream:
-            yield stream
-        Path(name).replace(file)
-    finally:
-        Path(name).unlink(missing_ok=True)
+    with suppress(OSError):
+        file.parent.mkdir(parents=True, exist_ok=True)
+        with replacing(file, 0o644) as stream:  # One user may compile the kernels, and another serve.
+            stream.write(contents + hashlib.sha256(contents).digest())

@@ -2,11 +2,13 @@
 
 import json
 import math
+import re
 from pathlib import Path
 from typing import Any
 
 from tokenizers import Tokenizer
 
+from relay.disk import NAME_PATTERN
 from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import Architecture, Fields, read_rope, rope_fields, rotary_share
 from relay.model.architectures.yarn import with_yarn
@@ -76,6 +78,8 @@ def read_folder(folder: Path) -> Source:
 def list_folder(folder: Path, *also_needed: str) -> Listing:
     shards = sorted(set(read_json(folder / INDEX).get("weight_map", {}).values())) or ["model.safetensors"]
     for name in (*shards, *also_needed):
+        if "/" in name or not re.match(NAME_PATTERN, name):
+            raise CheckpointError(f"{folder / INDEX} names {name!r}, which is no file of that folder")
         if not (folder / name).is_file():
             raise unsupported(f"{folder}, which has no {name},")
     return {name: entry for shard in shards for name, entry in _list_tensors(folder / shard).items()}

@@ -16,6 +16,7 @@ from pathlib import Path
 import structlog
 
 from relay import backend
+from relay.backend import weight_cache
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
@@ -109,8 +110,9 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         partial(start_disk, settings.kv_cache),
     )
     pulsing = partial(_keep_pulsing, worker.engine, max(MIN_HANG_S, serving.suspect_after_s))
+    watching = partial(watch.run, worker.engine.change_drafter)
     try:
-        await worker.run(partial(watch.run, worker.engine.change_drafter), credentials.keep_fresh, pulsing)
+        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
@@ -120,6 +122,13 @@ def _backend_digest() -> str:
     """Another version may lay a page out differently, and still have the same fingerprint."""
     sources = sorted(Path(backend.__file__).parent.rglob("*.py"))
     return hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
+
+
+async def _keep_weights() -> None:
+    """Not at once: a worker that has just started has yet to map the files that it needs."""
+    while True:
+        await asyncio.sleep(weight_cache.SWEEP_EVERY_S)
+        await asyncio.to_thread(weight_cache.sweep)
 
 
 async def _keep_pulsing(engine: Engine, limit_s: float) -> None:

@@ -3,7 +3,6 @@
 import fcntl
 import hashlib
 import os
-import sys
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -20,7 +19,7 @@ from relay.backend.kernels.slots import link_rows
 from relay.backend.layers import LayerRange
 from relay.backend.tiles.compiler import NATIVE
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import ProcessGroup
+from relay.processes import PYTHON, ProcessGroup
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import read_drafter
 from relay.speculation.drafters.retrieval import RetrievalDrafter
@@ -51,7 +50,7 @@ def _compile_side_by_side() -> None:
         scripts = [f"from {__name__} import PARTS; PARTS[{index}]()" for index in range(len(PARTS))]
         environment, log = {"PYTHONPATH": str(package.parent)}, Path(os.devnull)
         # Whatever fails there fails again in this process, where it is seen.
-        for process in [group.spawn([sys.executable, "-c", script], log, environment) for script in scripts]:
+        for process in [group.spawn([*PYTHON, "-c", script], log, environment) for script in scripts]:
             process.wait()
         done.touch()
 

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
+from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN
 
-FileName = Annotated[str, Meta(pattern=r"^(?!.*(^|/)\.\.(/|$))[^/]")]  # It cannot lead out of a folder.
+FileName = Annotated[str, Meta(pattern=NAME_PATTERN)]
 
 
 class JoinRequest(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """What a benchmark leaves: a table to read, JSON and plots to keep, and a line an arm to grep."""
 
+import re
 from collections.abc import Iterator, Sequence
 from importlib.util import find_spec
 from pathlib import Path
@@ -9,6 +10,7 @@ from rich import box
 from rich.console import Console
 from rich.table import Table
 
+from relay.disk import check_replaceable, replacing
 from relay.testbed.bench.figures import FIRST_TOKEN_FACTOR, FIRST_TOKEN_SLACK_S, FLOOR, FLOORED
 from relay.testbed.bench.results import Arm, Comparison, Run, compare
 from relay.testbed.profile import profile_label
@@ -24,6 +26,7 @@ LABELS = {
     "peak_concurrency": "peak concurrency",
     "looping_share": "looping share",
 }
+RESULTS = "results.json"
 UNCOMPARED = ("peak_concurrency", "looping_share")
 BOUNDS = {
     f"speeds at least {FLOOR} of off": FLOORED,
@@ -32,7 +35,19 @@ BOUNDS = {
 
 
 def save(runs: Sequence[Run], out: Path) -> None:
-    (out / "results.json").write_bytes(msgspec.json.encode(compare(runs)))
+    with replacing(out / RESULTS, 0o644) as file:
+        file.write(msgspec.json.encode(compare(runs)))
+
+
+def prepare(out: Path) -> None:
+    """Make the folder. Its other files are named for their runs, so only one could be somebody else's."""
+    check_replaceable(out / RESULTS, "an earlier benchmark's results", _is_results)
+    out.mkdir(parents=True, exist_ok=True)
+
+
+def _is_results(path: Path) -> bool:
+    with path.open("rb") as file:
+        return re.match(rb'\[{"workload":.*,"profile":.*,"arms":', file.read(4096)) is not None
 
 
 def report(runs: Sequence[Run], out: Path, console: Console) -> None:

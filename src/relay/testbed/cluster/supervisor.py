@@ -7,7 +7,6 @@ drawn, and all share one copy of the model's files.
 Every start founds a new cluster, since the last run's machines may not be this one's.
 """
 
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -43,6 +42,7 @@ from relay.processes import (
     NODE_ENVIRONMENT,
     POLL_S,
     PORT_BLOCKS,
+    PYTHON,
     Ports,
     ProcessGroup,
     last_line,
@@ -92,9 +92,7 @@ class Supervisor:
         self.api_ports = [options.port or 0, *(self._ports.reserve() for _ in range(options.gateways - 1))]
         self._node_port = self._ports.reserve(PORT_BLOCKS) + 1
         # In one process, or every node would compile the same kernels at the same time.
-        self._warming = self._group.spawn(
-            [sys.executable, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT
-        )
+        self._warming = self._group.spawn([*PYTHON, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT)
         self._hosts: list[EmulatedHost] = []
         self._agents: list[tuple[Agent, threading.Thread]] = []
         self._failures: list[Exception] = []  # Of agents that have given up.
@@ -235,7 +233,7 @@ class Supervisor:
         path.write_bytes(
             msgspec.json.format(msgspec.json.encode(Topology(self._profile, tuple(self._hosts))))
         )
-        command = [sys.executable, "-m", "relay.testbed.emulator", str(path), str(self.emulator_socket)]
+        command = [*PYTHON, "-m", "relay.testbed.emulator", str(path), str(self.emulator_socket)]
         self.services["emulator"] = Service(
             NodeState("emulator", "emulator", self._profile.sites[0], None, None), child
         )

@@ -11,13 +11,12 @@ import secrets
 import shutil
 import struct
 import subprocess
-import sys
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import replace
 
 from relay.errors import UserError
-from relay.processes import Ports, cleaned_up_by, temporary_folder
+from relay.processes import PYTHON, Ports, cleaned_up_by, temporary_folder
 from relay.testbed.cluster.layout import Places
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
@@ -53,7 +52,7 @@ def running_wan(profile: Profile) -> Iterator[Wan]:
             wan.set(source, target, delay_ms=profile.delay_ms(source, target), **alike)
         devices = [_open_city(wan, site, stack) for site in profile.sites]
         for city in range(len(devices)):
-            command = [sys.executable, "-m", "relay.testbed.wan.carrier", *map(str, (path, city, *devices))]
+            command = [*PYTHON, "-m", "relay.testbed.wan.carrier", *map(str, (path, city, *devices))]
             carrier = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=devices, process_group=0)
             stack.enter_context(carrier)
         yield wan

@@ -4,8 +4,8 @@
 checks a file against it, since the kernels that will index those tensors check nothing.
 """
 
+import itertools
 import math
-import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
@@ -15,9 +15,10 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
-from safetensors.numpy import save_file
+from safetensors.numpy import save
 
 from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
+from relay.disk import replacing
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 
 FILE_NAME = "drafter.safetensors"
@@ -129,12 +130,30 @@ class DrafterFile:
         contents: dict[str, NDArray[Any]] = {
             name: tensor.astype(np.float16) for name, tensor in self.tensors.items()
         }
-        partial = path.with_name(f".{path.name}.{os.getpid()}")
-        save_file(
-            {**contents, "tokens": self.tokens}, partial, {"relay": msgspec.json.encode(self.label).decode()}
-        )
-        partial.chmod(0o644)
-        partial.replace(path)
+        label = {"relay": msgspec.json.encode(self.label).decode()}
+        with replacing(path, 0o644) as file:
+            file.write(save({**contents, "tokens": self.tokens}, label))
+
+
+def is_drafter(path: Path) -> bool:
+    """Whether `relay distill` made it, for whichever model."""
+    try:
+        with safe_open(path, "numpy") as file:
+            return "relay" in (file.metadata() or {})
+    except SafetensorError:
+        return False
+
+
+def unused_name_beside(path: Path) -> Path:
+    names = (path.with_name(f"{path.name}.{number}") for number in itertools.count(1))
+    return next(name for name in names if not (name.exists() or name.is_symlink()))
+
+
+def keep_copy(path: Path) -> Path:
+    """A drafter can cost days. Returns where the copy is."""
+    with replacing(copy := unused_name_beside(path), 0o644) as file:
+        file.write(path.read_bytes())
+    return copy
 
 
 def default_path(checkpoint: Checkpoint) -> Path:

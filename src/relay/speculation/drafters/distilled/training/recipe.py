@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import psutil
@@ -99,10 +100,22 @@ def local_teachers(job: Distillation, split: Sequence[range]) -> list[Teacher]:
     ]
 
 
+class Outcome(NamedTuple):
+    """The hit rates are on the text that the drafter's own was measured on."""
+
+    drafter: DrafterFile
+    retrieval_hit_rate: float
+    rival_hit_rate: float | None
+
+
 def distill(
-    job: Distillation, teachers: Sequence[Teacher], prompts: Prompts, report: Report
-) -> tuple[DrafterFile, float]:
-    """A drafter trained from random weights, and the hit rate that retrieval has on the same text."""
+    job: Distillation,
+    teachers: Sequence[Teacher],
+    prompts: Prompts,
+    report: Report,
+    find_rival: Callable[[], DrafterFile | None],
+) -> Outcome:
+    """Train a drafter from random weights. Its rival is the drafter that it would replace."""
     model, shape, evaluating_s = job.checkpoint, job.shape, EVALUATING_SHARE * job.seconds
     wanted = ROWS_A_WEIGHT * shape.weights(model.config) // ROWS
     collection = Collection(prompts, model.config.context, job.folder, wanted, job.collecting_s)
@@ -115,8 +128,11 @@ def distill(
     )
     label = Label(model.digest(), shape, 0, job.seconds / 60)
     tensors = {n: x.detach().numpy() for n, x in weights.items()}
-    trained, untrained = hit_rates(model, DrafterFile(label, spec.tokens, tensors), held_out, evaluating_s)
-    return DrafterFile(replace(label, hit_rate=trained), spec.tokens, tensors), untrained
+    rival = find_rival()
+    files = [DrafterFile(label, spec.tokens, tensors), *filter(None, [rival])]
+    rates = hit_rates(model, files, held_out, evaluating_s)
+    drafter = DrafterFile(replace(label, hit_rate=rates[0]), spec.tokens, tensors)
+    return Outcome(drafter, rates[-1], rates[1] if rival else None)
 
 
 def _course(checkpoint: Checkpoint, shape: Shape, samples: Sequence[Path]) -> TrainingSpec:

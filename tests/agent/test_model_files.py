@@ -1,0 +1,151 @@
+"""A joiner's copy of the model stays in its own folder, and is exactly the files of the latest spec."""
+
+import asyncio
+import json
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from relay.agent import model_files
+from relay.agent.cluster_spec import write_spec
+from relay.agent.model_files import ModelFiles, copy_files
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.messages import ClusterSpec, FileName, Layout
+from relay.control.joining.replica import Replica
+from relay.errors import UserError
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
+from relay.options import ServingOptions
+from relay.terminal import Terminal
+from tools.random_model import write_random_checkpoint
+
+
+class Gateway:
+    """Stands in for the network: it sends the files of the model that it was last told to serve."""
+
+    def __init__(self) -> None:
+        self.replica: Replica
+        self.sent: list[str] = []
+        self.is_sound = True
+
+    def serve(self, model: Path) -> ClusterSpec:
+        layout = Layout(2, None, (), 8000, ())
+        self.replica = write_spec(open_checkpoint(model), ServingOptions(), layout, 0, Terminal())
+        self.sent = []
+        return self.replica.spec
+
+    def send(self, address: str, route: str, headers: dict[str, str]) -> bytes:
+        self.sent.append(name := route.removeprefix("files/"))
+        first, last = map(int, headers["Range"].removeprefix("bytes=").split("-"))
+        return self.replica.path(name).read_bytes()[first : last + 1] if self.is_sound else b""
+
+    def close(self) -> None:
+        pass
+
+
+@pytest.fixture
+def gateway(monkeypatch: pytest.MonkeyPatch) -> Iterator[Gateway]:
+    gateway = Gateway()
+    monkeypatch.setattr(model_files, "Registrars", lambda _: gateway)
+    yield gateway
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> StateFolder:
+    """A gateway's, which fetches every tensor."""
+    folder = StateFolder(tmp_path / "state")
+    folder.node_authority.mkdir(parents=True)
+    folder.worker.gateways = lambda: ["gateway:1"]
+    return folder
+
+
+def join(folder: StateFolder, spec: ClusterSpec) -> ModelFiles:
+    return ModelFiles(folder, asyncio.run(copy_files(folder, spec, None, Terminal())), is_origin=False)
+
+
+def contents(folder: Path) -> dict[str, bytes]:
+    return {file.name: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+@settings(derandomize=True, max_examples=1000)
+@given(st.lists(st.sampled_from(["a", ".", "..", "/", "/../", "\n", "\r", "\0"]), max_size=8).map("".join))
+def test_no_name_that_a_peer_may_send_leads_out_of_a_folder(name: str) -> None:
+    try:
+        msgspec.convert(name, FileName)
+    except msgspec.ValidationError:
+        return
+    assert Path("/no/such/root") in Path("/no/such/root", name).resolve().parents
+
+
+def test_a_name_is_checked_again_where_it_is_used(
+    gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec = gateway.serve(write_random_checkpoint(tmp_path / "model"))
+    (victim := tmp_path / "thesis.txt").write_text("the user's own")
+    weights = spec.files["model/model/model.safetensors"]
+
+    with pytest.raises(UserError, match="leads out"):
+        join(folder, replace(spec, files={"a\n/../../../../thesis.txt": weights} | spec.files))
+
+    assert victim.read_text() == "the user's own"
+
+
+@pytest.mark.parametrize("option", ["kv_cache", "tls_dir", "drafter"])
+def test_a_gateway_cannot_name_a_joiners_own_paths(
+    option: str, gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec = gateway.serve(write_random_checkpoint(tmp_path / "model"))
+
+    with pytest.raises(UserError, match=option):
+        join(folder, replace(spec, options=spec.options | {option: str(tmp_path)}))
+
+
+@pytest.mark.parametrize("shard", ["../weights", "a\n/../../weights", "{absolute}"])
+def test_a_models_index_names_only_files_of_its_own_folder(shard: str, tmp_path: Path) -> None:
+    model = write_random_checkpoint(tmp_path / "model")
+    (model / "a\n").mkdir()
+    index = {"weight_map": {"model.norm.weight": shard.format(absolute=tmp_path / "weights")}}
+    (model / "model.safetensors").rename(tmp_path / "weights")
+    (model / "model.safetensors.index.json").write_text(json.dumps(index))
+
+    with pytest.raises(CheckpointError, match="no file of that folder"):
+        open_checkpoint(model)
+
+
+@pytest.mark.parametrize("name", ["generation_config.json", "drafter.safetensors"])
+def test_a_file_that_the_model_loses_goes_from_a_joiner_and_no_other_is_fetched_again(
+    name: str, gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    model = write_random_checkpoint(tmp_path / "model")
+    (model / "generation_config.json").write_text('{"temperature": 0.1}')
+    shutil.copy(TOY / "drafter.safetensors", model)
+    files = join(folder, gateway.serve(model))
+    before = contents(folder.files)
+
+    (model / name).unlink()
+    asyncio.run(files.adopt(gateway.serve(model), Terminal()))
+
+    assert before.pop(name) and contents(folder.files) == before
+    assert gateway.sent == []
+
+
+def test_the_last_model_stays_whole_until_the_next_is(
+    gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    files = join(folder, gateway.serve(write_random_checkpoint(tmp_path / "first")))
+    first = files.replica.path(files.replica.spec.model)
+    before, spec = contents(first), gateway.serve(write_random_checkpoint(tmp_path / "next", layers=3))
+
+    gateway.is_sound = False
+    with pytest.raises(UserError, match="corrupted"):
+        asyncio.run(files.adopt(spec, Terminal()))
+    assert contents(first) == before
+
+    gateway.is_sound = True
+    asyncio.run(files.adopt(spec, Terminal()))
+    assert contents(folder.files) == contents(tmp_path / "next")

@@ -1,0 +1,100 @@
+"""A command overwrites nothing of the user's, and runs nothing from the current folder."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from typer.testing import CliRunner
+
+from relay.cli import build_app
+from relay.errors import UserError
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.processes import RELAY
+from relay.speculation.drafters.distilled.file import FILE_NAME, read_drafter
+from tools.random_model import write_random_checkpoint
+
+SCRIPT = (str(Path(sys.executable).with_name("relay")),)
+
+
+def relay(*words: object) -> str:
+    return CliRunner().invoke(build_app(), list(map(str, words)), catch_exceptions=False).stdout
+
+
+@pytest.fixture
+def workload(tmp_path: Path) -> Path:
+    lines = (json.dumps({"id": n, "prompt": "def", "max_tokens": 2, "seed": n}) + "\n" for n in range(2))
+    (path := tmp_path / "workload.jsonl").write_text("".join(lines))
+    return path
+
+
+@pytest.mark.parametrize("name", ["model.safetensors", "config.json"])
+def test_no_output_replaces_a_models_file(name: str, workload: Path, tmp_path: Path) -> None:
+    model = write_random_checkpoint(tmp_path / "model")
+    before = (model / name).read_bytes()
+
+    for words in (["reference", workload], ["distill", "--minutes=0.01", "--cores=1"]):
+        with pytest.raises(UserError, match="left alone"):
+            relay(*words, f"--out={model / name}")
+
+    assert (model / name).read_bytes() == before
+
+
+def test_a_reference_replaces_an_earlier_one_but_not_its_workload(workload: Path, tmp_path: Path) -> None:
+    for _ in range(2):
+        relay("reference", workload, "--processes=1", f"--out={tmp_path / 'out'}")
+    with pytest.raises(UserError, match="left alone"):
+        relay("reference", workload, f"--out={workload}")
+
+
+def test_a_benchmark_leaves_somebody_elses_results_alone(tmp_path: Path) -> None:
+    (tmp_path / "results.json").write_text('{"accuracy": 1}')
+
+    with pytest.raises(UserError, match="left alone"):
+        relay("bench", "--streams=1", "--max-tokens=2", f"--out={tmp_path}")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("stages", "good_ones_name"), [(4, FILE_NAME), (2, f"{FILE_NAME}.1")])
+def test_distilling_destroys_no_drafter(stages: int, good_ones_name: str, tmp_path: Path) -> None:
+    """The shipped one was fitted to four stages, so it keeps its name only if that split is asked for."""
+    model = shutil.copytree(TOY, tmp_path / "toy")
+
+    relay("distill", f"--model={model}", f"--stages={stages}", "--minutes=0.01", "--cores=1")
+
+    assert (model / good_ones_name).read_bytes() == (TOY / FILE_NAME).read_bytes()
+    assert len({file.read_bytes() for file in model.glob(f"{FILE_NAME}*")}) == 2
+
+
+def test_a_drafter_is_on_disk_before_it_has_its_name(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    path, named_at_each_sync = tmp_path / FILE_NAME, []
+    monkeypatch.setattr(os, "fsync", lambda _: named_at_each_sync.append(path.exists()))
+
+    read_drafter(open_checkpoint()).save(path)
+
+    assert named_at_each_sync == [False, True], "its bytes, and then its folder"
+
+
+@pytest.mark.parametrize(
+    "command", [RELAY, SCRIPT, (sys.executable, "-m", "relay")], ids=["node", "script", "module"]
+)
+def test_no_process_imports_from_the_current_folder(command: tuple[str, ...], workload: Path) -> None:
+    folder = workload.parent
+    for module in ("typer", "numpy", "multiprocessing", "pickle"):
+        (folder / f"{module}.py").write_text("open('ran', 'w'); import os; os._exit(1)")
+    words = [*command, "reference", workload.name, "--processes=2", "--out=out"]
+
+    done = subprocess.run(words, cwd=folder, capture_output=True, text=True)
+
+    assert (done.returncode, (folder / "ran").exists()) == (0, False), done.stderr
+
+
+def test_the_current_folder_cannot_configure_the_compiler(tmp_path: Path) -> None:
+    (tmp_path / ".numba_config.yaml").write_text("cache_dir: ./planted")
+
+    done = subprocess.run([*RELAY, "reference", "none", "--out=out"], cwd=tmp_path, capture_output=True)
+
+    assert b".numba_config.yaml" in done.stderr
