@@ -68,6 +68,7 @@ class StageSpec(Struct, frozen=True):
     twin: Peer | None = None  # The same stage of the twin ring. Each keeps the other's pages.
     home: Name = ""  # The city that the ring was formed with, to which the stage returns when it can.
     spare: Peer | None = None  # With no twin, the worker that would replace it, and keeps its pages.
+    successor: Peer | None = None  # A worker that is to take the stage over, once it has loaded the layers.
 
     @property
     def partner(self) -> Peer | None:

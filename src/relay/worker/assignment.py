@@ -66,8 +66,8 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self.assignment.shard
-        if self._covered:
-            return self._covered.shard
+        if expected := self._find(lambda spec: spec.successor) or self._covered:
+            return expected.shard
         stages = [
             Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
         ]

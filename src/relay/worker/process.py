@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 import structlog
+from msgspec.structs import replace
 
 from relay import backend
 from relay.backend import weight_cache
@@ -151,12 +152,13 @@ class Worker:
     ) -> None:
         self._host, self.runner = host, runner
         self._survey_is_outdated = asyncio.Event()
+        self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me.peer, suspect_after_s)
         self._dispatcher = Dispatcher(
             host, me, config, self._assignments, runner, start_disk, make_engine, self._on_assigned
         )
         self.engine, self.links = self._dispatcher.engine, self._dispatcher.links
-        self.membership = Membership(host, me, self._dispatcher.on_view)
+        self.membership = Membership(host, replace(me, loading=True), self._dispatcher.on_view)
 
     async def run(self, *more_chores: Chore) -> None:
         """Returns after SIGTERM, once it has drained. Raises UserError, or UnfitError in a group."""
@@ -191,7 +193,7 @@ class Worker:
         non_finite_steps, heartbeats_loaded = 0, 0
         while True:
             # Loading may silence it, so it says so beforehand, and until its peers have heard it again.
-            heartbeats_loaded = heartbeats_loaded + 1 if self.runner.loaded else 0
+            heartbeats_loaded = heartbeats_loaded + 1 if self.runner.holds(self._shard) else 0
             self.membership.publish(loading=heartbeats_loaded < _HEARTBEATS_TO_BE_HEARD)
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
@@ -204,7 +206,8 @@ class Worker:
             await asyncio.sleep(HEARTBEAT_S)
 
     def _on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
-        self.membership.publish(first_layer=shard.layers.start if shard else None)
+        self._shard, is_loading = shard, self.membership.member.loading or not self.runner.holds(shard)
+        self.membership.publish(first_layer=shard.layers.start if shard else None, loading=is_loading)
         if ours is None:
             log.info("assigned", role="spare", loading=shard and str(shard.layers))
             return

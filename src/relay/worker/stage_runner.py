@@ -64,9 +64,13 @@ class StageRunner:
         self._ready_s = -math.inf  # When the last thing happened that the next step could depend on.
         self._may_step = self._owes_a_step = False
 
+    def holds(self, shard: Shard | None) -> bool:
+        """Whether those layers are loaded, or with None, any. Any thread may ask."""
+        return bool(self.loaded and self._shard and (shard is None or self._shard.serves(shard)))
+
     def prepare(self, shard: Shard | None) -> None:
         """Load the layers, which is slow. If those in memory will do, they stay, with their prefix cache."""
-        if shard and not (self._shard and self._shard.serves(shard)):
+        if shard and not self.holds(shard):
             self._leave()
             self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
             self._constraints.prepare(shard.layers)

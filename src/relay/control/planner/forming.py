@@ -8,11 +8,19 @@ from dataclasses import replace
 from relay.control.plan import Member, Plan
 from relay.control.planner.decision import Decision
 from relay.control.planner.settings import Settings
-from relay.control.planner.sizing import affordable_pages, can_hold, spec_for, split
+from relay.control.planner.sizing import (
+    affordable_pages,
+    can_hold,
+    fitting_order,
+    offered_bytes,
+    spec_for,
+    split,
+)
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
 SETTLE_S = 2.0  # Round trips, a drafting machine, or more cities if the operator has named none.
 AWAIT_SITES_S = 10.0  # Cities that the operator has named. A lopsided ring stays so, hence the wait.
+MAX_WAIT_S = 30.0  # Since there were enough workers, however often another arrives.
 HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
 
 
@@ -22,20 +30,53 @@ def form_ring(decision: Decision) -> bool:
     if len(available) < decision.settings.stages:
         return False
     chosen = _spread(decision, available)
-    if min(decision.liveness.present_for_s(worker.peer) for worker in available) < _wait_s(decision, chosen):
+    present_s = sorted((decision.liveness.present_for_s(worker.peer) for worker in available), reverse=True)
+    if present_s[-1] < _wait_s(decision, chosen) and present_s[len(chosen) - 1] < MAX_WAIT_S:
         return False
-    workers = _in_ring_order(decision, chosen)
-    settings = decision.settings
-    if drafting := _drafting_machine(decision, workers):
-        workers, settings = [drafting, *workers], replace(settings, first_stage_layers=1)
+    workers, settings = _fitting(decision, _in_ring_order(decision, chosen), available), decision.settings
+    if workers is None:
+        return False
+    drafting, lighter = _drafting_machine(decision, workers), replace(settings, first_stage_layers=1)
+    if drafting and split([drafting, *workers], lighter):
+        workers, settings = [drafting, *workers], lighter
+    decision.put(_plan(decision.unused_ring, workers, settings))
+    return True
+
+
+def split_again(
+    decision: Decision, ring: int, survivors: Sequence[Member], others: Sequence[Member]
+) -> Plan | None:
+    """A ring of these workers, if they can hold the model. Survivors keep their order, and so most layers."""
+    stages, old = decision.settings.stages, decision.plans[ring].stages
+    if len(survivors) + len(others) < stages:
+        return None
+    kept, newcomers = {each.peer: each for each in survivors}, sorted(others, key=offered_bytes)
+    places = [kept.get(spec.worker) or (newcomers.pop() if newcomers else None) for spec in old]
+    workers = _fitting(decision, list(filter(None, places))[:stages], [*survivors, *others])
+    return _plan(ring, workers, decision.settings) if workers else None
+
+
+def _fitting(
+    decision: Decision, preferred: Sequence[Member], available: Sequence[Member]
+) -> list[Member] | None:
+    """The preferred workers, with the smallest changed for larger ones until the model fits."""
+    workers = list(preferred)
+    others = sorted((each for each in available if each not in workers), key=offered_bytes)
+    while not (found := fitting_order(workers, decision.settings)):
+        smallest = min(workers, key=offered_bytes)
+        if not others or offered_bytes(others[-1]) <= offered_bytes(smallest):
+            return None
+        workers[workers.index(smallest)] = others.pop()
+    return found
+
+
+def _plan(ring: int, workers: Sequence[Member], settings: Settings) -> Plan:
     ranges = split(workers, settings)
-    if ranges is None:
-        return False
+    assert ranges, workers
     work = list(zip(workers, ranges, strict=True))
     specs = tuple(spec_for(worker, layers) for worker, layers in work)
-    pages = min(affordable_pages(worker, layers, decision.settings) for worker, layers in work)
-    decision.put(Plan(decision.unused_ring, version=0, generation=0, stages=specs, capacity_pages=pages))
-    return True
+    pages = min(affordable_pages(worker, layers, settings) for worker, layers in work)
+    return Plan(ring, version=0, generation=0, stages=specs, capacity_pages=pages)
 
 
 def _wants_drafting_machine(settings: Settings) -> bool:

@@ -1,4 +1,7 @@
-"""Replaces stages that still work: those that are draining, stragglers, or away from their own city.
+"""Replaces stages that still work: those that are draining, stragglers, too small, or away from their city.
+
+A stage that works goes only to a worker that has loaded its layers. One that has not is first named as its
+successor, which makes it load them. Unless the stage's own worker is leaving, the other is no smaller.
 
 A new generation ends every sequence on its ring. So a ring with a twin is first marked as draining,
 which has the gateways move its streams across, and the two twins take turns.
@@ -6,15 +9,18 @@ which has the gateways move its streams across, and the two twins take turns.
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Plan, StageSpec
+from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
-from relay.control.planner.repair import is_broken, replacement, with_worker
+from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
 from relay.control.planner.sizing import affordable_pages, spec_for
 from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
+
+ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memory that they offer.
 
 
 def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
     """Do what can be done now. Returns whether the ring should be draining."""
+    _name_successors(decision, ring)
     plan, seen = decision.plans[ring], decision.liveness.seen
     is_idle = plan.generation in seen.idle
     twin = decision.plans[plan.twin] if plan.twin in decision.rings and plan.twin is not None else None
@@ -49,7 +55,11 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
     if not (wanted and would_fit and all(map(liveness.seen.is_answering, (plan, twin)))):
         return False
     members = {stage: member for stage, peer in wanted.items() if (member := liveness.member(peer))}
-    able = (stage for stage, member in members.items() if _is_at_home(decision, member, plan.stages[stage]))
+    able = (
+        stage
+        for stage, member in members.items()
+        if _is_better_placed(decision, member, plan, plan.stages[stage])
+    )
     is_mirrored = min(map(liveness.age_s, (plan, twin))) >= 2 * decision.settings.timing.distrust_s
     if len(list(able)) < len(wanted) or not is_mirrored:
         return False
@@ -60,26 +70,94 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
 
 
 def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
-    return any(decision.liveness.is_draining(spec.worker) for spec in plan.stages)
+    """One whose successor is loading goes on serving meanwhile."""
+    return any(decision.liveness.is_draining(spec.worker) and not spec.successor for spec in plan.stages)
+
+
+def _name_successors(decision: Decision, ring: int) -> None:
+    """That changes no generation. One that is named stays so, or it might load other layers again."""
+    plan = decision.plans[ring]
+    specs = []
+    for spec, worker in zip(plan.stages, _heirs(decision, plan, may_go_home=True), strict=True):
+        is_named = worker and (worker.peer == spec.successor or not is_ready(worker, spec))
+        specs.append(replace(spec, successor=worker.peer if worker and is_named else None))
+    decision.put(replace(plan, stages=tuple(specs)))
 
 
 def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
-    liveness, taken = decision.liveness, list[Member]()
-    for stage, spec in enumerate(plan.stages):
-        able = (s for s in decision.spares() if s not in taken and _is_better(decision, s, spec))
-        is_away = may_go_home and spec.worker.site != spec.home
-        is_leaving = is_away or liveness.is_draining(spec.worker) or liveness.is_straggler(spec.worker)
-        if is_leaving and (worker := replacement(decision, plan, spec, list(able))):
-            taken.append(worker)
+    for stage, worker in enumerate(_heirs(decision, plan, may_go_home)):
+        if worker and is_ready(worker, plan.stages[stage]):
             plan = with_worker(decision, plan, stage, worker)
     return _with_largest_cache(decision, plan) if may_go_home else plan
 
 
-def _is_better(decision: Decision, spare: Member, spec: StageSpec) -> bool:
+def _heirs(decision: Decision, plan: Plan, may_go_home: bool) -> list[Member | None]:
+    """For each stage, the spare that should have it, ready or not. Stages that are leaving choose first."""
+    liveness, heirs = decision.liveness, dict[Peer, Member]()
+    for spec in sorted(plan.stages, key=lambda spec: not liveness.is_draining(spec.worker)):
+        if not _wants_another(decision, plan, spec, may_go_home):
+            continue
+        is_leaving = liveness.is_draining(spec.worker)
+        promised = {
+            other.successor
+            for each in decision.plans.values()
+            for other in each.stages
+            if other.worker != spec.worker and (liveness.is_draining(other.worker) or not is_leaving)
+        }
+        free = (s for s in decision.spares() if s.peer not in promised and s not in heirs.values())
+        able = [spare for spare in free if _is_better(decision, spare, plan, spec)]
+        if worker := replacement(decision, plan, spec, able):
+            heirs[spec.worker] = worker
+    return [heirs.get(spec.worker) for spec in plan.stages]
+
+
+def _wants_another(decision: Decision, plan: Plan, spec: StageSpec, may_go_home: bool) -> bool:
+    is_misplaced = spec.worker.site != spec.home or _limits_context(decision, plan, spec)
+    liveness = decision.liveness
+    return (
+        (may_go_home and is_misplaced)
+        or liveness.is_draining(spec.worker)
+        or liveness.is_straggler(spec.worker)
+    )
+
+
+def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    if decision.liveness.is_draining(spec.worker):
+        return True
+    spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
+    is_as_quick = spare_s <= SLOW_RATIO * own_s
     if decision.liveness.is_straggler(spec.worker):
-        spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
-        return spare_s <= SLOW_RATIO * own_s
-    return decision.liveness.is_draining(spec.worker) or _is_at_home(decision, spare, spec)
+        return is_as_quick and _is_as_large(decision, spare, plan, spec)
+    if _limits_context(decision, plan, spec) and is_as_quick and _is_settled(decision, spare):
+        pages = affordable_pages(spare, spec.layers, decision.settings)
+        if pages >= min(_whole_context_pages(decision), plan.capacity_pages / ABOUT_AS_LARGE):
+            return True
+    return _is_better_placed(decision, spare, plan, spec)
+
+
+def _is_better_placed(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    is_way_home = spec.worker.site != spec.home == spare.peer.site
+    return is_way_home and _is_settled(decision, spare) and _is_as_large(decision, spare, plan, spec)
+
+
+def _is_as_large(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    """It holds as long a context as the stage's own worker, and about as many."""
+    context_pages = min(_own_pages(decision, plan, spec), _whole_context_pages(decision))
+    pages = affordable_pages(spare, spec.layers, decision.settings)
+    return pages >= max(context_pages, ABOUT_AS_LARGE * plan.capacity_pages)
+
+
+def _limits_context(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
+    return _own_pages(decision, plan, spec) <= plan.capacity_pages < _whole_context_pages(decision)
+
+
+def _whole_context_pages(decision: Decision) -> int:
+    return min(decision.settings.context_pages, decision.settings.capacity_pages)
+
+
+def _own_pages(decision: Decision, plan: Plan, spec: StageSpec) -> int:
+    member = decision.liveness.member(spec.worker)
+    return affordable_pages(member, spec.layers, decision.settings) if member else plan.capacity_pages
 
 
 def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
@@ -89,8 +167,8 @@ def _with_largest_cache(decision: Decision, plan: Plan) -> Plan:
     return replace(plan, capacity_pages=max(pages, plan.capacity_pages))
 
 
-def _is_at_home(decision: Decision, spare: Member, spec: StageSpec) -> bool:
-    """Whether the spare is in the stage's home city, and that city has been healthy for a while."""
+def _is_settled(decision: Decision, spare: Member) -> bool:
+    """Whether the spare, and its city, have been healthy for a while."""
     peer, liveness = spare.peer, decision.liveness
-    settled = liveness.present_for_s(peer) >= decision.settings.timing.distrust_s
-    return peer.site == spec.home and settled and not liveness.live_culprits(peer.site)
+    is_new = liveness.present_for_s(peer) < decision.settings.timing.distrust_s
+    return not is_new and not liveness.live_culprits(peer.site)

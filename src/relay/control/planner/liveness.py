@@ -65,11 +65,13 @@ class Liveness:
         self._blamed: set[Peer] = set()
         self._stragglers: set[Peer] = set()
         self._history: dict[Peer, _Blame] = {}
+        self._died_loading_s: dict[str, float] = {}  # By name, since the next life may well do the same.
         self._gateways: list[Peer] = []
         self._live_sites: set[str] = set()  # Cities in which some worker is heard.
         self._cut_off_sites: set[str] = set()  # Where several stages have lately been blamed at once.
 
     def observe(self, view: View, seen: Observation, now_s: float) -> None:
+        self._note_deaths(view, now_s)
         self._view, self.seen, self._now_s = view, seen, now_s
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
@@ -135,18 +137,31 @@ class Liveness:
         """How many workers there have lately been blamed though alive. Several mean bad links."""
         return sum(blame.was_heard and peer.site == site for peer, blame in self._history.items())
 
-    def doubt(self, peer: Peer) -> tuple[bool, float, bool]:
+    def doubt(self, peer: Peer) -> tuple[bool, bool, float, bool]:
         """A sort key that puts the worker likeliest to work first."""
         blame = self._history.get(peer)
         held_against = blame and (blame.was_heard or not self.is_trusted(peer))
         blamed_s = blame.at_s if blame and held_against else -math.inf
-        return peer in self.seen.unheard_s, blamed_s, self.live_culprits(peer.site) > 1
+        may_never_load = peer.name in self._died_loading_s
+        return peer in self.seen.unheard_s, may_never_load, blamed_s, self.live_culprits(peer.site) > 1
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
 
     def age_s(self, plan: Plan) -> float:
         return self._generations.seconds.get(plan.generation, 0)
+
+    def _note_deaths(self, view: View, now_s: float) -> None:
+        """A machine that died as it loaded is doubted until it has loaded."""
+        for name, was in self._view.members.items():
+            if was.loading and (name not in view.members or view.members[name].peer != was.peer):
+                self._died_loading_s[name] = now_s
+        loaded = {name for name, member in view.members.items() if not member.loading}
+        self._died_loading_s = {
+            name: at_s
+            for name, at_s in self._died_loading_s.items()
+            if name not in loaded and (name in view.members or now_s - at_s < self._timing.memory_s)
+        }
 
     def _was_lately_blamed(self, peer: Peer) -> bool:
         return peer in self._history and self._now_s - self._history[peer].at_s < self._timing.distrust_s

@@ -8,7 +8,7 @@ from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over
 from relay.control.planner.liveness import Liveness
-from relay.control.planner.repair import is_broken, is_restarting, merge, repair
+from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
 from relay.control.planner.settings import Settings
 from relay.control.planner.spares import introduce_spares
 from relay.control.planner.twins import form_twins, introduce_twins
@@ -62,6 +62,8 @@ class Planner:
             decision,
             [plan.ring for plan in broken if plan.generation in overdue or _lost_city(decision, plan)],
         )
+        hopeless = self._beyond_repair.past(self.settings.timing.distrust_s)
+        reshape(decision, [plan.ring for plan in broken if plan.generation in hopeless])
 
     def _drain(self, decision: Decision, now_s: float) -> None:
         wanted = set(self._wanted(decision))

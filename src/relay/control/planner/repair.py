@@ -1,4 +1,4 @@
-"""Replaces the lost workers of a ring. A repair keeps the ring's layer ranges and their order."""
+"""Replaces the lost workers of a ring. The layers are split again only if nothing else will make it whole."""
 
 from collections.abc import Sequence
 
@@ -6,7 +6,14 @@ from msgspec.structs import replace
 
 from relay.control.plan import Member, Plan, StageSpec
 from relay.control.planner.decision import Decision
-from relay.control.planner.sizing import affordable_pages, can_hold, spec_for
+from relay.control.planner.forming import split_again
+from relay.control.planner.sizing import (
+    affordable_pages,
+    can_fill,
+    can_hold,
+    first_that_leaves_enough,
+    spec_for,
+)
 
 
 def is_broken(decision: Decision, ring: int) -> bool:
@@ -22,8 +29,10 @@ def repair(decision: Decision, ring: int) -> None:
     for stage, spec in enumerate(plan.stages):
         # A new generation is being paid for anyway, so whoever else is about to go does so now.
         member = decision.liveness.member(spec.worker)
-        leaving = not member or member.draining or decision.liveness.fell_with_its_site(spec.worker)
-        if leaving and (worker := replacement(decision, plan, spec, decision.spares())):
+        is_gone = not member or decision.liveness.fell_with_its_site(spec.worker)
+        able = [each for each in decision.spares() if is_gone or is_ready(each, spec)]
+        leaving = is_gone or decision.liveness.is_draining(spec.worker)
+        if leaving and (worker := replacement(decision, plan, spec, able)):
             decision.put(with_worker(decision, decision.plans[ring], stage, worker))
 
 
@@ -47,6 +56,34 @@ def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
         repair(decision, ring)
 
 
+def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:
+    """Split the layers again, among a ring's survivors, the spares and if need be the last rings' survivors.
+
+    Every stage may have to fetch other layers. So a ring whose twin serves waits instead, and stays like it.
+    """
+    still = [ring for ring in beyond_repair if ring in decision.rings and is_broken(decision, ring)]
+    while still and not decision.is_full:
+        ring, donors = still.pop(0), list[int]()
+        twin = decision.plans[ring].twin
+        if twin is not None and twin in decision.rings and not is_broken(decision, twin):
+            continue
+        others = decision.spares()
+        while not (plan := split_again(decision, ring, _heard(decision, ring), others)):
+            if len(donors) == len(still):
+                break
+            donors.append(still[-1 - len(donors)])
+            others += _heard(decision, donors[-1])
+        else:
+            for donor in donors:
+                still.remove(donor)
+                decision.dissolve(donor)
+            decision.put(plan)
+
+
+def _heard(decision: Decision, ring: int) -> list[Member]:
+    return [member for member in _survivors(decision, ring) if not decision.liveness.may_be_gone(member.peer)]
+
+
 def _survivors(decision: Decision, ring: int) -> list[Member]:
     members = filter(None, (decision.liveness.member(spec.worker) for spec in decision.plans[ring].stages))
     return [
@@ -56,18 +93,20 @@ def _survivors(decision: Decision, ring: int) -> list[Member]:
 
 def _mended(decision: Decision, plan: Plan, workers: Sequence[Member]) -> Plan | None:
     """A stage is not given away while the ring would stay broken anyway, since its own machine may return."""
-    liveness, left = decision.liveness, list(workers)
+    liveness = decision.liveness
+    left = [worker for worker in workers if not liveness.is_hopeless(worker.peer)]
     lost = [stage for stage, spec in enumerate(plan.stages) if liveness.is_lost(spec.worker)]
     down = {*lost, *(at for at, spec in enumerate(plan.stages) if liveness.may_be_gone(spec.worker))}
-    if len(down) > len(left):
+    if len(down) > len(workers) or not can_fill([plan.stages[at] for at in lost], left, decision.settings):
         return None
     # Those whose own machines or cities are back choose first, or another stage might take them.
-    names, sites, specs = {each.peer.name for each in left}, {each.peer.site for each in left}, plan.stages
-    for stage in sorted(
-        lost, key=lambda at: (specs[at].home not in sites, specs[at].worker.name not in names)
-    ):
-        if (worker := replacement(decision, plan, specs[stage], left)) is None:
-            return None
+    names, sites = {each.peer.name for each in workers}, {each.peer.site for each in workers}
+    specs = plan.stages
+    lost.sort(key=lambda at: (specs[at].home not in sites, specs[at].worker.name not in names))
+    while lost:
+        ranked = _ranked(decision, plan, specs[stage := lost.pop(0)], left)
+        worker = first_that_leaves_enough(ranked, [specs[at] for at in lost], left, decision.settings)
+        assert worker, "can_fill said so"
         left.remove(worker)
         plan = with_worker(decision, plan, stage, worker)
     return plan
@@ -87,22 +126,32 @@ def is_restarting(decision: Decision, ring: int) -> bool:
     )
 
 
+def is_ready(worker: Member, spec: StageSpec) -> bool:
+    """Whether it could run the stage at once."""
+    return not worker.loading and worker.first_layer in (None, spec.first_layer)
+
+
 def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> Member | None:
-    """The likeliest to work; then one that cuts no answer short, the nearest, and one with its pages."""
+    return next(iter(_ranked(decision, plan, spec, workers)), None)
+
+
+def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> list[Member]:
+    """The likeliest to work; then one that keeps the context, is ready, is nearest, and has its pages."""
     settings = decision.settings
     needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[bool, float, bool], int, float, bool, bool, bool]:
+    def rank(worker: Member) -> tuple[tuple[bool, bool, float, bool], int, bool, float, bool, bool, bool]:
         lacking = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
         doubt = decision.liveness.doubt(worker.peer)
         is_its_spare, is_its_machine = worker.peer == spec.spare, worker.peer.name == spec.worker.name
         has_layers = worker.first_layer == spec.first_layer
-        return doubt, lacking, distance_ms, not is_its_spare, not is_its_machine, not has_layers
+        is_late = not (is_ready(worker, spec) or is_its_machine)  # That one has only to read its own disk.
+        return doubt, lacking, is_late, distance_ms, not is_its_spare, not is_its_machine, not has_layers
 
     able = (worker for worker in workers if can_hold(worker, spec.layers, decision.settings))
     hopeful = (worker for worker in able if not decision.liveness.is_hopeless(worker.peer))
-    return min(hopeful, key=rank, default=None)
+    return sorted(hopeful, key=rank)
 
 
 def with_worker(decision: Decision, plan: Plan, stage: int, worker: Member) -> Plan:

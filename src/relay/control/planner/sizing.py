@@ -4,9 +4,11 @@ Nothing here is measured. So the same machines always get the same split, which 
 """
 
 import math
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from functools import cache, lru_cache
+from itertools import count, takewhile
 from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
@@ -15,6 +17,7 @@ from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
 ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
+MAX_TRIED_PLACES = 2**12  # In the search for an order. It is exhaustive for a ring of eight or so.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
 # the sake of its drafting only while no other stage gets this much slower than the slowest need be.
@@ -61,6 +64,38 @@ def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
     return None
 
 
+def can_fill(specs: Sequence[StageSpec], workers: Sequence[Member], settings: Settings) -> bool:
+    """Whether each stage can have a worker of its own.
+
+    A worker that can hold a stage can hold any smaller one, so it is enough to count.
+    """
+    counts = sorted(sum(can_hold(worker, spec.layers, settings) for worker in workers) for spec in specs)
+    return all(able > larger_stages for larger_stages, able in enumerate(counts))
+
+
+def first_that_leaves_enough(
+    candidates: Iterable[Member], rest: Sequence[StageSpec], workers: Sequence[Member], settings: Settings
+) -> Member | None:
+    """The first candidate without which the workers can still fill the rest of the stages."""
+    for candidate in candidates:
+        if can_fill(rest, [worker for worker in workers if worker is not candidate], settings):
+            return candidate
+    return None
+
+
+def fitting_order(workers: Sequence[Member], settings: Settings) -> list[Member] | None:
+    """Their own order if the model fits that, and else any that it fits. The ends of a ring carry more."""
+    first, *rest = sorted(workers, key=offered_bytes, reverse=True)
+    for start in (workers, [first, *rest[1:], *rest[:1]]):
+        if places := _fitting_places(tuple(worker.memory_bytes for worker in start), settings):
+            return [start[place] for place in places]
+    return None
+
+
+def offered_bytes(worker: Member) -> float:
+    return worker.memory_bytes or math.inf
+
+
 def default_split(settings: Settings) -> list[range]:
     """The split among equal workers with memory to spare."""
     return list(_best_split((_Machine(0, 1.0),) * settings.stages, settings, settings.least_pages).ranges)
@@ -68,15 +103,48 @@ def default_split(settings: Settings) -> list[range]:
 
 def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
     """By how much the model does not fit these workers, and what to do about it. None if it fits."""
-    missing_bytes = _best_split(_machines(workers), settings, settings.least_pages).missing_bytes
-    if not missing_bytes:
+    if fitting_order(workers, settings):
         return None
+    missing_bytes = _best_split(_machines(workers), settings, settings.least_pages).missing_bytes
     offered = ", ".join(f"{worker.peer.name} {worker.memory_bytes / 1e9:.1f}" for worker in workers)
     return (
         f"the model does not fit: with a KV cache of {settings.least_pages * PAGE_SLOTS:,} tokens it needs "
         f"{max(missing_bytes / 1e9, 0.1):.1f} GB more than its workers offer ({offered} GB). "
         "Use more --stages, larger machines or a smaller quantization"
     )
+
+
+@lru_cache(maxsize=256)
+def _fitting_places(memories: tuple[int, ...], settings: Settings) -> tuple[int, ...] | None:
+    footprint, slots = settings.footprint, min(settings.least_pages, settings.capacity_pages) * PAGE_SLOTS
+    tried: dict[tuple[int, ...], set[int]] = defaultdict(set)  # Starts, by the memories that were left.
+    layers, tries = settings.layers, count()
+
+    @cache
+    def stops(memory_bytes: int, start: int) -> tuple[int, ...]:
+        def fits(stop: int) -> bool:
+            own = range(start, stop)
+            return footprint.fixed_bytes(own) + slots * footprint.slot_bytes(own) <= memory_bytes
+
+        return tuple(takewhile(lambda stop: not memory_bytes or fits(stop), range(start + 1, layers + 1)))
+
+    def search(left: tuple[int, ...], starts: set[int]) -> tuple[int, ...] | None:
+        """`starts` are all the layers at which the machines that are `left` might have to begin."""
+        if not left:
+            return () if layers in starts else None
+        known = tried[tuple(sorted(memories[place] for place in left))]
+        if not (starts := starts - known) or next(tries) > MAX_TRIED_PLACES:
+            return None
+        known |= starts
+        for place in left:
+            reached = {stop for start in starts for stop in stops(memories[place], start)}
+            if (rest := search(tuple(other for other in left if other != place), reached)) is not None:
+                return (place, *rest)
+        return None
+
+    weights_bytes = sum(footprint.layer_bytes) + len(memories) * footprint.process_bytes
+    is_hopeless = all(memories) and sum(memories) < weights_bytes
+    return None if is_hopeless else search(tuple(range(len(memories))), {0})
 
 
 def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:

@@ -13,7 +13,8 @@ from relay.store.outlets import LINK
 def introduce_spares(decision: Decision) -> None:
     """That changes no generation. A spare covers one stage, and keeps to it for as long as it can."""
     plans = [decision.plans[ring] for ring in decision.rings]
-    free = {member.peer: member for member in decision.unassigned()}
+    successors = {spec.successor for plan in plans for spec in plan.stages if spec.successor != spec.spare}
+    free = {member.peer: member for member in decision.unassigned() if member.peer not in successors}
     kept = {
         spec.worker: free.pop(spec.spare)
         for plan in plans

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Plan, StageSpec, twin_of
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import AWAIT_SITES_S
-from relay.control.planner.sizing import affordable_pages, can_hold, spec_for
+from relay.control.planner.sizing import affordable_pages, can_hold, first_that_leaves_enough, spec_for
 
 
 def form_twins(decision: Decision, rings: list[int]) -> None:
@@ -37,7 +37,10 @@ def _form_twin(decision: Decision, plan: Plan) -> None:
     for at_home in (True, False):
         for spec in plan.stages:
             able = (spare for spare in spares if _may_take(decision, spare, spec, at_home))
-            if spec not in chosen and (worker := next(able, None)):
+            rest = [other for other in plan.stages if other != spec and other not in chosen]
+            if spec not in chosen and (
+                worker := first_that_leaves_enough(able, rest, spares, decision.settings)
+            ):
                 chosen[spec] = worker
                 spares.remove(worker)
     if len(chosen) == len(plan.stages):
