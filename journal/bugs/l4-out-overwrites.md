@@ -13,7 +13,7 @@ The command never looked at what was there, and had a writer of its own.
 
 ## Fix
 
-`disk.replacing` is now the one writer of whole files. `disk.check_replaceable` refuses, before the work, a file that is not of the command's
+`durable.replacing` is now the one writer of whole files. `disk.check_replaceable` refuses, before the work, a file that is not of the command's
 own kind; `relay reference` and `relay bench` had the same fault, and use it too. The drafter that is there is measured on the same held-out
 text as the new one. The better has the name, and the other gets a number after it. Their labels were not compared, since they may be of
 different corpora. A drafter for another split or model gives way, and is kept likewise.

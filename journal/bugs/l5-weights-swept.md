@@ -14,7 +14,7 @@ deleted the old files first. And a joiner gave up what it had fetched of a layer
 ## Fix
 
 A process knows which files it has mapped, and a sweep renews their times. A worker sweeps each hour, and not at its start; loading sweeps
-only if the disk is short of room. Packed files are written by `disk.replacing`, which syncs them.
+only if the disk is short of room. Packed files are written by `durable.replacing`, which syncs them.
 
 A joiner's folder is now named for all of the spec's files but the drafter. Those that it already has are linked into the new folder, and the
 old one goes once the new is recorded. That also mends the part of H8 in which a file that the model had lost stayed on its joiners.

@@ -8,13 +8,13 @@ import fcntl
 import os
 import re
 import shutil
-import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO, Generic, TypeVar
+from typing import Generic, TypeVar
 
+from relay.durable import replacing
 from relay.errors import UserError
 
 LOOK_EVERY_S = 0.25
@@ -66,30 +66,6 @@ def inside(root: Path, name: str) -> Path:
     if not re.match(NAME_PATTERN, name) or not path.parent.resolve().is_relative_to(root.resolve()):
         raise UserError(f"the name {name!r} leads out of {root}")
     return path
-
-
-@contextmanager
-def replacing(path: Path, mode: int = 0o600, *, keep_existing: bool = False) -> Iterator[IO[bytes]]:
-    """Write a file under another name, which it changes for `path` on success. Raises OSError.
-
-    After a power cut the file is the old one or the new one, and the new one if the block had ended.
-    """
-    descriptor, name = tempfile.mkstemp(".partial", dir=path.parent)
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            os.fchmod(descriptor, mode)
-            yield file
-            file.flush()
-            os.fsync(descriptor)
-        with suppress(FileExistsError):
-            path.hardlink_to(name) if keep_existing else Path(name).replace(path)
-    finally:
-        Path(name).unlink(missing_ok=True)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
 
 
 def write_whole(path: Path, content: bytes, *, keep_existing: bool = False) -> None:

@@ -24,7 +24,7 @@ import numpy as np
 
 from relay.backend.formats import Bytes
 from relay.backend.memory import HUGE_PAGE_BYTES, reserve, use_huge_pages
-from relay.disk import replacing
+from relay.durable import replacing
 from relay.model.disk_cache import cache_folder
 
 KEPT_FROM_BYTES = 2**19  # Smaller tensors are packed in a millisecond or two.

@@ -8,7 +8,8 @@ import msgspec
 import typer
 
 from relay import options
-from relay.disk import check_replaceable, replacing
+from relay.disk import check_replaceable
+from relay.durable import replacing
 from relay.errors import UserError
 from relay.testbed.traffic.workload import read_lines
 

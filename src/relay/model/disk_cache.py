@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import msgspec
 
-from relay.disk import replacing
+from relay.durable import replacing
 
 Value = TypeVar("Value")
 

@@ -18,7 +18,7 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
-from relay.disk import replacing
+from relay.durable import replacing
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 
 FILE_NAME = "drafter.safetensors"
