@@ -52,7 +52,7 @@ def lose_city(site: str, spares: int, standby: bool) -> None:
         sim.submit([1 + number % 60, 1 + number // 60], max_tokens=150) for number in range(10 * RINGS)
     ]
     sim.run_for(2)
-    lost_s, planner, version = sim.clock.now_s, sim.etcd.planner, sim.etcd.view.latest_version
+    lost_s, planner, version = sim.clock.now_s, sim.etcd.planner, sim.etcd.view.written_version
     for name in (*sim.workers, *sim.gateways):
         if sim.node(name).process.site == site:
             sim.crash(name, power_loss=True)
@@ -69,7 +69,7 @@ def lose_city(site: str, spares: int, standby: bool) -> None:
     gap_s = max(b - a for s in streams for a, b in pairwise(s.arrivals_s))
     print(
         f"lose {site} (planner in {planner.site}), {spares} spares a city, standby {standby}: "
-        f"{rings} rings after {replanned_s:.1f} s and {sim.etcd.view.latest_version - version} plans, "
+        f"{rings} rings after {replanned_s:.1f} s and {sim.etcd.view.written_version - version} plans, "
         f"longest gap {gap_s:.1f} s"
     )
 

@@ -3,3 +3,7 @@
 
 class UserError(Exception):
     """Something the user can put right. The message says what, in one line."""
+
+
+def first_of(errors: BaseException) -> BaseException:
+    return first_of(errors.exceptions[0]) if isinstance(errors, BaseExceptionGroup) else errors

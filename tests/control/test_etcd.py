@@ -14,12 +14,13 @@ from relay.control.election import Candidacy, commit, run_planner
 from relay.control.etcd.bodies import EtcdError
 from relay.control.host import RealHost
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.plan import Member, Peer, Plan, StageSpec, Suspicion, View
 from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.errors import UserError
 from relay.placement.monitor import Observation
 from relay.processes import LOOPBACK, Ports
+from relay.ring.messages import Cost
 from relay.transport.tls import Credentials
 from tools.certificates import issue
 
@@ -221,15 +222,63 @@ async def test_the_view_stays_without_a_quorum_and_moves_on_with_one(etcd, crede
         assert view.plans == plans
 
 
-async def test_versions_rise_even_after_etcd_has_lost_everything(etcd, credentials):
+async def test_versions_rise_even_after_etcd_has_lost_everything_and_no_gateway_remembers(etcd, credentials):
     async with nodes(etcd, credentials) as start:
-        _, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
+        gateway, worker, _ = await start("g", plans=True), await start("a1"), await start("b1")
         before = (await worker.sees(assigned)).plans[0]
 
+        gateway.crash()
         await asyncio.to_thread(etcd.bootstrap)
+        await start("g2", plans=True)
 
         after = await worker.sees(lambda view: view.plans and view.plans[0] != before)
         assert after.plans[0].generation > before.generation
+
+
+async def test_a_gateway_writes_back_the_plans_that_etcd_has_lost(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        gateway, _, _ = await start("g", plans=True), await start("a1"), await start("b1")
+        before = (await gateway.sees(assigned)).plans
+
+        await asyncio.to_thread(etcd.bootstrap)
+
+        newcomer = await start("g2")
+        assert (await newcomer.sees(assigned)).plans == before
+
+
+async def test_an_odd_gateway_that_registers_first_gives_way_to_two_that_agree(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        odd = await start("g0", "weights=theirs")
+        odd.crash()
+        staying = asyncio.create_task(odd.membership.run())
+        worker = await start("a0", "weights=theirs")
+        ring = Plan(0, 1, 1, (StageSpec(worker.membership.member.peer, 0, 2, Cost(0, 0)),), 1)
+        await commit(odd.membership, await odd.membership.etcd.read(keys.ROOT), [ring])
+
+        with pytest.raises(UserError, match="g1 is refused"):
+            await start("g1")
+        await start("g2")
+        await start("g1")
+
+        with pytest.raises(ExceptionGroup) as errors:
+            await staying
+        assert errors.group_contains(UserError, match="g0 is refused")
+        with pytest.raises(UserError, match="g0 is refused"):
+            await start("g0", "weights=theirs")
+
+
+async def test_an_odd_gateway_with_no_ring_keeps_no_other_out(etcd, credentials):
+    async with nodes(etcd, credentials) as start:
+        odd = await start("g0", "weights=theirs")
+
+        gateway = await start("g1", plans=True)
+        odd.crash()
+        await start("a1")
+        await start("b1")
+
+        assert assigned(await gateway.sees(assigned)) == ["a1", "b1"]
+        with pytest.raises(UserError, match="g0 is refused"):
+            await start("g0", "weights=theirs")
 
 
 async def test_a_commit_from_a_stale_view_changes_nothing(etcd, credentials):

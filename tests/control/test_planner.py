@@ -501,3 +501,15 @@ def test_a_ring_does_without_its_drafting_machine_when_no_spare_is_left(stage, r
 
     (ring,) = (ring for ring, plan in cluster.plans.items() if plan.stages)
     assert len(cluster.workers(ring)) == 4 and set(cluster.workers(ring)) <= set(cluster.members)
+
+
+def test_a_version_that_a_lying_stage_brought_about_is_believed_by_a_later_gateway():
+    first, later = Cluster(version_horizon=2**50), Cluster(version_horizon=2**50 + 10**6)
+    first.join(*FIRST)
+    first.say("per0", version_seen=2**50)
+    first.say("bri0", version_seen=2**53)
+    (plan,) = first.decide()
+
+    later.join(*FIRST, version_seen=plan.version)
+
+    assert [each.version for each in later.decide()] == [2**50 + 2]

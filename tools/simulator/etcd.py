@@ -8,6 +8,7 @@ import asyncio
 import itertools
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,6 +24,14 @@ from tools.simulator.virtual_time import Action, Process
 ETCD = "etcd"
 EXPIRY_CHECK_S = 0.5
 RESEND_S = 0.2
+
+
+class Disk(NamedTuple):
+    snapshot: Snapshot
+    leases: tuple[int, ...]
+
+
+EMPTY_DISK = Disk(Snapshot(1, {}), ())
 
 
 class Etcd:
@@ -55,6 +64,16 @@ class Etcd:
             self.up = True
             extended_s = self._clock.now_s + (0 if leases_lapse else LEASE_S)
             self._expiries_s = dict.fromkeys(self._expiries_s, extended_s)
+
+    def copy_disk(self) -> Disk:
+        return Disk(self.snapshot(keys.ROOT), tuple(self._expiries_s))
+
+    def restore(self, disk: Disk) -> None:
+        """While it is stopped."""
+        assert not self.up
+        self._revision, self._entries = disk.snapshot.revision, dict(disk.snapshot.entries)
+        self._expiries_s = dict.fromkeys(disk.leases, 0.0)
+        self.view = keys.view_of(disk.snapshot)
 
     def overwrite(self, plan: Plan) -> None:
         """As an operator or an intruder might, with no planner's checks."""

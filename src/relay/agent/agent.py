@@ -16,7 +16,7 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import RETRY_S, NewsPoller
 from relay.agent.status_printer import StatusPrinter
-from relay.errors import UserError
+from relay.errors import UserError, first_of
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
@@ -147,7 +147,3 @@ def _announcement(machine: Machine) -> str:
         return "The cluster is serving. Ctrl-C takes this machine out of it."
     url = machine.api.url(own_host() if is_loopback(host := machine.listeners.advertise) else host)
     return f"Serving at {url} (a live page at /, the OpenAI API at /v1). Ctrl-C stops it."
-
-
-def first_of(errors: BaseException) -> BaseException:
-    return first_of(errors.exceptions[0]) if isinstance(errors, BaseExceptionGroup) else errors

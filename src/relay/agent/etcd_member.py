@@ -1,22 +1,15 @@
-"""This machine's member of etcd, which no operator has to think about.
-
-Nobody can tell an old copy of a disk from the latest, so a member trusts its disk only when it must:
-
-- If the others have a quorum without it, it throws its disk away and joins as a learner, which has no vote
-  until it has caught up. Every restart takes this path, so it is well trodden.
-- If they have none, and would have one with it, it starts from its disk.
-- If every gateway answers and still there is no quorum, too many disks are gone. etcd is started afresh: it
-  holds only who is alive and who is in which ring, and the nodes write that again.
-"""
+"""This machine's member of etcd, which no operator has to think about. `etcd_rules` says what it does."""
 
 import asyncio
 import hashlib
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from relay.agent.child import Child
 from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_rules import STUCK_S, EtcdRules, Situation, Step
 from relay.agent.etcd_tunnel import inner_url
 from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
@@ -24,17 +17,14 @@ from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.etcd.server import State, member_command
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import EtcdRejoin
-from relay.control.joining.roster import Roster, next_stamp
+from relay.control.joining.messages import EtcdRejoin, EtcdState
+from relay.control.joining.roster import Roster
 from relay.control.stopwatch import Stopwatch
 from relay.disk import remove_digests
 
 TICK_S = 0.25
-ELECTION_S = 3.0  # If the others have had no quorum for this long, they are not merely electing a leader.
 # A gateway that believes itself alone may have an old disk. Any others call twice in this time.
 LISTEN_FIRST_S = 3 * GOSSIP_EVERY_S
-LOST_S = 15.0
-STUCK_LEARNER_S = 60.0  # etcd takes one learner at a time, so one that never catches up must make way.
 
 
 class EtcdMember:
@@ -52,7 +42,8 @@ class EtcdMember:
         self._connection, self._child, self._url, self._listen_url = connection, child, url, listen_url
         self._name = gossiper.name
         self._peer_url = inner_url(gossiper.roster.gateways[self._name].peer_url)
-        self._no_quorum = Stopwatch[str]()  # Of "enough" gateways to make a majority with us, and of "all".
+        self._rules = EtcdRules(self._name)
+        self._running: EtcdState | None = None
         self._learners = Stopwatch[str]()  # By id.
         self._readmitting = asyncio.Lock()
 
@@ -65,53 +56,68 @@ class EtcdMember:
     def _token(self) -> str:
         return f"relay-{self._gossiper.roster.etcd_stamp}"
 
+    def check_open(self) -> None:
+        """Raises EtcdError, unless ours is certainly the cluster's only etcd."""
+        if not (self._running and self._rules.is_open(time.monotonic())):
+            raise EtcdError("this gateway's member of etcd is not running, or is cut off from most gateways")
+
     async def run(self, *, is_new: bool) -> None:
         """For ever."""
         await asyncio.sleep(0 if is_new else LISTEN_FIRST_S)
-        running: asyncio.Task[None] | None = None
-        disk = self._disk
         async with asyncio.TaskGroup() as group:
             group.create_task(self._tend_members())
             while True:
-                self._observe(time.monotonic())
-                is_lost = self._is_lost()
-                if running and (is_lost or disk != self._disk):
-                    running.cancel()
-                    await asyncio.wait([running])
-                if (not running or running.done()) and (command := await self._choose_start(is_lost=is_lost)):
-                    disk, running = self._disk, group.create_task(self._child.run(command))
+                stamp, disk = self._gossiper.roster.etcd_stamp, self._disk
+                command = await self._prepare(self._decide())
+                if command and disk == self._disk:
+                    await self._run_until_stopped(command, stamp)
                 await asyncio.sleep(TICK_S)
 
-    def _observe(self, now_s: float) -> None:
-        answering, others = self._gossiper.answering, self._gossiper.others
-        has_quorum = self._gossiper.has_quorum or any(each.has_quorum for each in answering.values())
-        present = {"enough": 2 * (1 + len(answering)) > 1 + len(others), "all": len(answering) == len(others)}
-        self._no_quorum.observe([who for who, is_so in present.items() if is_so and not has_quorum], now_s)
+    async def _run_until_stopped(self, command: list[str], stamp: int) -> None:
+        self._running = EtcdState(stamp)
+        try:
+            async with asyncio.TaskGroup() as group:
+                child = group.create_task(self._child.run(command))
+                while not child.done() and (step := self._decide()) != "stop":
+                    await self._prepare(step)
+                    await asyncio.sleep(TICK_S)
+                child.cancel()
+        finally:
+            self._running = None
+            self._gossiper.etcd = EtcdState(stamp)
 
-    def _is_lost(self) -> bool:
-        """Only the first gateway by name says so, or two would found one each."""
-        is_first = self._name == min(self._gossiper.roster.current_gateways, default=None)
-        return is_first and "all" in self._no_quorum.past(LOST_S)
+    def _decide(self) -> Step:
+        """What the others are told follows from the same look, so our stamp is a promise that is kept."""
+        roster, answering, now_s = self._gossiper.roster, self._gossiper.answering, time.monotonic()
+        gateways = roster.current_gateways
+        theirs = {
+            name: answering[each.address].etcd for name, each in gateways.items() if each.address in answering
+        }
+        has_disk = any(self._disk.glob("member/wal/*.wal"))
+        seen = Situation(sorted({*gateways, self._name}), theirs, roster.etcd_stamp, self._running, has_disk)
+        step = self._rules.decide(seen, now_s)
+        self._gossiper.etcd = self._rules.word(now_s)
+        return step
 
-    async def _choose_start(self, *, is_lost: bool) -> list[str] | None:
-        has_disk, is_alone = any(self._disk.glob("member/wal/*.wal")), not self._gossiper.others
-        if is_lost or (is_alone and not has_disk):
-            return self._found()
-        for address, gossip in self._gossiper.answering.items():
-            if gossip.has_quorum:
-                return await self._join_as_learner(address)
-        if has_disk and (is_alone or "enough" in self._no_quorum.past(ELECTION_S)):
-            return self._command([f"{self._name}={self._peer_url}"], "existing")
+    async def _prepare(self, step: Step) -> list[str] | None:
+        """Returns the command, if the step is to start our member."""
+        match step:
+            case "propose":
+                self._gossiper.merge(Roster(etcd_stamp=self._rules.propose(time.time())))
+            case "found":
+                remove_digests(self._folder.etcd)
+                return self._command([f"{self._name}={self._peer_url}"], "new")
+            case "resume":
+                return self._command([f"{self._name}={self._peer_url}"], "existing")
+            case "join":
+                return await self._join_as_learner(self._rules.with_quorum[0])
         return None
 
-    def _found(self) -> list[str]:
-        self._gossiper.merge(Roster(etcd_stamp=next_stamp(self._gossiper.roster.etcd_stamp, time.time())))
-        self._no_quorum = Stopwatch()
-        remove_digests(self._folder.etcd)
-        return self._command([f"{self._name}={self._peer_url}"], "new")
-
-    async def _join_as_learner(self, address: str) -> list[str] | None:
-        request = EtcdRejoin(self._name, self._peer_url)
+    async def _join_as_learner(self, gateway: str) -> list[str] | None:
+        address, request = (
+            self._gossiper.roster.gateways[gateway].address,
+            EtcdRejoin(self._name, self._peer_url),
+        )
         try:
             peers = await asyncio.to_thread(self._registrars.ask, address, "readmit", list[str], request)
         except NoAnswerError:
@@ -132,6 +138,7 @@ class EtcdMember:
     async def readmit(self, newcomer: EtcdRejoin) -> list[str]:
         """Returns every member, as NAME=URL. Raises EtcdError."""
         async with self._readmitting:
+            self.check_open()
             if not await self._connection.has_quorum():
                 raise EtcdError("etcd has no quorum here")
             for member in (await self._connection.ask("cluster/member/list"))["members"]:
@@ -147,18 +154,31 @@ class EtcdMember:
         while True:
             # Each look costs the leader a message to every member, so many members look less often.
             await asyncio.sleep(TICK_S * max(1, len(self._gossiper.others) / 3))
-            self._gossiper.has_quorum = await self._connection.has_quorum()
-            if self._gossiper.has_quorum:
-                with suppress(EtcdError):
-                    await self._tend()
+            asked, members = self._running, None
+            with suppress(EtcdError):
+                if asked and await self._connection.has_quorum():
+                    members = (await self._connection.ask("cluster/member/list"))["members"]
+            if asked and asked is self._running:  # Or the answer may be that of an earlier member.
+                self._running = EtcdState(asked.stamp, members is not None, self._names_of(members or []))
+                if members and self._rules.is_open(time.monotonic()):
+                    with suppress(EtcdError):
+                        await self._tend(members)
 
-    async def _tend(self) -> None:
-        """Drop the members of removed machines, and give a learner its vote once it has caught up."""
-        members = (await self._connection.ask("cluster/member/list"))["members"]
+    def _names_of(self, members: list[Any]) -> tuple[str, ...]:
+        """A learner that has not started has no name in etcd, so they are told by their addresses."""
+        urls = {url for member in members for url in member["peerURLs"]}
+        gateways = self._gossiper.roster.current_gateways
+        return tuple(name for name, each in gateways.items() if inner_url(each.peer_url) in urls)
+
+    async def _tend(self, members: list[Any]) -> None:
+        """Drop the members of removed machines, and give a learner its vote once it has caught up.
+
+        etcd takes one learner at a time, so one that never catches up must make way.
+        """
         learners = [member["ID"] for member in members if member.get("isLearner")]
         self._learners.observe(learners, time.monotonic())
         removed = [member["ID"] for member in members if member.get("name") in self._gossiper.roster.removed]
-        for member in (*removed, *self._learners.past(STUCK_LEARNER_S)):
+        for member in (*removed, *self._learners.past(STUCK_S)):
             await self._connection.ask("cluster/member/remove", ID=member)
         for learner in learners:
             # Refused until it has caught up.

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
 from relay.control.joining.client import NoAnswerError, Registrars
-from relay.control.joining.messages import Gossip
+from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
 from relay.disk import write_whole
 
@@ -36,7 +36,7 @@ class Gossiper:
         self.name = name
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
-        self.has_quorum = False
+        self.etcd = EtcdState()
         # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
         self._is_caught_up = name not in self.roster.gateways
         self.has_compared = asyncio.Event()  # With one other gateway since we started, or there is none.
@@ -49,7 +49,7 @@ class Gossiper:
         """What to tell a gateway that last said this. A large roster is too long to repeat twice a second."""
         roster = Roster() if theirs and theirs.roster_digest == self._digest else self.roster
         spec_stamp = self._model_files.replica.spec.stamp
-        return Gossip(roster, self.has_quorum, spec_stamp, self._is_caught_up, self._digest)
+        return Gossip(roster, self.etcd, spec_stamp, self._is_caught_up, self._digest)
 
     @property
     def others(self) -> list[str]:

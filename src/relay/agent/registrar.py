@@ -132,6 +132,8 @@ class Registrar:
             if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
+        if self._member:
+            self._member.check_open()
         if call != "watch":
             return web.Response(body=await self._connection.call(call, body))
         response = web.StreamResponse()

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from relay.errors import UserError
+from relay.errors import UserError, first_of
 
 _FOR_OPERATORS = ("serve", "join", "token", "remove", "up", "status", "complete", "chat")
 _NODES = ("worker", "gateway")  # Agents start these.
@@ -66,3 +66,7 @@ def main(commands: typer.Typer | None = None, name: str = "relay") -> None:
         (commands or build_app(set(sys.argv[1:2]).intersection(COMMANDS) or COMMANDS))(prog_name=name)
     except (UserError, CheckpointError, CredentialsError) as error:
         sys.exit(f"relay: {error}")
+    except ExceptionGroup as errors:
+        if errors.split(UserError)[1]:
+            raise
+        sys.exit(f"relay: {first_of(errors)}")

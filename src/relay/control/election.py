@@ -16,6 +16,7 @@ from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Snapshot, last_changed_at, put, unchanged_since
 from relay.control.membership import Membership
 from relay.control.plan import Plan, View
+from relay.control.plan_memory import PlanMemory
 from relay.control.planner.planner import Planner
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
@@ -38,10 +39,14 @@ class Candidacy:
     def __init__(self, planner: Planner, observe: Callable[[], Observation]) -> None:
         self._planner, self._observe = planner, observe
         self._unrepaired = Stopwatch[int]()  # By generation.
+        self._memory = PlanMemory(planner.settings.version_horizon)
 
     def proposal(self, view: View, holder: Holder, now_s: float) -> list[Plan] | None:
         """What to commit, if anything. Committing takes the election, even with no plans."""
-        plans = self._planner.decide(view, self._observe(), now_s)
+        seen = self._observe()
+        if corrections := self._memory.corrections(view, seen.unheard_s):
+            return corrections  # Whoever holds the election may not remember.
+        plans = self._planner.decide(view, seen, now_s)
         overdue = self._is_repair_overdue(view, plans, now_s)
         if holder == "us":
             return plans or None

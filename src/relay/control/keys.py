@@ -13,6 +13,7 @@ from relay.control.plan import Member, Plan, View
 ROOT = b"relay/"
 MEMBERS = ROOT + b"members/"
 PLANS = ROOT + b"plans/"
+BALLOTS = ROOT + b"ballots/"
 PLANNER = ROOT + b"planner"
 
 MAX_DECODED = 4096  # One change to a large cluster must not cost decoding all of it.
@@ -28,6 +29,10 @@ Record = TypeVar("Record", Registration, Plan)
 
 def member_key(name: str) -> bytes:
     return MEMBERS + name.encode()
+
+
+def ballot_key(name: str) -> bytes:
+    return BALLOTS + name.encode()
 
 
 def plan_key(ring: int) -> bytes:
@@ -63,8 +68,21 @@ def _key_of(record: Registration | Plan) -> bytes:
     return plan_key(record.ring) if isinstance(record, Plan) else member_key(record.member.peer.name)
 
 
+def registrations(snapshot: Snapshot) -> Iterator[Registration]:
+    return _records(snapshot, MEMBERS, Registration)
+
+
+def ballots(snapshot: Snapshot) -> dict[str, str]:
+    """Fingerprints, by their gateways' names."""
+    return {
+        key.removeprefix(BALLOTS).decode(errors="replace"): entry.value.decode(errors="replace")
+        for key, entry in snapshot.entries.items()
+        if key.startswith(BALLOTS)
+    }
+
+
 def view_of(snapshot: Snapshot) -> View:
     return View(
-        members={r.member.peer.name: r.member for r in _records(snapshot, MEMBERS, Registration)},
+        members={r.member.peer.name: r.member for r in registrations(snapshot)},
         plans={plan.ring: plan for plan in _records(snapshot, PLANS, Plan)},
     )

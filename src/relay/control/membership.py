@@ -1,7 +1,7 @@
 """A node's place in etcd: one leased key that holds its `Member`, and its view of everyone else's.
 
 etcd hears from a node only to renew its lease, when its record changes, and once when it is assigned in
-a new generation. While etcd is down the last view stays, and nothing here raises.
+a new generation. While etcd is down the last view stays. Only a gateway that is outvoted stops.
 """
 
 import asyncio
@@ -12,13 +12,13 @@ from typing import Any
 import structlog
 from msgspec.structs import replace
 
-from relay.control import keys
+from relay.control import ballots, keys
 from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, last_changed_at, put
 from relay.control.etcd.client import RETRY_S
-from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.keys import Registration
-from relay.control.plan import Member, View
+from relay.control.plan import Member, Peer, View
+from relay.control.stopwatch import Stopwatch
 from relay.errors import UserError
 from relay.placement.timing import Timing
 from relay.transport.backoff import Backoff
@@ -29,6 +29,7 @@ JOIN_WAIT_S = 15.0  # For any sign of etcd, which may be starting too. Without o
 SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no leader.
 MAX_JOIN_PAUSE_S = 5.0
 LEAVE_WAIT_S = 1.0
+OUTLIVE_S = 2 * LEASE_S  # A record that is still there after this long has a live owner.
 
 log = structlog.get_logger()
 
@@ -73,7 +74,10 @@ class Membership:
             await backoff.wait()
 
     async def run(self) -> None:
+        """For ever. Raises UserError, in a group."""
         async with asyncio.TaskGroup() as group:
+            if self.member.role == "gateway":
+                group.create_task(self._leave_if_outvoted())
             group.create_task(self._keep_lease())
             group.create_task(self._keep_record())
             group.create_task(self.etcd.mirror(self._prefix, self.snapshot.revision, self._show))
@@ -106,31 +110,54 @@ class Membership:
 
     async def _join(self) -> None:
         before = await self.etcd.read(keys.ROOT)
-        view = keys.view_of(before)
-        await self._check_fingerprint(view)
         self._joined, self._entry = before.revision, before.entries.get(self._key)
-        self._version_seen = view.latest_version
+        if self.member.role == "gateway":
+            await self._cast_ballot(before)
+        if refusal := self._refusal(before):
+            await self.etcd.close()
+            raise refusal
+        self._version_seen = keys.view_of(before).written_version
         self.lease = await self.etcd.grant(LEASE_S)
         await self._write()
         self._show(await self.etcd.read(self._prefix))
 
-    async def _check_fingerprint(self, view: View) -> None:
-        """Only gateways have a say, or the first worker to reach an empty etcd could keep all others out."""
-        ours = self.member
-        gateways = (member for member in view.members.values() if member.role == "gateway")
-        others = [member.fingerprint for member in gateways if member.peer.name != ours.peer.name]
-        if found := differences(ours.fingerprint, others):
-            await self.etcd.close()
-            raise UserError(
-                f"{ours.peer.name} is refused: it differs from the cluster in its {', '.join(found)}; "
-                "give every node the same model, chat template and version of Relay"
-            )
+    async def _cast_ballot(self, snapshot: Snapshot) -> None:
+        """Only once there is, or has been, a difference to settle."""
+        key, value = keys.ballot_key(self.member.peer.name), self.member.fingerprint.encode()
+        cast = snapshot.entries.get(key)
+        if cast.value != value if cast else ballots.rivals(Registration(self.member, self._joined), snapshot):
+            condition = last_changed_at(key, cast.mod_revision if cast else 0)
+            await self.etcd.transact([condition], [put(key, value)], key, urgent=False)
+
+    def _refusal(self, snapshot: Snapshot) -> UserError | None:
+        found = ballots.objections(Registration(self.member, self._joined), snapshot, self.host.removed())
+        if not found:
+            return None
+        return UserError(
+            f"{self.member.peer.name} is refused: it differs from the cluster in its {', '.join(found)}; "
+            "give every node the same model, chat template and version of Relay"
+        )
+
+    async def _leave_if_outvoted(self) -> None:
+        """Not at once: after etcd's troubles, those who agree with us may be about to register again."""
+        outvoted = Stopwatch[Peer]()
+        while True:
+            await asyncio.sleep(RENEW_EVERY_S)
+            refusal = self._refusal(self.snapshot) if self.is_in_touch else None
+            outvoted.observe([self.member.peer] if refusal else [], self.host.now_s())
+            if refusal and outvoted.past(LEASE_S):
+                with suppress(EtcdError):
+                    await self._cast_ballot(self.snapshot)
+                raise refusal
 
     def _show(self, snapshot: Snapshot) -> None:
+        last_revision, last_written = self.snapshot.revision, self.view.written_version
         self.snapshot, self.view = snapshot, keys.view_of(snapshot)
+        if (written := self.view.written_version) < last_written or snapshot.revision < last_revision:
+            self._unwritten.set()  # etcd has gone back in time, and our record with it.
         if self.view.generation_of(self.member.peer) > self._version_seen:
             self._unwritten.set()  # This tells the planner that the worker it assigned is alive.
-        self._version_seen = max(self._version_seen, self.view.latest_version)
+        self._version_seen = max(self._version_seen, written)
         self.changed.set()
         self._on_view(self.view)
 
@@ -168,6 +195,7 @@ class Membership:
         """Compare-and-swap, so that a copy held up in a paused endpoint cannot undo a later record."""
         member = replace(self.member, version_seen=max(self.member.version_seen, self._version_seen))
         value, lease = keys.encode(Registration(member, self._joined)), self.lease
+        waited_for = None
         while not self.retired.is_set():
             condition = last_changed_at(self._key, self._entry.mod_revision if self._entry else 0)
             writes, urgent = [put(self._key, value, lease)], bool(member.suspicions)
@@ -178,5 +206,9 @@ class Membership:
                 return
             holder = keys.decode(self._entry.value, Registration)
             if holder and holder.member.peer != member.peer and holder.joined >= self._joined:
-                log.error("a later process has taken this node's name", name=member.peer.name)
-                self.retired.set()
+                if holder.member.peer == waited_for:
+                    log.error("a later process has taken this node's name", name=member.peer.name)
+                    return self.retired.set()
+                # An old disk of an earlier etcd may hold a dead life of ours, with a higher revision.
+                waited_for, self._entry = holder.member.peer, None
+                await asyncio.sleep(OUTLIVE_S)

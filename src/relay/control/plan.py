@@ -4,6 +4,7 @@ A plan is a fact once etcd has accepted it, so nodes may pass plans to each othe
 one with the higher version is the later.
 """
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
@@ -13,7 +14,8 @@ from relay.fields import MAX_STAGES, Count, Id, Name, Seconds, Text
 from relay.ring.messages import Cost
 
 MAX_VERSION = 2**53  # No cluster gets there honestly.
-_MAX_FORGOTTEN_VERSIONS = 2**32  # A node that claims to be further ahead of etcd than this is not believed.
+MAX_VERSION_LEAP = 10_000  # How far ahead of etcd a peer's plan may be.
+LEAST_HORIZON = 2**32  # See `View.seen_by_stages`.
 MAX_LAYER_S = 1000.0  # So that whatever a planner makes of a member's costs is in range too.
 MAX_SITES = 256
 
@@ -51,7 +53,7 @@ class Member(Struct, frozen=True):
     draining: bool = False
     first_layer: Count | None = None  # The first layer that it has loaded, as a stage or as a spare.
     loading: bool = False  # It has no layers yet, or is fetching or loading others.
-    version_seen: Id = 0  # So that versions keep rising even if etcd loses everything.
+    version_seen: Id = 0  # A plan that gives it a stage must be numbered above this. A spare's is ignored.
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:
@@ -94,6 +96,11 @@ class Plan(Struct, frozen=True, tag=True):
         """The ring that holds copies of this one's pages."""
         return twin_of(self.ring) if self.stages and self.stages[0].twin else None
 
+    @property
+    def work(self) -> tuple[list[tuple[Peer, range]], int]:
+        """What stays the same throughout a generation."""
+        return [(spec.worker, spec.layers) for spec in self.stages], self.capacity_pages
+
 
 def twin_of(ring: int) -> int:
     return ring ^ 1
@@ -106,13 +113,26 @@ class View(Struct, frozen=True):
     plans: dict[int, Plan] = field(default_factory=dict)  # By ring.
 
     @property
-    def latest_version(self) -> int:
-        """The highest version that anyone is known to have seen."""
-        written = max(
-            (plan.version for plan in self.plans.values() if plan.version <= MAX_VERSION), default=0
-        )
-        seen = (member.version_seen for member in self.members.values())
-        return max([written, *(version for version in seen if version <= written + _MAX_FORGOTTEN_VERSIONS)])
+    def written_version(self) -> int:
+        return max((plan.version for plan in self.plans.values() if plan.version <= MAX_VERSION), default=0)
+
+    def latest_version(self, plans: Iterable[Plan], horizon: int) -> int:
+        """What `plans` must be numbered above, for the gateways and for their own stages to take them."""
+        gateways = (member for member in self.members.values() if member.role == "gateway")
+        seen = (member.version_seen for member in gateways if member.version_seen <= MAX_VERSION)
+        return max([self.written_version, *seen, *(self.seen_by_stages(plan, horizon) for plan in plans)])
+
+    def seen_by_stages(self, plan: Plan, horizon: int) -> int:
+        """The highest version that the plan's stages have seen, as far as they are believed.
+
+        The `horizon` keeps a liar from using up the versions. It rises with the date, so whatever version
+        one gateway was led to write, a gateway that starts later believes of the stages that saw it.
+        """
+        members = ((spec.worker, self.members.get(spec.worker.name)) for spec in plan.stages)
+        seen = sorted(member.version_seen for peer, member in members if member and member.peer == peer)
+        while seen and seen[-1] > horizon and seen[-1] > self.written_version + MAX_VERSION_LEAP:
+            seen.pop()
+        return max(seen, default=0)
 
     def generation_of(self, worker: Peer) -> int:
         """The generation in which `worker` has a stage, or 0."""

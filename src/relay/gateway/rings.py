@@ -3,6 +3,7 @@
 import asyncio
 import os
 import secrets
+import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -16,7 +17,7 @@ from relay.control.fingerprint import workers_share
 from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.membership import Membership
-from relay.control.plan import Member, Peer, View
+from relay.control.plan import LEAST_HORIZON, Member, Peer, View
 from relay.control.plan_checks import flaw
 from relay.control.planner.footprint import footprint_of
 from relay.control.planner.planner import Planner
@@ -294,6 +295,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         standby=serving.standby,
         sites=settings.sites,
         timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
+        version_horizon=LEAST_HORIZON + time.time_ns() // 1000,
         context_pages=pages_for(config.context),
         footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft),
         first_stage_layers=fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None,

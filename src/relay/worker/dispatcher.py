@@ -12,7 +12,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.control import wire
 from relay.control.host import Host
 from relay.control.links import Links
-from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, View
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
@@ -27,7 +27,6 @@ from relay.worker.watchdog import Watchdog
 
 # Copying pages pauses beyond this, far short of the point at which a link is dropped.
 MAX_UNSENT_PAGE_BYTES = 4 * 2**20
-MAX_VERSION_LEAP = 10_000  # A peer's plan that is further ahead of etcd's must wait for etcd.
 DRY_S = 2.0  # A draining ring must be empty for this long, so that every gateway has heard.
 CONFIRM_WITHIN_S = 1.0
 
@@ -58,10 +57,14 @@ class Dispatcher:
         self._needed_s: float | None = None
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
+        self._given: list[Plan] = []  # The plans in which etcd now gives us a stage.
+        self._view_version = 0  # The highest that it holds now.
 
     def on_view(self, view: View) -> None:
         plans = [plan for plan in view.plans.values() if not _flaw(plan, self._me, self._config)]
-        self._etcd_version = max([self._etcd_version, *(plan.version for plan in plans)])
+        self._view_version = max((plan.version for plan in plans), default=0)
+        self._etcd_version = max(self._etcd_version, self._view_version)
+        self._given = [plan for plan in plans if any(spec.worker == self._me.peer for spec in plan.stages)]
         self._learn(plans, self._now_s())
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
@@ -100,11 +103,15 @@ class Dispatcher:
                 self._peer_version, self._peer_version_s = plan.version, now_s
             self._learn([plan], now_s)
 
-    def unconfirmed_version(self, now_s: float) -> int:
-        """The version of a peer's plan that etcd has not confirmed, or 0.
+    def version_to_exceed(self, now_s: float) -> int:
+        """What etcd's plans must be numbered above for this worker to follow them, or 0 if it does.
 
-        The worker publishes it, so that real plans are then numbered above even a forged one.
+        It may hold a peer's forged plan, or one that etcd has since forgotten. If it is only that etcd's word
+        is late, etcd has this version already, and publishing it changes nothing.
         """
+        ours = self._assignments.assignment
+        if self._given and not (ours and ours.plan in self._given):
+            return max(self._peer_version, self._etcd_version, self._view_version + 1)
         doubtful = self._peer_version > self._etcd_version and now_s - self._peer_version_s > CONFIRM_WITHIN_S
         return self._peer_version if doubtful else 0
 

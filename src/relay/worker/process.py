@@ -198,7 +198,7 @@ class Worker:
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.heartbeat(self._host.now_s())
-            if version := self._dispatcher.unconfirmed_version(self._host.now_s()):
+            if version := self._dispatcher.version_to_exceed(self._host.now_s()):
                 self.membership.publish(version_seen=version)
             if suspicions != self.membership.member.suspicions:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])

@@ -72,11 +72,19 @@ class News(Struct, frozen=True):
     problem: str | None  # Why the cluster is not serving.
 
 
+class EtcdState(Struct, frozen=True):
+    """A gateway's member of etcd."""
+
+    stamp: int = 0  # Of its etcd.
+    has_quorum: bool = False  # It can commit.
+    members: tuple[str, ...] = ()  # With a quorum, their machines' names, sorted. Learners too.
+
+
 class Gossip(Struct, frozen=True):
     """What gateways tell each other."""
 
     roster: Roster  # An empty one, if the other is known to have the same.
-    has_quorum: bool = False  # The sender's member of etcd can commit.
+    etcd: EtcdState = EtcdState()
     spec_stamp: int = 0
     is_caught_up: bool = False  # It has heard from every other gateway since it started.
     roster_digest: bytes = b""  # Of the sender's whole roster.

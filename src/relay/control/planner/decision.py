@@ -8,7 +8,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from relay.control.plan import Member, Peer, Plan, View, twin_of
+from relay.control.plan import Member, Plan, View, twin_of
 from relay.control.planner.geography import Geography
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.settings import Settings
@@ -75,15 +75,13 @@ class Decision:
         One whose workers or layers changed gets a new generation.
         """
         changed = [self.plans[r] for r in sorted(self._changed) if self.plans[r] != self.view.plans.get(r)]
-        versions = count(self.view.latest_version + 1) if changed else count()
+        versions = count(
+            self.view.latest_version(changed, self.settings.version_horizon) + 1 if changed else 0
+        )
         return [self._numbered(plan, version) for plan, version in zip(changed, versions, strict=False)]
 
     def _numbered(self, plan: Plan, version: int) -> Plan:
         old = self.view.plans.get(plan.ring)
-        if old and (_work(old), old.capacity_pages) == (_work(plan), plan.capacity_pages):
+        if old and old.work == plan.work:
             return replace(plan, version=version, generation=old.generation)
         return replace(plan, version=version, generation=version)
-
-
-def _work(plan: Plan) -> list[tuple[Peer, range]]:
-    return [(spec.worker, spec.layers) for spec in plan.stages]

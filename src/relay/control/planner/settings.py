@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from relay.control.plan import LEAST_HORIZON
 from relay.control.planner.footprint import Footprint
 from relay.placement.timing import Timing
 
@@ -20,6 +21,7 @@ class Settings:
     capacity_pages: int = 75_000  # Less if memory demands.
     least_pages: int = 512  # A worker with room for fewer is not used.
     context_pages: int = 2**31  # The longest sequence's.
+    version_horizon: int = LEAST_HORIZON  # See `View.seen_by_stages`.
     timing: Timing = field(default_factory=Timing)
 
     def __post_init__(self) -> None:

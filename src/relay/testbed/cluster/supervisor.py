@@ -23,7 +23,7 @@ import uvloop
 
 from relay.agent import startup
 from relay.agent.admin import new_token
-from relay.agent.agent import Agent, first_of
+from relay.agent.agent import Agent
 from relay.agent.child import Child
 from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving, find_draft_model
@@ -32,7 +32,7 @@ from relay.control.joining.messages import Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster
 from relay.disk import adopt, claimed
-from relay.errors import UserError
+from relay.errors import UserError, first_of
 from relay.gateway.keys import ensure_keys
 from relay.logs import LogFile
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
