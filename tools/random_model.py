@@ -39,6 +39,7 @@ SINKS = {  # gpt-oss.
     "sliding_window": 23,
     "num_local_experts": 4,
     "num_experts_per_tok": 2,
+    "rope_parameters": {"rope_type": "default", "rope_theta": 10_000},
 }
 CORRECTED = {  # GLM-4.5.
     "model_type": "glm4_moe",
@@ -90,6 +91,7 @@ def write_random_checkpoint(
         "vocab_size": vocabulary,
         "max_position_embeddings": context,
         "eos_token_id": 0,
+        "rms_norm_eps": 1e-6,
         **FIELDS[kinds],
         **others,
     }

@@ -16,9 +16,15 @@ ARCHITECTURES = {
     "qwen3_moe": ("QWEN3MOE", False),
     "gemma3_text": ("GEMMA3", False),
 }
+PLAIN_TOKENIZER = {
+    "tokenizer.ggml.model": "llama",
+    "tokenizer.ggml.token_type": [1] * 101,
+    "tokenizer.ggml.scores": [0.0] * 101,
+    "tokenizer.ggml.add_bos_token": False,
+}
 
 
-def write_gguf(path, model, kinds=("F32",), parts=1):
+def write_gguf(path, model, kinds=("F32",), parts=1, fields=None):
     """Its matrices take the `kinds` in turn. The model is left with the weights that were stored."""
     known_as, is_permuted = ARCHITECTURES[model.config.model_type]
     config, architecture = model.config, gguf.MODEL_ARCH[known_as]
@@ -27,6 +33,7 @@ def write_gguf(path, model, kinds=("F32",), parts=1):
     writer = gguf.GGUFWriter(path, gguf.MODEL_ARCH_NAMES[architecture], split_max_tensors=most)
     head_width = model.model.layers[0].self_attn.head_dim
     _describe(writer, config, head_width)
+    add_fields(writer, fields or {})
     for name, weights in tensors:
         if is_permuted and name.split(".")[-2] in ("attn_q", "attn_k"):
             weights = weights.unflatten(0, (-1, 2, head_width // 2)).transpose(1, 2)
@@ -40,6 +47,25 @@ def write_gguf(path, model, kinds=("F32",), parts=1):
             name, stored + 1 if "gemma" in config.model_type and "norm" in name else stored, raw_dtype=kind
         )
     finish(writer)
+
+
+def add_fields(writer, fields):
+    for name, value in fields.items():
+        writer.add_key_value(name, value, gguf.GGUFValueType.get_type(value))
+
+
+def copy_gguf(source, path, fields):
+    """With these fields changed. Those that are None are left out."""
+    reader = gguf.GGUFReader(source)
+    writer = gguf.GGUFWriter(path, reader.fields["general.architecture"].contents())
+    for name, field in reader.fields.items():
+        if not name.startswith(("GGUF.", "general.architecture")) and name not in fields:
+            writer.add_key_value(name, field.contents(), *field.types)
+    add_fields(writer, {name: value for name, value in fields.items() if value is not None})
+    for tensor in reader.tensors:
+        writer.add_tensor(tensor.name, tensor.data, raw_dtype=tensor.tensor_type)
+    finish(writer)
+    return path
 
 
 def finish(writer):

@@ -33,7 +33,7 @@ from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.file import default_path, read_drafter
 from relay.worker.loading import time_one_layer
 from tests.model.folders import save_in_fp8, save_in_mxfp4
-from tests.model.gguf_writer import finish, write_gguf
+from tests.model.gguf_writer import PLAIN_TOKENIZER, finish, write_gguf
 from tests.model.steps import alone, feed, same_bits, some_tokens
 from tests.speculation.test_drafter import random_drafter
 from tools.random_model import write_random_checkpoint
@@ -282,7 +282,7 @@ def test_the_tokenizer_says_what_ends_a_turn_if_the_config_does_not(tmp_path):
         json.dumps({"eos_token": "[e~[", "added_tokens_decoder": added})
     )
 
-    assert open_checkpoint(tmp_path).config.end_of_text == (3, 5)
+    assert open_checkpoint(tmp_path).config.end_of_text == (0, 3, 5)  # The first is <|endoftext|>.
 
 
 def test_kimis_folder_is_read_with_its_tiktoken_file(toy, tmp_path):
@@ -343,7 +343,7 @@ def test_a_model_of_each_type_is_near_transformers(kind, tmp_path):
 @pytest.mark.parametrize("kind", ["TQ1_0", "TQ2_0"])
 def test_a_type_with_no_kernel_is_widened_and_its_cost_is_told(kind, tmp_path):
     oracle, told = random_model("llama", 0.02, **WIDE), []
-    write_gguf(tmp_path / "wide.gguf", oracle, [kind])
+    write_gguf(tmp_path / "wide.gguf", oracle, [kind], fields=PLAIN_TOKENIZER)
 
     check_serving(open_checkpoint(tmp_path / "wide.gguf"), ServingOptions(), 1, told.append)
 
@@ -392,7 +392,7 @@ def test_a_multimodal_qwen_with_stacked_experts_and_a_head_for_drafting_is_read(
 
     assert "model.language_model.layers.0.mlp.experts.gate_up_proj" in tensors
     assert worst_error(tmp_path, text, some_tokens(200, vocabulary=101)) < 1e-3
-    assert open_checkpoint(tmp_path).config.end_of_text == (7,)
+    assert open_checkpoint(tmp_path).config.end_of_text == (0, 7)  # The first is <|endoftext|>.
 
 
 def test_a_missing_part_and_a_cut_file_are_named(tmp_path):

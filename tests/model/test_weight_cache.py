@@ -2,16 +2,23 @@
 
 import gc
 import os
+import shutil
+import subprocess
+import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
 
+import relay
 from relay.backend import weight_cache
 from relay.backend.footprint import layer_bytes, slot_bytes
 from relay.backend.layers import LayerRange
+from relay.backend.matrix import is_packed
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import open_checkpoint
 from tests.model.steps import alone, feed, same_bits
@@ -74,6 +81,60 @@ def test_a_checkpoint_that_is_overwritten_is_not_served_from_the_old_files(kept,
     os.utime(weights, ns=(before.st_atime_ns, before.st_mtime_ns))
 
     assert same_bits(answer(folder), answer(other)) and not same_bits(answer(folder), old)
+
+
+def mapped_weights(folder):
+    [(file, start, stop)] = open_checkpoint(folder).tensors["blk.0.ffn_down.weight"].extents
+    return np.memmap(file, np.float32, "r+", start, (stop - start) // 4)
+
+
+@pytest.mark.skipif(not Path("/dev/shm").is_dir(), reason="There is no tmpfs.")
+def test_an_edit_through_a_mapping_of_a_file_in_memory_is_seen(kept):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as root:
+        folder = write_random_checkpoint(Path(root), layers=1, width=WIDTH)
+        before, weights = open_checkpoint(folder).digests(), mapped_weights(folder)
+
+        weights[:] = -weights
+
+        assert open_checkpoint(folder).digests() != before
+
+
+def test_a_second_edit_through_the_same_mapping_is_seen(kept, folder):
+    weights = mapped_weights(folder)
+    weights[0] = 1
+    before = open_checkpoint(folder).digests()
+
+    weights[0] = 2
+
+    assert open_checkpoint(folder).digests() != before
+
+
+def test_the_same_bytes_of_another_type_are_packed_anew(kept, folder):
+    checkpoint, name = open_checkpoint(folder), "blk.0.ffn_down.weight"
+    checkpoint.tensors[name] = checkpoint.tensors[name]._replace(kind="Q8_0", widened_from="F32")
+    whole_model(checkpoint)
+    assert is_packed(checkpoint, name)
+
+    checkpoint.tensors[name] = checkpoint.tensors[name]._replace(widened_from="BF16")
+
+    assert not is_packed(checkpoint, name)
+
+
+@pytest.mark.parametrize("changed", [None, "tensors.py", "formats.py"])
+def test_a_version_that_restores_weights_with_other_code_packs_them_anew(kept, folder, tmp_path, changed):
+    answer(folder)
+    copy = shutil.copytree(Path(relay.__file__).parent, tmp_path / "relay", ignore=lambda *_: ["__pycache__"])
+    if changed:
+        with (copy / "backend" / changed).open("a") as source:
+            source.write("CHANGED = True\n")
+    script = (
+        "import sys, pathlib, relay.backend.matrix as m, relay.model.checkpoint as c;"
+        "print(m.is_packed(c.open_checkpoint(pathlib.Path(sys.argv[1])), 'blk.0.ffn_down.weight'))"
+    )
+
+    said = subprocess.check_output([sys.executable, "-c", script, folder], cwd=tmp_path, text=True)
+
+    assert said.strip() == str(changed is None)
 
 
 def test_damaged_digests_are_computed_again(kept, folder):

@@ -6,10 +6,11 @@ import stat
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
-from relay.store.copies import KeyChain, Pages
+from relay.store.copies import KeyChain
 from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update
 from relay.store.loads import PATIENCE_S, Loading, Loads
 from relay.store.outlets import LINK, PARCEL_BYTES
@@ -72,8 +73,25 @@ def test_a_full_ring_copies_dear_pages_within_the_reserved_share():
 
 def test_a_stage_takes_no_page_from_its_spare():
     store, layers = stage(DEAR_ROW_S, is_twin=False, pages=0)
-    store.receive(Pages(SPAN.start, SPAN.stop, (b"0",), bytes(layers.page_bytes), (KeyChain((b"0",), True),)))
+    store.receive(
+        replace(
+            store.blank, keys=(b"0",), contents=bytes(layers.page_bytes), in_use=(KeyChain((b"0",), True),)
+        )
+    )
     assert layers.refresh([b"0"]) == [b"0"]
+
+
+def test_a_spare_of_another_version_takes_no_page():
+    (store, _), (same, same_layers) = stage(DEAR_ROW_S, is_twin=False), stage(None, pages=0)
+    layers = LayerRange(toy_checkpoint(), SPAN, PAGES * PAGE_SLOTS)
+    other = PageStore(layers, SPAN, FileIndex(0), "another layout")
+
+    for now_s in np.arange(0, 1, 0.02):
+        for pages in store.outgoing(None, now_s):
+            same.receive(pages)
+            other.receive(pages)
+
+    assert same_layers.refresh(KEYS[:1]) == [] and layers.refresh(KEYS[:1]) == KEYS[:1]
 
 
 def loads_behind_a_long_one() -> tuple[Loads, Loading, list[str]]:

@@ -62,11 +62,11 @@ def test_a_page_planted_by_a_spare_changes_no_token():
     sim.run_for(1)
     _, contents = layers_of(sim, 1).export_pages(keys_of(other)[:1])
     assert contents
-    spec = sim.plans[0].stages[1]
+    blank = sim.workers[sim.stage(1)].runner.store.blank
 
     for ring in sim.plans:
         spare_calling(sim, 1, ring)(
-            Pages(spec.first_layer, spec.stop_layer, tuple(keys_of(JOB)[:1]), contents)
+            Pages(blank.first_layer, blank.stop_layer, blank.scope, tuple(keys_of(JOB)[:1]), contents)
         )
 
     serve_exactly(sim)

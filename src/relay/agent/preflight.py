@@ -11,6 +11,7 @@ from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model, usable_draft_model
 from relay.model.stored import WIDENED_TO
+from relay.model.token_bytes import token_bytes_of
 from relay.options import ApiOptions, ServingOptions
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters.distilled.file import read_drafter
@@ -52,6 +53,7 @@ def check_serving(
         raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
     if (serving.max_model_len or 0) > (context := checkpoint.config.context):
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
+    token_bytes_of(checkpoint.tokenizer(), checkpoint.config.vocabulary)  # Or nodes would fail at each start.
     _tell_defaults(sampling_defaults(checkpoint, serving.override_generation_config), tell)
     speculation = SpeculationConfig.parse(serving.speculation)
     for option in (field.name for field in fields(ServingOptions)):

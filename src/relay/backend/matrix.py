@@ -1,7 +1,5 @@
 """A weight matrix, packed for the kernels and still in the type that it was stored in."""
 
-import functools
-import hashlib
 from collections.abc import Iterator
 
 import numpy as np
@@ -13,7 +11,7 @@ from relay.backend.interface import Floats
 from relay.backend.kernels.products import MATRIX, multiply_plain
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.memory import reserve
-from relay.backend.tensors import read_by_expert, read_floats
+from relay.backend.tensors import read_by_expert, read_floats, rows_key
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.backend.tiles.products import product_tile
 from relay.model.checkpoint import Checkpoint
@@ -84,10 +82,7 @@ def is_packed(checkpoint: Checkpoint, name: str) -> bool:
 
 
 def _key(checkpoint: Checkpoint, name: str) -> object:
-    tensor = checkpoint.tensors[name]
-    paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
-    undone = filter(None, (tensor.scales, tensor.cut, tensor.transposed))
-    return _layout(tensor.kind), tensor.kind, tensor.shape, paired_within, checkpoint.digests()[name], *undone
+    return "panels", rows_key(checkpoint, name)
 
 
 def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
@@ -97,10 +92,3 @@ def _panels(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
         for matrix in rows.reshape(-1, tensor.shape[-2], rows.shape[1]):
             for start in range(0, len(matrix), step):
                 yield pack(tensor.kind, matrix[start : start + step])
-
-
-@functools.cache
-def _layout(kind: str) -> str:
-    """Changes whenever `pack` does, so that no version of Relay maps what another laid out differently."""
-    noise = hashlib.shake_128().digest(2 * PANEL * 2 * KINDS[kind].size_bytes)
-    return hashlib.sha256(pack(kind, np.frombuffer(noise, np.uint8).reshape(2 * PANEL, -1)).data).hexdigest()

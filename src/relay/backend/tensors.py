@@ -1,8 +1,12 @@
 """Reads a checkpoint's tensors into arrays, undoing what each file format does to them. It needs no Numba."""
 
+import functools
+import hashlib
 import math
 from collections.abc import Iterator
 from decimal import Context, Decimal
+from importlib.metadata import version
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -33,6 +37,23 @@ def read_by_expert(checkpoint: Checkpoint, name: str) -> Iterator[Bytes]:
     """Likewise, but only one expert's are in memory at a time: a tensor of them may take gigabytes."""
     count = checkpoint.tensors[name].shape[0] if name.endswith("_exps.weight") else 1
     return (_restore(checkpoint, name, piece, count) for piece in checkpoint.read_pieces(name, count))
+
+
+def rows_key(checkpoint: Checkpoint, name: str) -> object:
+    """All that decides a tensor's rows: its bytes, everything that is noted of them, and the code."""
+    tensor = checkpoint.tensors[name]
+    paired_within = checkpoint.config.head_width if tensor.adjacent_pairs else None
+    decoder = version("gguf") if tensor.widened_from else None
+    return checkpoint.digests()[name], tensor._replace(extents=()), paired_within, decoder, _source_digest()
+
+
+@functools.cache
+def _source_digest() -> str:
+    """So that no version of Relay maps what another restored, rounded or packed differently."""
+    sources = (
+        Path(__file__).with_name(name).read_bytes() for name in ("tensors.py", "formats.py", "matrix.py")
+    )
+    return hashlib.sha256(b"".join(sources)).hexdigest()
 
 
 def _restore(checkpoint: Checkpoint, name: str, piece: memoryview, pieces: int) -> Bytes:
@@ -107,7 +128,7 @@ class Table:
 
     def __init__(self, checkpoint: Checkpoint, name: str, scale: np.float32 | None = None) -> None:
         tensor = checkpoint.tensors[name]
-        key = "rows", checkpoint.digests()[name]
+        key = "rows", rows_key(checkpoint, name)
 
         def pieces() -> list[Bytes]:
             return np.array_split(

@@ -12,7 +12,7 @@ from relay.model.config import Config
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
-from relay.model.hugging_face import read_folder
+from relay.model.hugging_face import read_folder, shards_of
 from relay.model.stored import KINDS, Extent, Source
 
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
@@ -116,8 +116,9 @@ def reading(path: Path) -> Iterator[None]:
 
 
 def _read(path: Path) -> Source:
+    shards = shards_of(path) if path.is_dir() else []
     for each in path.iterdir() if path.is_dir() else [path]:
-        if each == path or each.match("model*.safetensors") or each.name == "tokenizer.json":
+        if each == path or each.name in shards or each.name == "tokenizer.json":
             _refuse_pointer(each)
     if path.is_dir():
         return read_folder(path)

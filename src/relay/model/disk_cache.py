@@ -18,6 +18,8 @@ Value = TypeVar("Value")
 
 REMEMBERED_FROM_BYTES = 32 * 2**20  # Smaller files are hashed in a few hundredths of a second.
 _CHECKSUM_BYTES = 32
+_MOUNTS = Path("/proc/self/mountinfo")
+_IN_MEMORY = (b"tmpfs", b"devtmpfs", b"ramfs", b"hugetlbfs")
 
 
 def cache_folder(name: str) -> Path:
@@ -26,16 +28,37 @@ def cache_folder(name: str) -> Path:
 
 def remembered(files: Iterable[Path], key: object, kind: type[Value], derive: Callable[[], Value]) -> Value:
     """What `derive` returns, which must depend only on the files' contents and on `key`."""
-    # Any write to a file changes its stamp, since no program can set `ctime` back.
-    stats = [file.stat() for file in sorted(set(files))]
-    stamps = [(each.st_ino, each.st_size, each.st_mtime_ns, each.st_ctime_ns) for each in stats]
-    if sum(each.st_size for each in stats) < REMEMBERED_FROM_BYTES:
+    files = sorted(set(files))
+    if sum(file.stat().st_size for file in files) < REMEMBERED_FROM_BYTES:
+        return derive()
+    if None in (stamps := [_stamp(file) for file in files]):
         return derive()
     kept = cache_folder("digests") / hashlib.sha256(repr((kind, key, stamps)).encode()).hexdigest()
     with suppress(msgspec.DecodeError):
         return msgspec.msgpack.decode(read_checked(kept) or b"", type=kind)
     write_checked(kept, msgspec.msgpack.encode(value := derive()))
     return value
+
+
+def _stamp(file: Path) -> tuple[int, ...] | None:
+    """What any later change to the file alters, since no program can set `ctime` back. None if nothing does.
+
+    A write through a mapping alters it only if the page was clean. So dirty pages are written out first, and
+    a file that lives in memory, whose pages are never cleaned, has no stamp.
+    """
+    with file.open("rb") as stream:
+        if _is_in_memory(os.fstat(stream.fileno()).st_dev):
+            return None
+        with suppress(OSError):  # Some file systems that cannot be written refuse this.
+            os.fsync(stream.fileno())
+        stat = os.fstat(stream.fileno())
+    return stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns
+
+
+def _is_in_memory(device: int) -> bool:
+    number = f"{os.major(device)}:{os.minor(device)}".encode()
+    mounts = [line.split() for line in _MOUNTS.read_bytes().splitlines()] if _MOUNTS.exists() else []
+    return any(mount[2] == number and mount[mount.index(b"-") + 1] in _IN_MEMORY for mount in mounts)
 
 
 def read_checked(file: Path) -> bytes | None:

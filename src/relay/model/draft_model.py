@@ -20,7 +20,9 @@ from relay.model.architectures.llama import LLAMA
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint, reading
 from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.errors import CONVERT_A_HEAD
+from relay.model.folder_tokenizer import read_json
 from relay.model.fused import Tensors, unfuse
+from relay.model.ledger import harmless
 from relay.model.stored import TOKEN_IDS, Source
 
 # Members of one family may name a few special tokens differently. That costs only the drafts of those.
@@ -140,7 +142,7 @@ def _head_in_gguf(path: Path, served: Checkpoint) -> DraftModel | None:
 
 
 def _head_in_folder(path: Path, served: Checkpoint) -> DraftModel | None:
-    fields = hugging_face.read_json(path / "config.json")
+    fields = read_json(path / "config.json")
     if path != served.path:
         return _eagle3_in_folder(path, served, fields) if "draft_vocab_size" in fields else None
     config, listing = _as_mtp(served, served.config), hugging_face.list_folder(path)
@@ -164,7 +166,9 @@ def _eagle3_in_folder(path: Path, served: Checkpoint, fields: Fields) -> DraftMo
     if not any(path.glob("*.safetensors")):
         raise CheckpointError(f"{path.name} has no safetensors. {CONVERT_A_HEAD}")
     fields = {**fields, **fields.get("transformer_layer_config", {})}
-    config = replace(hugging_face.read_config({**fields, "model_type": "llama"}, ()), head="eagle3")
+    # Each trainer adds fields of its own. One that we pass over can cost drafts, but never a token.
+    config = hugging_face.read_config({**fields, "model_type": "llama"}, (), known=harmless("*"))
+    config = replace(config, head="eagle3")
     listing = {
         _EAGLE_LAYER.sub("model.layers.0.", name.removeprefix("model.")): x
         for name, x in hugging_face.list_folder(path).items()

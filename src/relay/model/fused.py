@@ -48,11 +48,26 @@ def unfuse(config: Config, stored: Tensors) -> Tensors:
             if whole := tensors.pop(name, None):
                 for role in dict(parts):
                     own = name.replace(name.split(".")[2], role)
+                    # Some of DeepSeek's GGUF files keep the whole for older readers.
+                    if own in tensors and not config.latent:
+                        raise CheckpointError(f"the model has both {name} and {own}, which is part of it")
                     tensors[own] = _part(name, whole, parts, role, shapes[own])
     for name in tensors.keys() & shapes.keys():
-        if shapes[name] == (math.prod(tensors[name].shape),):
+        if shapes[name] == (math.prod(tensors[name].shape),) and _is_in_our_order(
+            config, name, tensors[name]
+        ):
             tensors[name] = tensors[name]._replace(shape=shapes[name])
     return tensors
+
+
+def _is_in_our_order(config: Config, name: str, vector: StoredTensor) -> bool:
+    """MLX turns a convolution, and nothing else shows that it has changed the norms as well."""
+    *outer, last = vector.shape
+    if config.delta_net and name.endswith("ssm_conv1d.weight") and outer:
+        return last == config.delta_net.taps
+    if config.experts and name.endswith("_exps.bias") and outer:
+        return outer == [config.experts.count]
+    return math.prod(outer) == 1
 
 
 def _part(name: str, whole: StoredTensor, parts: Parts, role: str, shape: tuple[int, ...]) -> StoredTensor:

@@ -10,28 +10,17 @@ from tokenizers import Tokenizer
 
 from relay.model.architectures import for_gguf
 from relay.model.architectures.architecture import Architecture, Fields
-from relay.model.architectures.yarn import with_yarn
+from relay.model.architectures.yarn import with_gguf_yarn
 from relay.model.config import OUTPUT, Config, Rope
+from relay.model.end_tokens import end_tokens
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.fused import Tensors, unfuse
 from relay.model.gguf_header import Header, read_header
-from relay.model.gguf_tokenizer import build_tokenizer, special_tokens
+from relay.model.gguf_tokenizer import CONTROL, build_tokenizer, special_tokens
+from relay.model.known import GGUF_OTHER_FIELDS, GGUF_SHAPE_FIELDS
+from relay.model.ledger import Ledger, harmless
 from relay.model.stored import Extent, Source, StoredTensor
 
-# Chat models end a turn with these, which their files do not always list as end-of-text.
-END_OF_TURN = {
-    "<|endoftext|>",
-    "<|im_end|>",
-    "<|eot_id|>",
-    "<|eom_id|>",
-    "<|end_of_text|>",
-    "<end_of_turn>",
-    "<|return|>",
-    "<|call|>",
-    "[e~[",
-    "[EOS]",
-    "[EOT]",
-}
 ROPE_DIVISORS = "rope_freqs.weight"
 SAMPLING_NAMES = {"temp": "temperature", "penalty_repeat": "repetition_penalty"}
 BLOCK_TENSOR = re.compile(r"blk\.(\d+)\.(\w+)(.*)")
@@ -54,13 +43,14 @@ def read_gguf(path: Path) -> Source:
     """`path` may be any of the parts."""
     fields, tensors, header_extents = read_parts(path)
     architecture = for_gguf(fields["general.architecture"])
-    shape, tokenizer_fields = under(f"{architecture.gguf_name}.", fields), under("tokenizer.ggml.", fields)
+    tokenizer_fields = under("tokenizer.ggml.", fields)
     config = read_config(architecture, fields, tensors)
     if divisors := tensors.pop(ROPE_DIVISORS, None):
         config = with_divisors(config, divisors)
         header_extents += divisors.extents
     has_head = f"blk.{config.layers}.nextn.eh_proj.weight" in tensors
-    tensors = unfuse(config, own_layers(tensors, architecture, config.layers, shape["block_count"]))
+    blocks = fields[f"{architecture.gguf_name}.block_count"]
+    tensors = unfuse(config, own_layers(tensors, architecture, config.layers, blocks))
     # A tensor that we would not use means arithmetic that we do not have.
     if extra := tensors.keys() - config.shapes.keys():
         raise unsupported(f"a model with the tensor {min(extra)}")
@@ -88,15 +78,21 @@ def _sampling(fields: Fields) -> Fields:
 
 
 def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) -> Config:
-    shape = {**architecture.defaults, **under(f"{architecture.gguf_name}.", fields)}
+    prefix = f"{architecture.gguf_name}."
+    Ledger(fields).refuse_other_fields(harmless(f"{prefix}*"), GGUF_OTHER_FIELDS)
+    shape = Ledger(under(prefix, fields), architecture.defaults)
     config = architecture.from_gguf(common_config(shape, under("tokenizer.ggml.", fields), tensors), shape)
-    return with_yarn(config, under("rope.scaling.", shape))
+    config = with_gguf_yarn(config, shape, is_kimi=fields.get("tokenizer.ggml.pre") == "kimi-k2")
+    shape.refuse_other_fields(GGUF_SHAPE_FIELDS, architecture.known)
+    return config
 
 
 def read_parts(path: Path) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
     """The model's metadata, all its parts' tensors, and where their headers lie."""
     headers = _headers(path)
     tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
+    if len(tensors) < sum(len(header.tensors) for header in headers):
+        raise CheckpointError(f"two parts of {path} hold the same tensor")
     return headers[0].fields, tensors, tuple(header.extent for header in headers)
 
 
@@ -141,8 +137,8 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
     heads, tokens = shape["attention.head_count"], tokenizer_fields["tokens"]
     head_width = shape.get("attention.key_length", shape["embedding_length"] // heads)
     rotary_width = shape.get("rope.dimension_count", head_width)
-    ends = {tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom")}
-    ends |= {token for token, text in enumerate(tokens) if text in END_OF_TURN}
+    listed = (tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom"))
+    special = {token for token, kind in enumerate(tokenizer_fields.get("token_type", ())) if kind == CONTROL}
     return Config(
         layers=shape["block_count"] - shape.get("nextn_predict_layers", 0),
         width=shape["embedding_length"],
@@ -152,7 +148,7 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
         head_width=head_width,
         vocabulary=len(tokens),
         context=shape["context_length"],
-        end_of_text=tuple(sorted(token for token in ends if token is not None)),
+        end_of_text=end_tokens(listed, enumerate(tokens), special, len(tokens)),
         norm_epsilon=shape["attention.layer_norm_rms_epsilon"],
         rope=_rope(shape),
         tied=OUTPUT not in tensors,
@@ -173,5 +169,7 @@ def _rope(shape: Fields) -> Rope:
 def with_divisors(config: Config, tensor: StoredTensor) -> Config:
     if tensor.kind != "F32":
         raise unsupported(f"{ROPE_DIVISORS} in {tensor.kind}")
+    if config.rope.scaling:
+        raise unsupported(f"{ROPE_DIVISORS} beside another rotary scaling")
     [contents] = tensor.read(tensor.size_bytes)
     return replace(config, rope=Rope(config.rope.theta, struct.unpack(f"<{tensor.shape[0]}f", contents)))

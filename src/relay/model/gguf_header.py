@@ -79,4 +79,6 @@ def _parse(file: Path, cursor: _Cursor) -> Header:
         name: stored_at(name, GGMLQuantizationType(kind).name, shape[::-1], file, data_start + offset)
         for name, shape, kind, offset in listed
     }
+    if len(tensors) < tensor_count or len(fields) < field_count:
+        raise CheckpointError(f"{file} holds a tensor or a field twice")
     return Header(fields, tensors, Extent(file, 0, cursor.at))

@@ -61,6 +61,10 @@ def special_tokens(fields: Fields) -> dict[str, str]:
 
 def build_tokenizer(fields: Fields) -> Tokenizer:
     vocabulary = {text: token for token, text in enumerate(fields["tokens"])}
+    for token, text in enumerate(fields["tokens"]):
+        # `tokenizers` keeps one id for each text, so what the model meant by the other would vanish.
+        if vocabulary[text] != token and fields["token_type"][token] in (NORMAL, USER_DEFINED):
+            raise CheckpointError(f"the GGUF tokenizer has {text!r} as both {token} and {vocabulary[text]}")
     is_sentencepiece = fields["model"] == "llama"
     tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
@@ -79,22 +83,25 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
     return tokenizer
 
 
-def from_tiktoken(ranks: bytes, added: Fields, count: int) -> Tokenizer:
+def from_tiktoken(ranks: bytes, added: dict[int, Fields], count: int) -> Tokenizer:
     """Kimi's folders have these, and `added_tokens_decoder`, in place of a `tokenizer.json`."""
     tokens = [piece_of(base64.b64decode(line.split()[0])) for line in ranks.splitlines()]
     kinds = [NORMAL] * len(tokens) + [CONTROL] * (count - len(tokens))
     tokens += [
-        added.get(str(at), {}).get("content", f"<|reserved_token_{at}|>") for at in range(len(tokens), count)
+        added.get(at, {}).get("content", f"<|reserved_token_{at}|>") for at in range(len(tokens), count)
     ]
     return build_tokenizer({"model": "gpt2", "pre": "kimi-k2", "tokens": tokens, "token_type": kinds})
 
 
 def _split(fields: Fields) -> str:
-    return str(SYNONYMS.get(name := fields.get("pre", "gpt-2"), name))
+    return str(SYNONYMS.get(name := fields.get("pre", ""), name))
 
 
 def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
-    split = _split(fields)
+    if not (split := _split(fields)):
+        raise CheckpointError(
+            "the GGUF file has no tokenizer.ggml.pre, which says how text is split: convert the model anew"
+        )
     if fields["model"] != "gpt2" or split not in (*SPLITS, *GPT2_SPLITS):
         known = ", ".join(["SentencePiece", *SPLITS, *GPT2_SPLITS])
         raise CheckpointError(
@@ -109,7 +116,7 @@ def _byte_level(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     ]
     if split == "smollm":
         steps.append(pre_tokenizers.Digits(individual_digits=True))
-    if split in COMPOSED:
+    if fields.get("normalizer.nfc", split in COMPOSED):
         tokenizer.normalizer = normalizers.NFC()
     steps.append(pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=split in GPT2_SPLITS))
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)
@@ -130,7 +137,9 @@ def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
     prefixed = fields.get("add_space_prefix", True)
     tokenizer.normalizer = normalizers.Sequence(
-        [normalizers.Prepend(SPACE)] * prefixed + [normalizers.Replace(" ", SPACE)]
+        [normalizers.NFC()] * fields.get("normalizer.nfc", False)
+        + [normalizers.Prepend(SPACE)] * prefixed
+        + [normalizers.Replace(" ", SPACE)]
     )
     tokenizer.decoder = decoders.Sequence(
         [

@@ -3,19 +3,21 @@
 import json
 import math
 import re
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
 
-from tokenizers import Tokenizer
+from msgspec.structs import replace
 
 from relay.disk import NAME_PATTERN
 from relay.model.architectures import for_hugging_face
-from relay.model.architectures.architecture import Architecture, Fields, read_rope, rope_fields, rotary_share
-from relay.model.architectures.yarn import with_yarn
+from relay.model.architectures.architecture import ROPE, Architecture, Fields, read_rope
+from relay.model.architectures.yarn import with_folders_yarn
 from relay.model.config import Config
 from relay.model.errors import CheckpointError, unsupported
+from relay.model.folder_tokenizer import TOKENIZER_FILES, FolderTokenizer, read_json
 from relay.model.fused import Tensors, fusions, unfuse
-from relay.model.gguf_tokenizer import from_tiktoken
+from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
+from relay.model.ledger import Known, Ledger, harmless
 from relay.model.stored import (
     BYTE_KINDS,
     WIDENED_TO,
@@ -27,73 +29,82 @@ from relay.model.stored import (
     stored_at,
 )
 
-SPECIAL_TOKENS = ("bos_token", "eos_token", "pad_token", "unk_token")
-INDEX, TIKTOKEN = "model.safetensors.index.json", "tiktoken.model"
-SMALL_FILES = (
-    "config.json",
-    "generation_config.json",
-    "tokenizer.json",
-    "tokenizer_config.json",
-    "chat_template.jinja",
-    TIKTOKEN,
-    INDEX,
-)
+INDEX, UNSHARDED = "model.safetensors.index.json", "model.safetensors"
+SMALL_FILES = ("config.json", "generation_config.json", *TOKENIZER_FILES, INDEX)
+MTP_LAYER = re.compile(r"model\.layers\.(\d+)\.eh_proj\.weight")
 MAX_HEADER_BYTES = 100 * 2**20
 QUANTIZATIONS = {"fp8", "float-quantized", "mxfp4"}
 
-Listing = dict[str, tuple[Extent, Fields]]  # By a tensor's name, its file's header and its entry there.
+Listing = Mapping[str, tuple[Extent, Fields]]  # By a tensor's name, its file's header and its entry there.
 
 
 def read_folder(folder: Path) -> Source:
-    fields, tokenizer_fields = read_json(folder / "config.json"), read_json(folder / "tokenizer_config.json")
-    if not fields:
+    if not (fields := read_json(folder / "config.json")):
         raise unsupported(f"{folder}, which has no config.json,")
-    architecture = for_hugging_face(fields.get("model_type"))
+    architecture, config = for_hugging_face(fields.get("model_type")), read_config(fields, ())
+    tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"] == "kimi_k2")
+    listing = list_folder(folder, tokenizer.file_name)
     generation = read_json(folder / "generation_config.json")
-    ends = _end_of_text(fields, fields.get("text_config", {}), generation)
-    added = tokenizer_fields.get("added_tokens_decoder", {})
-    # Some configs name no such token, and gpt-oss's first ones left out the one that ends a call.
-    lacking = {"<|call|>", None if ends else _token_text(tokenizer_fields.get("eos_token") or "")}
-    more = (int(token) for token, entry in added.items() if entry["content"] in lacking)
-    config = read_config(fields, tuple(sorted({*ends, *more})))
-    is_kimi = fields["model_type"] == "kimi_k2" and not (folder / "tokenizer.json").is_file()
-    listing = list_folder(folder, TIKTOKEN if is_kimi else "tokenizer.json")
+    listed = _end_of_text(fields, fields.get("text_config", {}), generation)
+    config = replace(
+        config,
+        end_of_text=tokenizer.end_tokens(listed, config.vocabulary),
+        tied=config.tied and "lm_head.weight" not in listing,  # Merged fine-tunes have their own after all.
+    )
     small = [Extent.whole(folder / name) for name in SMALL_FILES if (folder / name).is_file()]
     return Source(
         config,
-        find_all(listing, architecture, config),
+        _all_tensors(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
-        lambda: (
-            from_tiktoken((folder / TIKTOKEN).read_bytes(), added, config.vocabulary)
-            if is_kimi
-            else _tokenizer(folder / "tokenizer.json")
-        ),
-        _chat_template(folder, tokenizer_fields),
-        {name: _token_text(tokenizer_fields[name]) for name in SPECIAL_TOKENS if tokenizer_fields.get(name)},
+        lambda: tokenizer.build(config.vocabulary),
+        tokenizer.chat_template,
+        tokenizer.special_tokens,
         has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
         generation=generation,
     )
 
 
+def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
+    ledger = Ledger(listing)
+    tensors = find_all(ledger, architecture, config)
+    heads = [int(match[1]) for name in listing if (match := MTP_LAYER.fullmatch(name))]
+    of_heads = harmless(*(f"model.layers.{layer}.*" for layer in heads if layer >= config.layers))
+    if unused := ledger.unaccounted(of_heads, FOLDER_TENSORS):
+        raise unsupported(f"a model with the tensor {unused[0]!r}")
+    return tensors
+
+
+def shards_of(folder: Path) -> list[str]:
+    return sorted(set(read_json(folder / INDEX).get("weight_map", {}).values())) or [UNSHARDED]
+
+
 def list_folder(folder: Path, *also_needed: str) -> Listing:
-    shards = sorted(set(read_json(folder / INDEX).get("weight_map", {}).values())) or ["model.safetensors"]
+    shards = shards_of(folder)
     for name in (*shards, *also_needed):
         if "/" in name or not re.match(NAME_PATTERN, name):
             raise CheckpointError(f"{folder / INDEX} names {name!r}, which is no file of that folder")
         if not (folder / name).is_file():
             raise unsupported(f"{folder}, which has no {name},")
-    return {name: entry for shard in shards for name, entry in _list_tensors(folder / shard).items()}
+    if UNSHARDED not in shards and (folder / UNSHARDED).is_file():
+        raise CheckpointError(f"{folder} holds two models: {UNSHARDED}, and the one that {INDEX} lists")
+    listing: dict[str, tuple[Extent, Fields]] = {}
+    for name, entry in (each for shard in shards for each in _list_tensors(folder / shard)):
+        if name in listing and name != "__metadata__":
+            raise CheckpointError(f"{folder} holds the tensor {name!r} twice")
+        listing[name] = entry
+    return listing
 
 
-def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
+def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONFIG_FIELDS) -> Config:
     """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
-    architecture = for_hugging_face(fields.get("model_type"))
-    fields = {**architecture.defaults, **fields, **fields.get("text_config", {})}
-    stored = fields.get("quantization_config") or {}
-    if stored and not QUANTIZATIONS & {stored.get("quant_method"), stored.get("format")}:
-        raise unsupported(f"the quantization {stored.get('format') or stored.get('quant_method')!r}")
-    heads = fields["num_attention_heads"]
-    activation = fields.get("hidden_activation") or fields.get("hidden_act", "silu")
+    architecture = for_hugging_face(given.get("model_type"))
+    fields = Ledger(_flattened(given, architecture), architecture.defaults)
+    if for_hugging_face(fields["model_type"]) is not architecture:
+        raise unsupported(f"a {fields['model_type']} within a {given['model_type']}")
+    method, form = (fields.get(f"quantization_config.{name}") for name in ("quant_method", "format"))
+    if any(name.startswith("quantization_config.") for name in fields) and not QUANTIZATIONS & {method, form}:
+        raise unsupported(f"the quantization {form or method!r}")
+    heads, activation = fields["num_attention_heads"], fields.get("hidden_act", "silu")
     if activation not in ("silu", "gelu_pytorch_tanh"):
         raise unsupported(f"the activation {activation!r}")
     common = Config(
@@ -111,16 +122,30 @@ def read_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
         tied=fields.get("tie_word_embeddings", False),
         activation="silu" if activation == "silu" else "gelu_tanh",
     )
-    config = with_yarn(architecture.from_hugging_face(common, fields), rope_fields(fields))
-    for feature in ("mlp_bias", "use_sliding_window", *["attention_bias"] * (not config.qkv_bias)):
-        if fields.get(feature):
-            raise unsupported(feature)
-    if rotary_share(fields) != 1 and not config.rotary_width:
-        raise unsupported("rotating only part of a head")
+    config = with_folders_yarn(architecture.from_hugging_face(common, fields), fields)
+    fields.refuse_other_fields(known, architecture.known)
     return config
 
 
-def _list_tensors(file: Path) -> Listing:
+def _flattened(given: Fields, architecture: Architecture) -> Fields:
+    """Nested fields get dotted names, so that each is accounted for. Rotation's are all under `ROPE`."""
+    fields = {**given, **given.get("text_config", {})}
+    fields.pop("text_config", None)
+    # `transformers` has written the second since version 5. Given both, it drops even the second's theta.
+    older, newer = (dict(fields.pop(name, None) or {}) for name in ("rope_scaling", "rope_parameters"))
+    newer |= newer.pop("full_attention", None) or {}
+    if newer and any(newer.get(name) != value for name, value in older.items()):
+        raise unsupported("a rope_scaling that is not also in the rope_parameters beside it")
+    rope = newer or older or dict(architecture.default_rope)
+    nested = {
+        f"{ROPE}sliding_attention.": rope.pop("sliding_attention", None) or {},
+        ROPE: rope,
+        "quantization_config.": fields.pop("quantization_config", None) or {},
+    }
+    return fields | {prefix + name: value for prefix, each in nested.items() for name, value in each.items()}
+
+
+def _list_tensors(file: Path) -> list[tuple[str, tuple[Extent, Fields]]]:
     with file.open("rb") as stream:
         header_bytes = int.from_bytes(stream.read(8), "little")
         if header_bytes > MAX_HEADER_BYTES:
@@ -129,7 +154,7 @@ def _list_tensors(file: Path) -> Listing:
             raise cut_short(file)
         entries = json.loads(stream.read(header_bytes))
     header = Extent(file, 0, 8 + header_bytes)
-    return {name.replace("language_model.", "", 1): (header, entry) for name, entry in entries.items()}
+    return [(name.replace("language_model.", "", 1), (header, entry)) for name, entry in entries.items()]
 
 
 def find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
@@ -147,7 +172,7 @@ def _find(listing: Listing, architecture: Architecture, config: Config, name: st
         theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
-        tensor = locate(listing, theirs) if listing.keys() & {theirs, f"{theirs}_blocks"} else None
+        tensor = locate(listing, theirs) if theirs in listing or f"{theirs}_blocks" in listing else None
         is_transposed = architecture.transposed_experts and name.endswith("_exps.weight")
         if tensor and is_transposed and not tensor.scales:
             tensor = tensor._replace(shape=(tensor.shape[0], *tensor.shape[:0:-1]), transposed=True)
@@ -193,31 +218,6 @@ def _scaled(weights: StoredTensor, units: StoredTensor) -> StoredTensor:
     return weights._replace(extents=tuple(extent for pair in pairs for extent in pair), scales=scales)
 
 
-def read_json(file: Path) -> dict[str, Any]:
-    return dict(json.loads(file.read_bytes())) if file.is_file() else {}
-
-
-def _tokenizer(file: Path) -> Tokenizer:
-    tokenizer = Tokenizer.from_file(str(file))
-    # A fine-tuned model's tokenizer may keep these from training, and would silently change prompts.
-    tokenizer.no_truncation()
-    tokenizer.no_padding()
-    return tokenizer
-
-
-def _end_of_text(*configs: dict[str, Any]) -> tuple[int, ...]:
+def _end_of_text(*configs: Fields) -> list[int]:
     given = [config["eos_token_id"] for config in configs if config.get("eos_token_id") is not None]
-    return tuple(sorted({token for ids in given for token in (ids if isinstance(ids, list) else [ids])}))
-
-
-def _chat_template(folder: Path, tokenizer_fields: dict[str, Any]) -> str | None:
-    if (file := folder / "chat_template.jinja").is_file():
-        return file.read_text(encoding="utf-8")
-    template = tokenizer_fields.get("chat_template")
-    if isinstance(template, list):
-        return next((entry["template"] for entry in template if entry["name"] == "default"), None)
-    return template
-
-
-def _token_text(token: str | dict[str, str]) -> str:
-    return token if isinstance(token, str) else token["content"]
+    return [token for ids in given for token in (ids if isinstance(ids, list) else [ids])]

@@ -12,6 +12,7 @@ from itertools import takewhile
 from typing import Annotated, Protocol
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from relay.backend.interface import Layers
 from relay.fields import Count
@@ -38,6 +39,7 @@ class Pages(Struct, frozen=True, tag=True, omit_defaults=True):
 
     first_layer: Count
     stop_layer: Count
+    scope: Annotated[bytes, Meta(max_length=64)]  # All that decides a page's bytes, apart from its tokens.
     keys: Keys = ()  # Of committed pages...
     contents: bytes = b""  # ...which these are.
     in_use: tuple[KeyChain, ...] = ()  # Pages that the partner should not evict.
@@ -51,11 +53,12 @@ class Text(Protocol):
 
 class Copies:
     def __init__(
-        self, layers: Layers, span: range, texts: Mapping[int, Text], ended: Iterable[Keys], now_s: float
+        self, layers: Layers, blank: Pages, texts: Mapping[int, Text], ended: Iterable[Keys], now_s: float
     ) -> None:
+        """`blank` is a message with nothing in it but whose pages these are."""
         self._offers = deque((now_s + after_s, keys) for after_s in OFFERS_AFTER_S for keys in ended)
         self.outbox = Outbox(layers, now_s)
-        self._layers, self._span, self._texts = layers, span, texts
+        self._layers, self._blank, self._texts = layers, blank, texts
         self._held_back: dict[bytes, int] = {}  # With the serial of the batch that must come back first.
         self._turns: deque[int] = deque()  # The sequences left in this round.
         self._rounds: dict[int, int] = {}  # How many each sequence has been in.
@@ -92,12 +95,12 @@ class Copies:
             self.outbox, self._rounds, self._turns = Outbox(self._layers, now_s), {}, deque()
             self._is_first_round = True
             return []
-        start, stop, in_use = self._span.start, self._span.stop, self._next_chains(elapsed_s)
+        in_use = self._next_chains(elapsed_s)
         if self._offers and self._offers[0][0] <= now_s:
             in_use = (KeyChain(tuple(takewhile(self._has_left, self._offers.popleft()[1])), True), *in_use)
         parcels = self.outbox.take(reserved_per_s, idle_per_s, now_s)
-        messages = [Pages(start, stop, tuple(keys), contents) for keys, contents in parcels]
-        return [*messages, Pages(start, stop, in_use=in_use)] if in_use else messages
+        messages = [replace(self._blank, keys=tuple(keys), contents=contents) for keys, contents in parcels]
+        return [*messages, replace(self._blank, in_use=in_use)] if in_use else messages
 
     def _next_chains(self, elapsed_s: float) -> tuple[KeyChain, ...]:
         chains = []

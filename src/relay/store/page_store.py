@@ -7,6 +7,8 @@ from contextlib import suppress
 from hashlib import blake2b
 from itertools import filterfalse
 
+from msgspec.structs import replace
+
 from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Keys, Pages, Text
 from relay.store.files import FileIndex, Stored, Update
@@ -24,7 +26,8 @@ OFFERED_FOR_S = 300.0  # The partner keeps them for a whole term, so old ones wo
 class PageStore:
     def __init__(self, layers: Layers, span: range, files: FileIndex, fingerprint: str) -> None:
         scope = blake2b(f"{fingerprint} {span} {layers.taps} {layers.page_bytes}".encode()).digest()
-        self._layers, self._span, self._files, self._stored = layers, span, files, Stored(files, scope)
+        self._layers, self._files, self._stored = layers, files, Stored(files, scope)
+        self.blank = Pages(span.start, span.stop, scope)  # Each message to or from a partner is one of these.
         self.loads = Loads(layers, self._stored)
         self.spare = 1.0  # See `RingStatus`.
         self._usual_spare = 1.0
@@ -52,7 +55,7 @@ class PageStore:
         """Begin on a new partner. A twin must take over at once, so it gets even cheap pages in idle time."""
         recent = [keys for at_s, keys in self._ended if now_s - at_s < OFFERED_FOR_S]
         ended = recent if self._is_worth_sending else []
-        self._copies, self._has_twin = Copies(self._layers, self._span, texts, ended, now_s), is_twin
+        self._copies, self._has_twin = Copies(self._layers, self.blank, texts, ended, now_s), is_twin
         self._usual_spare, self._ticked_s = 1.0, now_s
 
     @property
@@ -88,8 +91,11 @@ class PageStore:
         return text_pages * PAGE_SLOTS * self._dearest_row_s >= LEAST_WRITTEN_S
 
     def receive(self, pages: Pages) -> list[Pages]:
-        """Pages are named by their tokens, so they are right whichever generation sent them."""
-        if range(pages.first_layer, pages.stop_layer) != self._span:
+        """Pages are named by their tokens, so they are right whichever generation sent them.
+
+        But another version may lay them out differently in as many bytes, and those are computed again.
+        """
+        if pages.scope != self.blank.scope:
             return []
         if pages.keys and (self._is_spare or self._has_twin):  # A stage takes nothing from its spare.
             with suppress(ValueError):  # They are of another size, so they will be recomputed.
@@ -106,7 +112,7 @@ class PageStore:
                 wanted += filterfalse(self._stored.has, lacking)
             elif chain.may_ask:
                 wanted += lacking
-        return [Pages(self._span.start, self._span.stop, wanted=tuple(wanted))] if wanted else []
+        return [replace(self.blank, wanted=tuple(wanted))] if wanted else []
 
     @property
     def wake_s(self) -> float:

@@ -35,7 +35,7 @@ CLAIMS = 8  # Each thread takes its share of a `for_each` in about this many run
 SPINS = 1_000_000
 
 # Slots of the board that the threads share. The last three are the first of one for each thread.
-TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS, CALLERS_CORE = range(7)
+TAKEN, POSTED, OPEN, INSIDE, FUNCTION, ARGUMENTS, CALLERS_CORE, FAILED = range(8)
 ASLEEP, DOORBELL, HEARD_ON = 8, 8 + MAX_THREADS, 8 + 2 * MAX_THREADS
 CALLER = 0  # Helpers are numbered from one.
 
@@ -268,8 +268,9 @@ def _lead(threads: int, job: int, arguments: int) -> None:
         spins += 1
         if spins > SPINS:
             _sleep(CALLER, 0)
+    helper_failed = _swap(FAILED, 0)  # Then nobody did the work that it had taken tickets for.
     _swap(TAKEN, 0)
-    assert succeeded, "a kernel ran out of memory"
+    assert succeeded and not helper_failed, "a kernel ran out of memory"
 
 
 @kernel
@@ -285,8 +286,8 @@ def _help(helper: int, masks: NDArray[np.uint8]) -> None:
             continue
         # We step inside and then look again; the caller closes and then looks inside. One sees the other.
         _add(INSIDE, 1)
-        if _get(OPEN) == posted:
-            _run_job(_get(FUNCTION), _get(ARGUMENTS))
+        if _get(OPEN) == posted and not _run_job(_get(FUNCTION), _get(ARGUMENTS)):
+            _swap(FAILED, 1)
         if _add(INSIDE, -1) == 1:
             _wake(CALLER)
         done, spins = posted, 0

@@ -8,8 +8,10 @@ import msgspec
 
 from relay.model.config import Config, Llama3Scaling, Rope
 from relay.model.errors import unsupported
+from relay.model.ledger import Known
 
 Fields = Mapping[str, Any]
+ROPE = "rope_parameters."  # Before each of a `config.json`'s nested fields about rotation.
 
 HUGGING_FACE_NAMES = {
     "token_embd": "model.embed_tokens",
@@ -34,10 +36,12 @@ class Architecture:
     gguf_name: str  # Its `general.architecture`.
     model_types: tuple[str, ...]  # Its `model_type` in `config.json`.
     # Each takes a `Config` filled in as for Llama, and the file's own metadata. It returns the adjusted
-    # `Config`.
+    # `Config`. A field that it does not look up is refused, unless it is in `known` or in `model.known`.
     from_gguf: Callable[[Config, Fields], Config]
     from_hugging_face: Callable[[Config, Fields], Config]
     defaults: Fields = field(default_factory=dict)  # For what either kind of file may leave out.
+    default_rope: Fields = field(default_factory=dict)  # For a `config.json` with no `rope_parameters`.
+    known: Known = field(default_factory=dict)  # Fields of either kind of file that change nothing.
     names: Mapping[str, str] = field(default_factory=dict)  # Tensor names that differ from those above.
     gguf_roles: Mapping[str, str] = field(default_factory=dict)  # Ours, for those that GGUF names otherwise.
     gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
@@ -53,26 +57,36 @@ class Architecture:
         return theirs and (f"model.layers.{index}.{theirs}" if index else theirs)
 
 
-def rope_fields(fields: Fields, layer_type: str = "full_attention") -> Fields:
-    """From `config.json`, as `transformers` wrote it before version 5 or since."""
-    rope = fields.get("rope_parameters") or fields.get("rope_scaling") or {}
-    return rope.get(layer_type) or rope
+def layers_of_type(config: Config, fields: Fields, kind: str) -> tuple[int, ...] | None:
+    """By `layer_types`, if it is given. All the others must have full attention."""
+    if not (kinds := fields.get("layer_types")):
+        return None
+    if len(kinds) != config.layers or not set(kinds) <= {kind, "full_attention"}:
+        raise unsupported(f"a layer_types that is not {kind} or full_attention for each layer")
+    return tuple(layer for layer, each in enumerate(kinds) if each == kind)
 
 
 def rotary_share(fields: Fields) -> float:
     """How much of each head is rotated."""
-    return float(rope_fields(fields).get("partial_rotary_factor") or fields.get("partial_rotary_factor") or 1)
+    shares = fields.get(f"{ROPE}partial_rotary_factor"), fields.get("partial_rotary_factor")
+    return float(shares[0] or shares[1] or 1)
 
 
-def read_rope(fields: Fields, layer_type: str = "full_attention") -> Rope:
-    rope = rope_fields(fields, layer_type)
-    theta = float(rope.get("rope_theta") or fields.get("rope_theta", 10_000))
-    match rope.get("rope_type") or rope.get("type", "default"):
-        case "default" | "yarn":  # `with_yarn` comes later.
+def rope_type(fields: Fields, prefix: str = ROPE) -> str:
+    return str(fields.get(f"{prefix}rope_type") or fields.get(f"{prefix}type") or "default")
+
+
+def read_rope(fields: Fields, prefix: str = ROPE, theta_field: str = "rope_theta") -> Rope:
+    theta = float(fields.get(f"{prefix}rope_theta") or fields.get(theta_field, 10_000))
+    match rope_type(fields, prefix):
+        case "default":
+            return Rope(theta)
+        case "yarn" if prefix == ROPE:  # `yarn` comes later.
             return Rope(theta)
         case "linear":
-            return Rope(theta, (float(rope["factor"]),))
+            return Rope(theta, (float(fields[f"{prefix}factor"]),))
         case "llama3":
-            return Rope(theta, msgspec.convert(rope, Llama3Scaling))
+            given = {name: fields[prefix + name] for name in Llama3Scaling.__struct_fields__}
+            return Rope(theta, msgspec.convert(given, Llama3Scaling))
         case other:
             raise unsupported(f"the rotary scaling {other!r}")

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, Experts, Latent
-from relay.model.errors import unsupported
+from relay.model.errors import CheckpointError, unsupported
+from relay.model.ledger import assumed, harmless
 
 SIGMOID = 2  # Of GGUF's `expert_gating_func`.
 # By their names in `config.json`, the fields of a GGUF file.
@@ -20,6 +21,10 @@ EXPERT_FIELDS = {
     "first_k_dense_replace": "leading_dense_block_count",
     "intermediate_size": "feed_forward_length",
 }
+EXPERTS_KNOWN = {**assumed("noaux_tc", "topk_method"), **assumed(1, "moe_layer_freq")}
+# The first GGUF files do not say how many groups of experts there are, and how many are used. So we know
+# the models that were converted then by their width and their count of experts.
+PUBLISHED_GROUPS = {(7168, 256): (8, 4), (7168, 384): (1, 1)}  # DeepSeek V3 and R1; Kimi K2.
 
 
 def experts_from_hugging_face(config: Config, fields: Fields) -> Config:
@@ -63,7 +68,20 @@ def _from_gguf(config: Config, fields: Fields) -> Config:
     )
     rotated = fields["rope.dimension_count"]
     latent = Latent(fields.get("attention.q_lora_rank", 0), keys - rotated, values)
-    return _with_latent(experts_from_gguf(config, fields), latent, fields["attention.kv_lora_rank"], rotated)
+    config = _with_groups(experts_from_gguf(config, fields), fields)
+    return _with_latent(config, latent, fields["attention.kv_lora_rank"], rotated)
+
+
+def _with_groups(config: Config, fields: Fields) -> Config:
+    assert config.experts
+    if fields.get("expert_group_count") and fields.get("expert_group_used_count"):
+        return config
+    if not (groups := PUBLISHED_GROUPS.get((config.width, config.experts.count))):
+        raise CheckpointError(
+            "the GGUF file lacks expert_group_count or expert_group_used_count, which say how its experts "
+            "are chosen: convert the model anew"
+        )
+    return replace(config, experts=replace(config.experts, groups=groups[0], groups_used=groups[1]))
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:
@@ -71,6 +89,8 @@ def _from_hugging_face(config: Config, fields: Fields) -> Config:
         raise unsupported("latent attention without rope_interleave")
     latent = Latent(fields["q_lora_rank"], fields["qk_nope_head_dim"], fields["v_head_dim"])
     config = experts_from_hugging_face(config, fields)
+    if fields["model_type"] == "glm4_moe_lite" and "rms_norm_eps" not in fields:
+        config = replace(config, norm_epsilon=1e-5)
     return _with_latent(config, latent, fields["kv_lora_rank"], fields["qk_rope_head_dim"])
 
 
@@ -80,6 +100,8 @@ DEEPSEEK_V3 = Architecture(
     from_gguf=_from_gguf,
     from_hugging_face=_from_hugging_face,
     defaults={"head_dim": 64},  # The width over the heads means nothing here, and may be odd.
+    # They were published with code of their own, which `transformers` now has.
+    known={**EXPERTS_KNOWN, **harmless("auto_map")},
     names={
         **QWEN3_MOE.names,
         **{f"ffn_{part}_shexp": f"mlp.shared_experts.{part}_proj" for part in ("gate", "up", "down")},

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from relay.model.architectures.architecture import Architecture, Fields, read_rope
+from relay.model.architectures.architecture import ROPE, Architecture, Fields, layers_of_type, read_rope
 from relay.model.config import Config, Rope, SlidingWindow
-from relay.model.errors import unsupported
+from relay.model.ledger import assumed, harmless
 
 FULL_ATTENTION_EVERY = 6
 LOCAL_THETA = 10_000.0
@@ -21,8 +21,6 @@ def _windowed(config: Config, period: int) -> tuple[int, ...]:
 
 
 def _from_gguf(config: Config, fields: Fields) -> Config:
-    if fields.get("final_logit_softcapping"):
-        raise unsupported("final_logit_softcapping")
     layers = _windowed(config, fields.get("attention.sliding_window_pattern", FULL_ATTENTION_EVERY))
     positions, rope = (
         fields.get("attention.sliding_window"),
@@ -34,15 +32,10 @@ def _from_gguf(config: Config, fields: Fields) -> Config:
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:
-    for feature in ("attn_logit_softcapping", "final_logit_softcapping", "use_bidirectional_attention"):
-        if fields.get(feature):
-            raise unsupported(feature)
-    layers = _windowed(config, fields.get("sliding_window_pattern", FULL_ATTENTION_EVERY))
-    if types := fields.get("layer_types"):
-        layers = tuple(layer for layer, kind in enumerate(types) if kind == "sliding_attention")
-    rope = Rope(float(fields.get("rope_local_base_freq", LOCAL_THETA)))
-    if "sliding_attention" in (fields.get("rope_parameters") or {}):
-        rope = read_rope(fields, "sliding_attention")
+    usual = _windowed(config, fields.get("sliding_window_pattern", FULL_ATTENTION_EVERY))
+    listed = layers_of_type(config, fields, "sliding_attention")
+    layers = usual if listed is None else listed
+    rope = read_rope(fields, f"{ROPE}sliding_attention.", "rope_local_base_freq")
     window = SlidingWindow(fields["sliding_window"], layers, rope)
     return _gemma(config, window, fields["query_pre_attn_scalar"])
 
@@ -62,6 +55,10 @@ GEMMA3 = Architecture(
         "sliding_window": 4096,
         "query_pre_attn_scalar": 256,
         "tie_word_embeddings": True,
+    },
+    known={
+        **assumed("gelu_pytorch_tanh", "hidden_activation"),
+        **harmless("_sliding_window_pattern", "rope_local_base_freq"),
     },
     names={
         "post_attention_norm": "post_attention_layernorm",

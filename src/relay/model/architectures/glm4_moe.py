@@ -3,7 +3,12 @@
 from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields, rotary_share
-from relay.model.architectures.deepseek_v3 import DEEPSEEK_V3, experts_from_gguf, experts_from_hugging_face
+from relay.model.architectures.deepseek_v3 import (
+    DEEPSEEK_V3,
+    EXPERTS_KNOWN,
+    experts_from_gguf,
+    experts_from_hugging_face,
+)
 from relay.model.config import Config
 
 
@@ -21,7 +26,8 @@ GLM4_MOE = Architecture(
     model_types=("glm4_moe",),
     from_gguf=experts_from_gguf,
     from_hugging_face=_from_hugging_face,
-    defaults={"partial_rotary_factor": 0.5},
+    defaults={"partial_rotary_factor": 0.5, "rms_norm_eps": 1e-5},
+    known=EXPERTS_KNOWN,
     names=DEEPSEEK_V3.names,
     gguf_roles={"post_attention_norm": "ffn_norm"},
 )

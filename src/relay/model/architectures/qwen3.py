@@ -3,7 +3,9 @@
 from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields
+from relay.model.architectures.qwen2 import UNUSED_WINDOW
 from relay.model.config import Config
+from relay.model.ledger import assumed
 
 
 def _adapt(config: Config, _: Fields) -> Config:
@@ -16,4 +18,5 @@ QWEN3 = Architecture(
     from_gguf=_adapt,
     from_hugging_face=_adapt,
     defaults={"head_dim": 128},
+    known={**UNUSED_WINDOW, **assumed(True, "use_qk_norm")},
 )

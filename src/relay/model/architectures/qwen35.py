@@ -7,9 +7,11 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from relay.model.architectures.architecture import Architecture, Fields, rotary_share
+from relay.model.architectures.architecture import Architecture, Fields, layers_of_type, rotary_share
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.config import Config, DeltaNet
+from relay.model.errors import unsupported
+from relay.model.ledger import assumed, harmless
 
 FULL_ATTENTION_EVERY = 4
 
@@ -56,11 +58,16 @@ def _from_hugging_face(config: Config, fields: Fields) -> Config:
         value_width=fields["linear_value_head_dim"],
         taps=fields["linear_conv_kernel_dim"],
     )
+    if config.activation != "silu":
+        raise unsupported("a recurrent layer with another activation than SiLU")
+    if not fields["norm_topk_prob"] and fields["model_type"] != "qwen3_next":
+        raise unsupported("a Qwen3.5 without norm_topk_prob")
     config = replace(config, rotary_width=int(config.head_width * rotary_share(fields)))
+    recurrent = layers_of_type(config, fields, "linear_attention")
     return _hybrid(
         QWEN3_MOE.from_hugging_face(config, fields) if fields.get("num_experts") else config,
         net,
-        [kind == "linear_attention" for kind in fields.get("layer_types") or ()],
+        None if recurrent is None else [layer in recurrent for layer in range(config.layers)],
         fields.get("full_attention_interval", FULL_ATTENTION_EVERY),
         fields.get("shared_expert_intermediate_size", 0),
     )
@@ -72,6 +79,14 @@ QWEN35 = Architecture(
     from_gguf=_from_gguf,
     from_hugging_face=_from_hugging_face,
     defaults={"head_dim": 256, "partial_rotary_factor": 0.25, "norm_topk_prob": True},
+    known={
+        **QWEN3_MOE.known,
+        # For images. A text's tokens have the same position in every section.
+        **harmless("rope_parameters.mrope_section", "rope_parameters.mrope_interleaved"),
+        **harmless("mrope_section", "mrope_interleaved", "rope.dimension_sections"),
+        **assumed(True, "attn_output_gate"),
+        **assumed("swish", "output_gate_type"),  # That of the recurrent layers.
+    },
     names={
         **QWEN3_MOE.names,
         "ffn_gate_inp_shexp": "mlp.shared_expert_gate",

@@ -3,8 +3,12 @@
 from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields
+from relay.model.architectures.qwen3 import QWEN3
 from relay.model.config import Config, Experts
 from relay.model.errors import unsupported
+from relay.model.ledger import assumed
+
+SOFTMAX = 1  # Of GGUF's `expert_gating_func`.
 
 
 def _from_gguf(config: Config, fields: Fields) -> Config:
@@ -25,6 +29,7 @@ QWEN3_MOE = Architecture(
     model_types=("qwen3_moe",),
     from_gguf=_from_gguf,
     from_hugging_face=_from_hugging_face,
+    known={**QWEN3.known, **assumed(SOFTMAX, "expert_gating_func"), **assumed(True, "expert_weights_norm")},
     names={
         "ffn_gate_inp": "mlp.gate",
         "ffn_gate_exps": "mlp.experts.{expert}.gate_proj",

@@ -7,12 +7,19 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from relay.model.architectures.architecture import Fields
+from relay.model.architectures.architecture import ROPE, Fields, rope_type
 from relay.model.config import Config, Factor, Rope, Size
 from relay.model.errors import unsupported
 
-# Like llama.cpp, we pass over `yarn_attn_factor`: its converter writes two different things there.
-GGUF_NAMES = {"original_context_length": "original_max_position_embeddings"}
+GGUF_NAMES = {
+    "factor": "factor",
+    "original_max_position_embeddings": "original_context_length",
+    "beta_fast": "yarn_beta_fast",
+    "beta_slow": "yarn_beta_slow",
+    "truncate": "yarn_truncate",
+}
+KIMIS_BETA_FAST = 1  # Kimi K2's, which was converted before GGUF had a field for it.
+FLOAT32_TOLERANCE = 1e-6
 
 
 class _Yarn(Struct):
@@ -21,25 +28,60 @@ class _Yarn(Struct):
     beta_fast: Factor = 32
     beta_slow: Factor = 1
     truncate: bool = True
-    attention_factor: Factor | None = None
+    attention_factor: Factor | None = None  # The gain itself.
+    attn_factor: Factor = 1  # vLLM's, which multiplies the usual gain.
     mscale: float = 0
     mscale_all_dim: float = 0
 
+    @property
+    def usual_gain(self) -> float:
+        return 1 + 0.1 * (self.mscale or 1) * _log(max(self.factor, 1))
 
-def with_yarn(config: Config, scaling: Fields) -> Config:
-    """If it is the kind of `scaling`, which is that of `config.json`, or GGUF's `rope.scaling.*`."""
-    if (scaling.get("rope_type") or scaling.get("type")) != "yarn":
+
+def with_folders_yarn(config: Config, fields: Fields) -> Config:
+    """If `config.json` asks for it."""
+    if rope_type(fields) != "yarn":
         return config
-    fields = {GGUF_NAMES.get(name, name.removeprefix("yarn_")): x for name, x in scaling.items()}
-    if "log_multiplier" in fields:
-        fields["mscale"] = fields["mscale_all_dim"] = 10 * fields["log_multiplier"]
-    yarn = msgspec.convert({name: x for name, x in fields.items() if x is not None}, _Yarn)
+    return _with_yarn(config, _parsed({name: fields.get(ROPE + name) for name in _Yarn.__struct_fields__}))
+
+
+def with_gguf_yarn(config: Config, fields: Fields, *, is_kimi: bool) -> Config:
+    """If the file asks for it."""
+    if fields.get("rope.scaling.type") != "yarn":
+        return config
+    given = {name: fields.get(f"rope.scaling.{theirs}") for name, theirs in GGUF_NAMES.items()}
+    if is_kimi:
+        given["beta_fast"] = given["beta_fast"] or KIMIS_BETA_FAST
+    if multiplier := fields.get("rope.scaling.yarn_log_multiplier"):
+        given["mscale"] = given["mscale_all_dim"] = 10 * multiplier
+    yarn = _parsed(given)
+    # llama.cpp's converter writes either of two things here. We can tell which only if it is the usual
+    # gain, or cancels that.
+    either = fields.get("rope.scaling.yarn_attn_factor", yarn.usual_gain)
+    if math.isclose(either, yarn.usual_gain, rel_tol=FLOAT32_TOLERANCE):
+        return _with_yarn(config, yarn)
+    if math.isclose(either * yarn.usual_gain, 1, rel_tol=FLOAT32_TOLERANCE):
+        return _with_yarn(config, replace(yarn, attention_factor=1))
+    raise unsupported(f"a yarn_attn_factor of {either:g}, which may be a gain or a multiple of one,")
+
+
+def _parsed(given: Fields) -> _Yarn:
+    return msgspec.convert({name: value for name, value in given.items() if value is not None}, _Yarn)
+
+
+def _with_yarn(config: Config, yarn: _Yarn) -> Config:
     # We can give a gain only to whole scores. DeepSeek's `mscale_all_dim` asks for just that.
-    is_plain = not (yarn.mscale or config.rotary_width)
-    is_whole = yarn.mscale == yarn.mscale_all_dim > 0 if config.latent else is_plain
+    if config.latent:
+        is_whole = (
+            yarn.mscale == yarn.mscale_all_dim > 0 and not yarn.attention_factor and yarn.attn_factor == 1
+        )
+    else:
+        is_whole = not (yarn.mscale or config.rotary_width)
     if not is_whole or (config.window and config.window.rope != config.rope):
         raise unsupported("YaRN on only some of a model's scores")
-    gain = yarn.attention_factor or 1 + 0.1 * (yarn.mscale or 1) * _log(max(yarn.factor, 1))
+    if yarn.attention_factor and yarn.attn_factor != 1:
+        raise unsupported("YaRN with both an attention_factor and an attn_factor")
+    gain = yarn.attention_factor or yarn.usual_gain * yarn.attn_factor
     rope = Rope(config.rope.theta, _divisors(yarn, config))
     config = replace(config, rope=rope, window=config.window and replace(config.window, rope=rope))
     divisor_squared = config.score_divisor_squared or config.head_width

@@ -1,0 +1,39 @@
+# W7: Ten kinds of checkpoint were served as another model, without a word
+
+State: mended. Every tensor and field is used, or is known to change nothing, or the model is refused by its name.
+
+## How it showed
+
+A tied config with its own head, `rope_scaling` beside `rope_parameters`, rotated weights, MLX's layout and more gave other logits than
+the model's. Up to 98% of the likeliest tokens changed. So did early GGUF files of DeepSeek and Kimi, and any without `tokenizer.ggml.pre`.
+
+## Cause
+
+The readers took what they knew, and passed over the rest. Where a field was absent they took Llama's default.
+
+## Fix
+
+Readers get their fields and tensors from a `Ledger`, which notes what is looked up. Whatever is left must match `model/known.py`, or
+the architecture's own table. Most entries there hold for one value only, such as `topk_method` being `noaux_tc`.
+
+| what | now |
+|---|---|
+| A head of its own; vLLM's `attn_factor`; Mistral's `layer_types` | Used |
+| GGUF's `yarn_attn_factor`, which may be a gain or a multiple of one | Used if it is the usual gain or cancels it, and otherwise refused |
+| Early DeepSeek and Kimi files | Known by their sizes or their tokenizer, and given the published values |
+| A field that is left out | Has the default that `transformers` has for that architecture |
+| A turned convolution; a tensor held twice; a whole file beside an index of others; two rotations that differ; no `tokenizer.ggml.pre` | Refused |
+
+An EAGLE-3 head's fields are not held to this, since each trainer adds its own and they decide no token. Its tensors' shapes are.
+In `tokenizer_config.json`, only the settings that would overrule `tokenizer.json` are refused.
+
+What a file does not say cannot be checked: llama.cpp's converter leaves out Mistral's sliding window.
+
+## Test
+
+`tests/model/test_accounting.py`. Its `published_configs.json` has fields like those of seventeen releases, which must all load.
+
+## Cost
+
+A fine-tune with a harmless field that we have not met is refused until that is deleted. A tied folder that also stores its head, as
+the small Qwen3s do, now reads both matrices, and has a new fingerprint.
