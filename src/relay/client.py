@@ -24,6 +24,7 @@ RETRY_PAUSE_S = 1.0  # After every gateway has been tried.
 PATIENCE_S = 120.0
 
 _WORTH_RETRYING = (429, 502, 503, 504)
+_FINAL_CODES = ("invalid_tool_call", "grammar_too_costly", "harmful")  # Any gateway would end the same way.
 
 
 class RelayError(Exception):
@@ -41,6 +42,12 @@ class Chunk:
     finish_reason: str | None
     seed: int
     system_fingerprint: str
+    reasoning: str = ""
+    # Pieces to join by their `index`. Run none before the `finish_reason` "tool_calls" has come.
+    tool_calls: Sequence[Mapping[str, Any]] = ()
+    logprobs: Mapping[str, Any] | None = None
+    trace: Sequence[Mapping[str, Any]] = ()
+    usage: Mapping[str, Any] | None = None  # So far, if `stream_options` asks for it.
 
 
 class Client:
@@ -81,28 +88,36 @@ class Client:
 
     def complete(self, prompt: str | Sequence[int], **options: object) -> Iterator[Chunk]:
         """Stream one choice from /v1/completions. The options are that route's fields."""
+        if not isinstance(prompt, str) and not all(isinstance(token, int) for token in prompt):
+            raise ValueError("the client streams one prompt: text, or its token ids")
         return self._stream("/v1/completions", {"prompt": prompt, **options})
 
-    def chat(self, messages: Sequence[Mapping[str, str]], **options: object) -> Iterator[Chunk]:
+    def chat(self, messages: Sequence[Mapping[str, object]], **options: object) -> Iterator[Chunk]:
         """Stream one choice from /v1/chat/completions. The options are that route's fields."""
         return self._stream("/v1/chat/completions", {"messages": messages, **options})
 
-    def _stream(self, path: str, fields: Mapping[str, object]) -> Iterator[Chunk]:
+    def _stream(self, path: str, fields: Mapping[str, Any]) -> Iterator[Chunk]:
         if fields.get("n", 1) != 1 or "resume" in fields:
             raise ValueError("the client streams one choice, and resumes it by itself")
         body = {**fields, "stream": True, "return_token_ids": True}
+        if (fields.get("stream_options") or {}).get("include_usage"):
+            body["stream_options"] = {**fields["stream_options"], "continuous_usage_stats": True}
         received: list[int] = []
         give_up_s: float | None = None
         for tries in itertools.count(1):
             gateway = self._preferred
             try:
+                tokenless: list[Chunk] = []  # Such as a prompt's scores, which a retry would send again.
                 for chunk in self._read(self._urls[gateway] + path, body):
                     received += chunk.token_ids
                     resume = {"token_ids": received, "system_fingerprint": chunk.system_fingerprint}
                     body |= {"seed": chunk.seed, "resume": resume}
                     give_up_s = None if chunk.token_ids else give_up_s
                     if chunk.token_ids or chunk.finish_reason:
-                        yield chunk
+                        yield from (*tokenless, chunk)
+                        tokenless.clear()
+                    elif chunk.trace or any((chunk.logprobs or {}).values()):
+                        tokenless.append(chunk)
                 return
             except (_Broken, httpx.TransportError) as failure:
                 give_up_s = give_up_s or time.monotonic() + self._patience_s
@@ -119,19 +134,29 @@ class Client:
                 raise _refusal(response)
             for event in _events(response):
                 if "error" in event:
-                    raise _Broken(event["error"]["message"])
+                    is_final = event["error"].get("code") in _FINAL_CODES
+                    raise (RelayError if is_final else _Broken)(event["error"]["message"])
                 for choice in event["choices"]:
-                    text = choice["delta"].get("content", "") if "delta" in choice else choice["text"]
-                    yield Chunk(
-                        text,
-                        choice["token_ids"],
-                        choice["finish_reason"],
-                        event["seed"],
-                        event["system_fingerprint"],
-                    )
+                    yield _chunk(event, choice)
                     if choice["finish_reason"]:
                         return
         raise _Broken("the stream was cut short")
+
+
+def _chunk(event: Mapping[str, Any], choice: Mapping[str, Any]) -> Chunk:
+    delta = choice.get("delta", {})
+    return Chunk(
+        choice.get("text") or delta.get("content", ""),
+        choice["token_ids"],
+        choice["finish_reason"],
+        event["seed"],
+        event["system_fingerprint"],
+        delta.get("reasoning", ""),
+        delta.get("tool_calls", ()),
+        choice.get("logprobs"),
+        choice.get("trace", ()),
+        event.get("usage"),
+    )
 
 
 def _events(response: httpx.Response) -> Iterator[dict[str, Any]]:

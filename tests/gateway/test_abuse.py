@@ -44,6 +44,17 @@ def gateway_of(cluster) -> psutil.Process:
     return psutil.Process(next(node.pid for node in cluster.nodes() if node.kind == "gateway"))
 
 
+@pytest.mark.parametrize("connection", ["Upgrade, HTTP2-Settings", "Upgrade, close"])
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_a_post_that_offers_an_upgrade_keeps_its_body(http, connection, is_chunked):
+    offer = {"Connection": connection, "Upgrade": "h2c", "HTTP2-Settings": "AAMAAABk"}
+    body = json.dumps(request(max_tokens=5)).encode() + b" " * 20_000
+
+    for _ in range(2):
+        response = http.post("/v1/completions", content=iter([body]) if is_chunked else body, headers=offer)
+        assert response.json()["choices"][0]["token_ids"] == reference(5)
+
+
 def test_no_place_in_the_text_is_tried_twice_for_a_stop_string():
     class Counted(str):
         comparisons = 0

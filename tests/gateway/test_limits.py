@@ -11,6 +11,7 @@ from starlette.datastructures import Headers
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.errors import UserError
+from relay.gateway.api.admission import ALL_KEPT_BYTES
 from relay.gateway.api.request_handler import KEEP_ALIVE_S
 from relay.gateway.keys import ApiKeys
 from relay.gateway.server import open_listener
@@ -78,15 +79,23 @@ def test_a_stream_that_loses_its_only_ring_ends_with_its_prefix_and_can_be_resum
     assert broken.text + resumed.text == TOKENIZER.decode(reference(100, **HALF_CHARACTERS))
 
 
-def test_a_long_reply_that_is_not_streamed_is_kept_alive_by_blank_lines():
+def test_a_long_reply_that_is_not_streamed_is_exact_and_however_late_it_fails_is_a_503():
     options = Options(profile="lan,layer_row_us=0,layer_step_ms=40", stages=1, spares=0, stall_s=1)
-    with local_cluster(options) as slow, connect(slow.url) as http:
-        short, long = (
-            http.post("/v1/completions", json=request(max_tokens=n, speculation="off")) for n in (1, 24)
+    with local_cluster(options) as slow, connect(slow.url) as http, ThreadPoolExecutor(1) as thread:
+        failing = thread.submit(
+            http.post, "/v1/completions", json=request(max_tokens=8000, speculation="off")
         )
+        slow.wait_until(lambda: metric(http, "vllm:num_requests_running") == 1)
+        long = http.post("/v1/completions", json=request(max_tokens=24, speculation="off"))
 
-    assert short.content.startswith(b"{") and long.content.startswith(b"\n")
+        slow.stop(slow.stage(0))
+
+        failed = failing.result()
+
     assert long.json()["choices"][0]["token_ids"] == reference(24)
+    assert failed.status_code == 503
+    prefix = failed.json()["error"]["committed"]["token_ids"]
+    assert prefix == reference(len(prefix)) != []
 
 
 def test_listening_beyond_loopback_needs_keys_or_a_flag():
@@ -156,3 +165,30 @@ def test_max_model_len_is_advertised_and_held_to(tmp_path):
 
     assert (card["max_model_len"], fits.json()["usage"]["total_tokens"]) == (64, 64)
     assert (passes.status_code, passes.json()["error"]["code"]) == (400, "context_length_exceeded")
+
+
+def test_a_stream_whose_text_is_held_back_is_still_pinged():
+    options = Options(profile="lan,layer_row_us=0,layer_step_ms=40", stages=1, spares=0)
+    body = {"messages": [{"role": "user", "content": "x"}], "max_tokens": 30, "logit_bias": {70: 100}}
+    body |= {"stream": True, "speculation": "off", "stop_sequences": [TOKENIZER.decode([70]) * 31]}
+
+    with local_cluster(options) as slow, connect(slow.url) as http:
+        before_text = http.post("/v1/messages", json=body).text.partition("content_block_start")[0]
+
+    assert "event: ping" in before_text  # Its thirty trips take at least twice `KEEP_ALIVE_S`.
+
+
+def test_what_open_requests_will_echo_counts_against_their_tenant(lone):
+    def ask(user: str, note: str):
+        body = {"input": "hi", "ignore_eos": True, "stream": True, "user": user, "metadata": {"note": note}}
+        return http.send(
+            http.build_request("POST", "/v1/responses", json=body | {"speculation": "off"}), stream=True
+        )
+
+    note = "x" * 10**6
+    with connect(lone.url) as http:
+        held = [ask("mallory", note) for _ in range(ALL_KEPT_BYTES // 2 // len(note) + 3)]
+
+        assert (held[0].status_code, held[-1].status_code) == (200, 429)
+        assert "requests open" in held[-1].read().decode()
+        assert ask("alice", note).status_code == ask("mallory", "short").status_code == 200

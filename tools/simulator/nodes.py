@@ -25,7 +25,7 @@ from tools.simulator.disk import VirtualDisk
 from tools.simulator.engine import VirtualEngine
 from tools.simulator.etcd import ETCD, Endpoint, Etcd
 from tools.simulator.network import Listener, VirtualDialer
-from tools.simulator.virtual_time import Process, raise_failure
+from tools.simulator.virtual_time import Process
 
 
 class VirtualHost:
@@ -106,4 +106,4 @@ class Gateway(Rings):
     def end_streams(self) -> None:
         """As when its time to drain runs out."""
         if self.process.alive:
-            self.process.loop.create_task(self.drained(0)).add_done_callback(raise_failure)
+            self.process.loop.call_soon(self.shut_down)

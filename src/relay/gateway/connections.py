@@ -8,8 +8,9 @@ import asyncio
 from http import HTTPStatus
 from typing import ClassVar
 
+import httptools
 import msgspec
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 from relay.gateway.errors import ApiError
 
@@ -33,6 +34,12 @@ class BoundedConnection(HttpToolsProtocol):
     _body_pieces = 0
     _is_pipelined = False
 
+    def is_sending(self, cycle: RequestResponseCycle | None) -> bool:
+        """Whether some of that request's reply has yet to reach the kernel."""
+        if cycle is None or cycle is not self.cycle or self not in self.connections:
+            return False
+        return not cycle.response_complete or self.transport.get_write_buffer_size() > 0
+
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
         self._await_head(IDLE_S)
@@ -48,12 +55,31 @@ class BoundedConnection(HttpToolsProtocol):
             piece = data[start : start + FEED_BYTES]
             self._head_bytes += len(piece)
             if not self._is_pipelined:
-                super().data_received(piece)
+                self._feed(piece)
             if self._head_bytes > MAX_HEAD_BYTES or len(self.headers or ()) > MAX_HEADERS:
                 limits = f"A request may have {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all."
                 self._refuse(ApiError(431, "headers_too_large", limits))
             elif self._body_pieces > MAX_BODY_PIECES:
                 self._refuse(ApiError(413, "body_too_large", f"A body may come in {MAX_BODY_PIECES} chunks."))
+
+    def _feed(self, piece: bytes | memoryview) -> None:
+        """The parser skips the body of a request that offers an upgrade, as Java's and curl's offer HTTP/2.
+
+        We take up no offer, so a new parser reads that request again without it.
+        """
+        self._unset_keepalive_if_required()
+        try:
+            self.parser.feed_data(piece)
+        except httptools.HttpParserError:
+            self.send_400_response("Invalid HTTP request received.")
+        except httptools.HttpParserUpgrade as offer:
+            if (method := self.parser.get_method()) == b"CONNECT":
+                return self.send_400_response("This is no proxy.")
+            lines = [b"%b %b HTTP/%b" % (method, self.url, self.parser.get_http_version().encode())]
+            lines += [b"%b: %b" % header for header in self.headers if header[0] != b"upgrade"]
+            self.parser = httptools.HttpRequestParser(self)
+            self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # As uvicorn's has.
+            self._feed(b"\r\n".join([*lines, b"", bytes(piece[offer.args[0] :])]))
 
     def on_message_begin(self) -> None:
         if self.cycle is not None and not self.cycle.response_complete:
@@ -69,8 +95,9 @@ class BoundedConnection(HttpToolsProtocol):
             self._refuse(ApiError(400, "invalid_http", msg))
 
     def on_headers_complete(self) -> None:
-        self._stop_waiting()
-        super().on_headers_complete()
+        if not self.parser.should_upgrade():
+            self._stop_waiting()
+            super().on_headers_complete()
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0
@@ -78,8 +105,9 @@ class BoundedConnection(HttpToolsProtocol):
         super().on_body(body)
 
     def on_message_complete(self) -> None:
-        self._head_bytes = 0
-        super().on_message_complete()
+        if not self.parser.should_upgrade():
+            self._head_bytes = 0
+            super().on_message_complete()
 
     def on_response_complete(self) -> None:
         self.cycle.body = bytearray()  # A refused request leaves its body unread.

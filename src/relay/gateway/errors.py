@@ -101,6 +101,11 @@ def context_exceeded(field: str, context: int, prompt_tokens: int | str, advice:
     return bad_field(field, f"{problem} {advice}".strip(), "context_length_exceeded")
 
 
+def invalid_tool_call(call: int, flaw: str) -> ApiError:
+    """Official clients ask again after a 500, which without a seed draws another answer."""
+    return ApiError(500, "invalid_tool_call", f"The model's tool call {call + 1} {flaw}. Do not run it.")
+
+
 def error_for(reason: Reason, retry_after_s: float = 0) -> ApiError:
     status, message = _REASONS[reason]
     error = ApiError(status, reason.value, message)

@@ -6,7 +6,7 @@ import secrets
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Container, Mapping, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 import structlog
@@ -109,15 +109,13 @@ class Rings:
         emulated: str | None = None,
     ) -> None:
         self._host, self._placer, self._clock = host, placer, AwakeClock()
-        self.stall_s = placer.timing.stall_s
         self._planning, self._vocabulary, self.emulated = planning, vocabulary, emulated
         self._links = Links(host, me, self._on_message, self._on_link_lost)
         self.membership = Membership(host, me, self._on_view)
         self._readers: dict[Record, Stream] = {}
         self._unwoken: OrderedDict[Stream, None] = OrderedDict()
         self._is_waking = False
-        self._no_readers = asyncio.Event()
-        self._no_readers.set()
+        self.out_of_time = asyncio.Event()  # The gateway is about to exit.
 
     @classmethod
     def of(cls, host: Host, settings: GatewaySettings, checkpoint: Checkpoint, fingerprint: str) -> "Rings":
@@ -191,7 +189,6 @@ class Rings:
             raise StreamError(Reason.UNAVAILABLE, DRAINING)
         record, effects = self._placer.start(job, committed, self._now_s())
         reader = self._readers[record] = Stream(self, record)
-        self._no_readers.clear()
         try:
             self._perform(effects)
             await reader.news.wait()
@@ -205,15 +202,12 @@ class Rings:
     def release(self, record: Record) -> None:
         self._readers.pop(record, None)
         self._perform(self._placer.cancel(record, self._now_s()))
-        if not self._readers:
-            self._no_readers.set()
 
     def drain(self) -> None:
         self.membership.publish(draining=True)
 
-    async def drained(self, limit_s: float) -> None:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._no_readers.wait(), limit_s)
+    def shut_down(self) -> None:
+        self.out_of_time.set()
         for record in list(self._readers):
             self._perform(self._placer.fail(record, Reason.SHUTDOWN))
 

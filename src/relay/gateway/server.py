@@ -6,6 +6,7 @@ import gc
 import ipaddress
 import signal
 import socket
+import time
 
 import structlog
 import uvicorn
@@ -31,7 +32,10 @@ ACCEPTS_A_PASS = 32
 # With a thousand requests open, a full collection takes 0.1 to 0.3 s, and by default comes every second.
 GC_THRESHOLDS = (5000, 4, 200)
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
-LAST_WRITES_S = 5  # For endings to reach slow readers, once no stream is left.
+LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
+DRAIN_POLL_S = 0.1
+# The kernel would take megabytes for a slow reader, and then have no room for an ending.
+KERNEL_UNSENT_BYTES = 256 * 2**10
 
 log = structlog.get_logger()
 
@@ -53,7 +57,13 @@ def open_listener(host: str, port: int, *, beyond_loopback: bool) -> socket.sock
         ) from None
     if hasattr(socket, "TCP_USER_TIMEOUT"):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
+    _limit_unsent(listener, KERNEL_UNSENT_BYTES)
     return listener
+
+
+def _limit_unsent(connection: socket.socket, limit_bytes: int) -> None:
+    with contextlib.suppress(OSError):  # It has closed, or this kernel lacks the option.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
 
 
 def _bind(family: socket.AddressFamily, address: tuple[object, ...]) -> socket.socket:
@@ -75,7 +85,7 @@ async def serve(
     api: ApiOptions,
     drain_s: float,
 ) -> None:
-    """Returns after SIGTERM once the open streams have ended, or after SIGINT at once."""
+    """Returns after SIGTERM once the open replies have been sent, or after SIGINT at once."""
     allow_many_connections()
     return_freed_memory()  # Before the helpers fork, or they would hold on to it.
     preprocessor = open_preprocessor(model)
@@ -90,7 +100,9 @@ async def serve(
         async def stop(limit_s: float) -> None:
             log.info("draining", limit_s=limit_s)
             rings.drain()
-            await rings.drained(limit_s)
+            await server.replies_sent(limit_s)
+            rings.shut_down()
+            server.flush_to_kernel()
             server.should_exit = True
 
         loop = asyncio.get_running_loop()
@@ -121,6 +133,25 @@ class _Server(uvicorn.Server):
             timeout_graceful_shutdown=LAST_WRITES_S,
         )
         super().__init__(config)
+
+    async def replies_sent(self, limit_s: float) -> None:
+        """Waits for those that are open now. A reply outlasts its streams if its client is slow."""
+        owed = [(each, each.cycle) for each in self._connections]
+        deadline_s = time.monotonic() + limit_s
+        while any(each.is_sending(cycle) for each, cycle in owed):
+            if time.monotonic() >= deadline_s:
+                return
+            await asyncio.sleep(DRAIN_POLL_S)
+
+    def flush_to_kernel(self) -> None:
+        """What the kernel has taken is still delivered after we exit."""
+        for each in self._connections:
+            if connection := each.transport.get_extra_info("socket"):
+                _limit_unsent(connection, 2**31 - 1)
+
+    @property
+    def _connections(self) -> list[BoundedConnection]:
+        return [each for each in self.server_state.connections if isinstance(each, BoundedConnection)]
 
     def capture_signals(self) -> contextlib.AbstractContextManager[None]:  # type: ignore[override]
         """Uvicorn would stop listening at the signal. We go on answering 503 until the streams have ended."""

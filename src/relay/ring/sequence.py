@@ -164,6 +164,8 @@ class Sequence:
             root=(start + committed if committed else self.reach) - 1,
         )
         self._tally.cached_rows += self.cached_tokens if self.is_new else 0
+        if not self.is_new:  # A later stage may have lacked what the first had cached.
+            self.cached_tokens = min(self.cached_tokens, start)
         self._tally.windows += count > 0
         self._tally.drafts += count
         self._trace_event("sent", position, committed + count, now_s)

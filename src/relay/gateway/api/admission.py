@@ -12,6 +12,9 @@ from relay.gateway.rings import Rings
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
 MAX_OPEN_CHOICES = 2048
 MAX_OPEN_PROMPT_TOKENS = 2**21
+# For what open requests keep besides their tokens, such as fields to echo. A tenant alone may have half.
+ALL_KEPT_BYTES = 64 * 2**20
+FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the other shares.
 
 
 class AdmissionControl:
@@ -19,7 +22,7 @@ class AdmissionControl:
         self._most_context = most_context
         self.unsent_bytes = Ledger()
         self.cluster = cluster
-        self._choices, self._prompt_tokens = Ledger(), Ledger()
+        self._choices, self._prompt_tokens, self._kept_bytes = Ledger(), Ledger(), Ledger()
 
     @property
     def context(self) -> int:
@@ -32,6 +35,10 @@ class AdmissionControl:
         if (
             self._choices.held(request.tenant) >= rings * MAX_OPEN_CHOICES
             or self._prompt_tokens.held(request.tenant) >= rings * MAX_OPEN_PROMPT_TOKENS
+            or (
+                request.kept_bytes > FREE_KEPT_BYTES
+                and self._kept_bytes.is_over_share(request.tenant, ALL_KEPT_BYTES)
+            )
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
 
@@ -49,5 +56,6 @@ class AdmissionControl:
         with (
             self._choices.holding(request.tenant, len(request.prompts) * len(request.seeds)),
             self._prompt_tokens.holding(request.tenant, tokens),
+            self._kept_bytes.holding(request.tenant, max(0, request.kept_bytes - FREE_KEPT_BYTES)),
         ):
             yield

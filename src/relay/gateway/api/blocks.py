@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from relay.gateway.api.tools.parser import Delta
 
@@ -23,6 +23,18 @@ class Block:
         """Its text, or a call's arguments."""
         return self._content.decode()
 
+    @property
+    def is_cut_call(self) -> bool:
+        return self.kind == "call" and not self.is_finished
+
+
+class Extent(NamedTuple):
+    """How far some blocks had grown."""
+
+    blocks: int = 0
+    last_bytes: int = 0
+    is_last_finished: bool = False
+
 
 class Blocks:
     def __init__(self) -> None:
@@ -31,6 +43,20 @@ class Blocks:
     @property
     def current(self) -> Block | None:
         return self.all[-1] if self.all and not self.all[-1].is_finished else None
+
+    @property
+    def extent(self) -> Extent:
+        return (
+            Extent(len(self.all), len(self.all[-1]._content), self.all[-1].is_finished)
+            if self.all
+            else Extent()
+        )
+
+    def rewind(self, extent: Extent) -> None:
+        del self.all[extent.blocks :]
+        if self.all:
+            del self.all[-1]._content[extent.last_bytes :]
+            self.all[-1].is_finished = extent.is_last_finished
 
     def of(self, kind: BlockKind) -> list[Block]:
         return [block for block in self.all if block.kind == kind]

@@ -45,6 +45,38 @@ _HARMLESS = frozenset(
         "store",
     }
 )
+# What servers and SDKs note on a reply or its parts, and clients send back with it. No prompt shows these.
+_NOTES = frozenset(
+    {
+        "annotations",
+        "async",
+        "cache_control",
+        "caller",
+        "citations",
+        "created_by",
+        "data",  # Of redacted thinking, which only its maker can read. So is `encrypted_content`.
+        "encrypted_content",
+        "extra_content",
+        "id",
+        "index",
+        "internal_chat_message_metadata_passthrough",
+        "logprobs",
+        "metadata",
+        "name",
+        "namespace",
+        "parsed",
+        "parsed_arguments",
+        "parsed_output",
+        "phase",
+        "prompt_cache_breakpoint",
+        "provider_specific_fields",
+        "reasoning_details",
+        "signature",
+        "status",
+        "thinking_blocks",
+        "toolset_name",
+    }
+)
 # Features that a route may lack, with the values that ask for none of them.
 _NEUTRAL: dict[str, tuple[object, ...]] = {
     "background": (False,),
@@ -109,9 +141,12 @@ class Body(BaseModel):
         return {
             name: value
             for name, value in fields.items()
-            if value is not None
-            and (name in known or not (name in _HARMLESS or value in _NEUTRAL.get(name, ())))
+            if value is not None and (name in known or not cls._is_harmless(name, value))
         }
+
+    @staticmethod
+    def _is_harmless(name: str, value: object) -> bool:
+        return name in _HARMLESS or value in _NEUTRAL.get(name, ())
 
     def asked(self) -> JsonObject:
         """The fields that the client set."""
@@ -122,8 +157,16 @@ class Body(BaseModel):
         return {name: getattr(self, name) for name in part.model_fields}
 
 
+class PastBody(Body):
+    """A part of a conversation. Its notes and its empty fields are dropped, and any others are refused."""
+
+    @staticmethod
+    def _is_harmless(name: str, value: object) -> bool:
+        return name in _NOTES or not value
+
+
 class LenientBody(Body):
-    """Something that a client was sent and now sends back. Clients add fields to those, which we ignore."""
+    """Something of which only the fields named can bear on the output. Any others are ignored."""
 
     model_config = ConfigDict(extra="ignore")
 
@@ -144,7 +187,7 @@ def _refusal(error: ValidationError) -> ApiError:
     return bad_field(str(field), problem["msg"])
 
 
-class TextPart(LenientBody):
+class TextPart(PastBody):
     type: Literal["text"]
     text: str
 
@@ -156,18 +199,18 @@ def flatten(content: Content) -> str:
     return content if isinstance(content, str) else "\n".join(part.text for part in content)
 
 
-class CalledFunction(LenientBody):
+class CalledFunction(PastBody):
     name: str
     arguments: str | JsonObject = "{}"
 
 
-class ToolCall(LenientBody):
+class ToolCall(PastBody):
     id: str = ""
     type: Literal["function"] = "function"
     function: CalledFunction
 
 
-class Message(LenientBody):
+class Message(PastBody):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: Content = ""
     name: Name | None = None

@@ -1,17 +1,26 @@
-"""One of a request's `n` outputs: its job, and the text and tool calls that its tokens have made so far."""
+"""One of a request's `n` outputs: its job, and the text and tool calls that its tokens have made so far.
 
+How an output ends is decided here, for every dialect. It has a `finish_reason` only if each of its calls is
+whole and passed its checks, or if that reason is `length`. Any other end is an `error`.
+"""
+
+import codecs
 import hashlib
-from collections.abc import Iterator, Sequence
-from itertools import accumulate, product
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import product, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from relay.backend.interface import Logprobs
+from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.detokenizer import Detokenizer, FinishReason
 from relay.gateway.api.parsed_request import ParsedRequest, Prompt
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
 from relay.gateway.api.tools.parser import Delta, OutputParser, joined
+from relay.gateway.api.tools.syntax import Syntax
+from relay.gateway.errors import ApiError, invalid_tool_call
 from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
 
@@ -44,6 +53,11 @@ class Choice:
         self._token_bytes = model.token_bytes
         self.output = Detokenizer(token_bytes, prompt.stop_criteria)
         self.cached_tokens = self.reasoning_tokens = 0
+        self.error: ApiError | None = None
+        # What the client has, or is about to be sent: so many tokens, and all that they released.
+        self.committed_tokens, self.committed_blocks = 0, Blocks()
+        self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
+        self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self._call_salt = request.call_salt
         self._echo = prompt.echo
@@ -53,11 +67,17 @@ class Choice:
 
     @property
     def finish_reason(self) -> FinishReason | None:
+        if self.error:
+            return None
         return self.output.finish_reason or ("stop" if self._parser and self._parser.is_done else None)
 
     @property
+    def has_ended(self) -> bool:
+        return bool(self.error or self.finish_reason)
+
+    @property
     def committed_text(self) -> str:
-        return self._echo + self.output.text if self.output.tokens else ""
+        return self._echo + self.committed_blocks.joined("text") if self.committed_tokens else ""
 
     @property
     def calls(self) -> int:
@@ -69,35 +89,55 @@ class Choice:
         return hashlib.sha256(b"%b/%d/%d" % (self._call_salt, self.job.sampling.seed, call)).hexdigest()[:24]
 
     def take(self, progress: Progress) -> Piece:
-        """Detokenize and parse new tokens. Any past the choice's end are dropped."""
-        offsets: list[int] = []
-        deltas: list[Delta] = []
-        if progress.tokens or self.finish_reason:
-            deltas, self.lead = self.lead, []
-        for token in progress.tokens:
-            if self.finish_reason is not None:
+        """Detokenize and parse new tokens. Any past the choice's end are dropped. See `checked` too."""
+        piece = self._read(progress)
+        return piece if self._unchecked else self._commit(piece)
+
+    async def checked(self, piece: Piece, check: SchemaCheck) -> Piece:
+        """What may be sent of the piece just taken, once its calls have been held to their schemas."""
+        if not self._unchecked:
+            return piece
+        assert self._parser
+        for number in self._unchecked:
+            call = self._parser.finished[number]
+            if flaw := await check(schema_question(call, self._syntax.schemas[call.name])):
+                piece = piece._replace(deltas=self._reject(number, flaw, piece.deltas))
                 break
-            offsets.append(len(self._echo) + self.output.decoded_chars)
-            deltas += self._parse(self.output.take_one(token))
-        if progress.is_out_of_room:
-            deltas += self._parse(self.output.cut_short())
-        taken = len(offsets)
-        return Piece(
-            progress.tokens[:taken], joined(deltas), offsets, progress.logprobs[:taken], progress.trace
-        )
+        self._unchecked.clear()
+        return self._commit(piece)
 
     def scored_prompt(self, logprobs: Sequence[Logprobs]) -> Iterator[Piece]:
-        scored, offset = list(zip(self.job.prompt, [None, *logprobs], strict=False)), 0
+        scored = list(zip(self.job.prompt, [None, *logprobs], strict=False))
+        offsets = _offsets_in(self._echo, (self._token_bytes[token] for token in self.job.prompt))
         for start in range(0, len(scored), PIECE_TOKENS):
             tokens, reports = zip(*scored[start : start + PIECE_TOKENS], strict=True)
-            lengths = (len(self._token_bytes[token].decode(errors="ignore")) for token in tokens)
-            *offsets, offset = accumulate(lengths, initial=offset)
-            yield Piece(tokens, (), offsets, reports, (), is_prompt=True)
+            yield Piece(tokens, (), [next(offsets) for _ in tokens], reports, (), is_prompt=True)
 
     def pass_over(self, resumed: Progress) -> None:
         """Replay the tokens of a resumed stream, which the client already has."""
-        for delta in self.take(resumed).deltas if resumed.tokens else ():
+        for delta in self._commit(self._read(resumed)).deltas if resumed.tokens else ():
             self.lead = [*self.lead, delta] if delta.kind in ("call", "arguments") else []
+
+    def _read(self, progress: Progress) -> Piece:
+        offsets: list[int] = []
+        deltas: list[Delta] = []
+        for token in progress.tokens:
+            if self.has_ended:
+                break
+            offsets.append(len(self._echo) + self.output.decoded_chars)
+            deltas += self._parse(self.output.take_one(token))
+        if progress.is_out_of_room and not self.has_ended:
+            deltas += self._parse(self.output.cut_short())
+        taken = len(offsets)
+        return Piece(progress.tokens[:taken], deltas, offsets, progress.logprobs[:taken], progress.trace)
+
+    def _commit(self, piece: Piece) -> Piece:
+        self.committed_tokens += len(piece.tokens)
+        self.committed_blocks.extend(piece.deltas)
+        lead: list[Delta] = []
+        if piece.tokens or self.finish_reason:
+            lead, self.lead = self.lead, []
+        return piece._replace(deltas=joined([*lead, *piece.deltas]))
 
     def _parse(self, text: str) -> list[Delta]:
         if self._parser is None:
@@ -105,7 +145,40 @@ class Choice:
         was_reasoning = self._parser.is_reasoning
         deltas = self._parser.feed(text, is_last=self.output.finish_reason is not None)
         self.reasoning_tokens += was_reasoning or self._parser.is_reasoning
+        return self._judge(self._parser, deltas)
+
+    def _judge(self, parser: OutputParser, deltas: list[Delta]) -> list[Delta]:
+        """Returns those that come before any error."""
+        for number in (delta.call for delta in deltas if delta.kind == "end"):
+            if flaw := flaw_in_form(call := parser.finished[number], self._syntax):
+                return self._reject(number, flaw, deltas)
+            if call.name in self._syntax.schemas:
+                self._unchecked.append(number)
+        if self.finish_reason == "stop" and len(parser.finished) < max(parser.calls, self._syntax.must_call):
+            stop = self.output.stop_string
+            flaw = (
+                "is unfinished or malformed" if stop is None else f"was cut off by the stop string {stop!r}"
+            )
+            self.error = invalid_tool_call(len(parser.finished), flaw)
         return deltas
+
+    def _reject(self, call: int, flaw: str, deltas: Sequence[Delta]) -> list[Delta]:
+        self.error = invalid_tool_call(call, flaw)
+        return list(takewhile(lambda delta: delta != Delta("end", "", call), deltas))
+
+
+def _offsets_in(text: str, pieces: Iterable[bytes]) -> Iterator[int]:
+    """Where each of a prompt's tokens begins in its text. A part of a character begins where that does."""
+    decoder, offset = codecs.getincrementaldecoder("utf-8")("replace"), 0
+    for number, piece in enumerate(pieces):
+        yield offset
+        chars = decoder.decode(piece)
+        if text.startswith(chars, offset):
+            offset += len(chars)
+        elif text.startswith(chars.removeprefix(" "), offset):  # The tokenizer added the space.
+            offset += len(chars) - 1
+        elif number:  # It normalised the text. A first token that is not in it is one that it added.
+            offset = min(offset + len(chars), len(text))
 
 
 def make_choices(request: ParsedRequest, model: ServedModel) -> list[Choice]:

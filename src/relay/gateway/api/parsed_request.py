@@ -67,6 +67,12 @@ class ParsedRequest(Struct, frozen=True, tag=True):
         """A prompt counts once, however many choices continue it."""
         return sum(len(prompt.job.prompt) for prompt in self.prompts)
 
+    @property
+    def kept_bytes(self) -> int:
+        """About how much it holds that its count of tokens does not bound."""
+        schemas = self.syntax.schemas.values() if self.syntax else ()
+        return sum(map(len, [self.options.echoed_fields, *schemas, *(each.echo for each in self.prompts)]))
+
 
 class DirectReply(Struct, frozen=True, tag=True):
     """The whole reply to a request that needs no ring, such as `/tokenize`."""

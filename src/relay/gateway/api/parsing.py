@@ -154,9 +154,11 @@ def _sampling(
 
 
 def _prompt_logprobs(body: GenerationBody, dialect: DialectFields, prompt_tokens: int) -> int | None:
-    if body.prompt_logprobs is not None and (body.stream or body.resume):
-        raise bad_field("prompt_logprobs", "is only for a whole reply that is not resumed")
-    asked = [body.prompt_logprobs, dialect.logprobs if dialect.echoes_logprobs and not body.resume else None]
+    if body.prompt_logprobs is not None and body.stream:
+        raise bad_field("prompt_logprobs", "is only for a reply that is not streamed")
+    if body.resume and body.resume.token_ids:  # The client got them with its first token.
+        return None
+    asked = [body.prompt_logprobs, dialect.logprobs if dialect.echoes_logprobs else None]
     count = max((each for each in asked if each is not None), default=None)
     if count is not None and prompt_tokens * (count + 1) > MAX_PROMPT_LOGPROBS:
         field = "logprobs" if body.prompt_logprobs is None else "prompt_logprobs"
@@ -181,7 +183,7 @@ def _reply_options(body: GenerationBody, dialect: DialectFields) -> ReplyOptions
         stream=body.stream,
         include_usage=body.stream_options.include_usage,
         continuous_usage=body.stream_options.continuous_usage_stats,
-        prompt_logprobs=body.prompt_logprobs,
+        prompt_logprobs=None if body.resume and body.resume.token_ids else body.prompt_logprobs,
         echoes_logprobs=dialect.echoes_logprobs,
         tokens_as_ids=body.return_tokens_as_token_ids,
         return_token_ids=body.return_token_ids,

@@ -69,7 +69,7 @@ class Preprocessor:
         try:
             with self._bodies.holding(lane, REQUEST_OVERHEAD_BYTES):
                 await self._read(request, lane, content)
-                return await self._prepare(route, tenant, content)
+                return await self.prepare(route, tenant, content)
         finally:
             self._bodies.add(lane, -len(content))
             content.clear()  # A refusal's traceback would keep it until the next collection.
@@ -92,7 +92,7 @@ class Preprocessor:
         if self._bodies.is_over_share(lane, ALL_BODIES_BYTES):
             raise ApiError(429, "full", "Too many of your requests are arriving at once. Try again shortly.")
 
-    async def _prepare(
+    async def prepare(
         self, route: str, tenant: str | None, content: bytearray
     ) -> ParsedRequest | DirectReply:
         is_long = len(content) > SHORT_BODY_BYTES

@@ -29,6 +29,7 @@ def named_event(data: Json) -> bytes:
 
 class Reply(ABC):
     id_prefix: ClassVar[str]
+    call_prefix: ClassVar[str] = "call_"
 
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
         self.id = f"{self.id_prefix}{secrets.token_hex(12)}"
@@ -68,7 +69,7 @@ class Reply(ABC):
     async def committed(self) -> Json:
         """What an error carries, so that its stream can be resumed."""
         prefixes = [
-            msgspec.Raw(encode({"text": choice.committed_text, "token_ids": choice.output.tokens}))
+            msgspec.Raw(encode(self._committed(choice)))
             async for choice in time_sliced(self._choices, self._request.tenant)
         ]
         fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
@@ -79,6 +80,23 @@ class Reply(ABC):
                 for choice in self._choices
             ]
         return fields
+
+    def _committed(self, choice: Choice) -> Json:
+        """All that a stream would have had by now. What is being held back comes with the resumed reply."""
+        blocks = choice.committed_blocks
+        calls = [
+            {
+                "id": self.call_prefix + choice.call_id(block.call),
+                "name": block.name,
+                "arguments": block.content,
+                "finished": block.is_finished,
+            }
+            for block in blocks.of("call")
+        ]
+        reasoning = self._request.options.include_reasoning and blocks.joined("reasoning")
+        extras = {name: value for name, value in (("reasoning", reasoning), ("tool_calls", calls)) if value}
+        tokens = choice.output.tokens[: choice.committed_tokens]
+        return {"text": choice.committed_text, "token_ids": tokens, **extras}
 
     @property
     def _cached_tokens(self) -> int:

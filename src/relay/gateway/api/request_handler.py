@@ -19,6 +19,7 @@ from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import SendBuffer
+from relay.gateway.api.tools.checks import SchemaCheck
 from relay.gateway.api.writers import KEEP_ALIVE_S, EventWriter, WholeWriter, Writer
 from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.interface import Progress, StreamError
@@ -37,12 +38,14 @@ class RequestHandler(Response):
         request: ParsedRequest,
         choices: Sequence[Choice],
         reply: Reply,
+        check_schema: SchemaCheck,
         admissions: AdmissionControl,
         metrics: RequestMetrics,
         arrived_s: float,
     ) -> None:
         super().__init__()
         self._request, self._choices, self._reply = request, choices, reply
+        self._check_schema = check_schema
         self._admissions, self._metrics, self._arrived_s = admissions, metrics, arrived_s
         self._streams: dict[int, Stream] = {}  # Those that are open, by choice.
         self._outcome = "disconnected"
@@ -67,16 +70,26 @@ class RequestHandler(Response):
         buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(buffer.deliver())
-                await self._write(buffer)
+                delivering = tasks.create_task(buffer.deliver())
+                if self._request.options.stream:
+                    await self._write(writer := EventWriter(self._reply, self._choices, buffer), buffer)
+                    hurrying = tasks.create_task(self._end_early_at_shutdown(writer, buffer))
+                    await delivering
+                    hurrying.cancel()
+                else:
+                    await self._write(WholeWriter(self._reply, buffer), buffer)
         finally:
             buffer.release()
 
-    async def _write(self, buffer: SendBuffer) -> None:
-        # A request that finds its ring gone is thus still told so by its status.
-        reply, quiet_s = self._reply, 1.5 * self._admissions.cluster.stall_s + KEEP_ALIVE_S
-        is_streamed = self._request.options.stream
-        writer = EventWriter(reply, buffer) if is_streamed else WholeWriter(reply, buffer, quiet_s)
+    async def _end_early_at_shutdown(self, writer: EventWriter, buffer: SendBuffer) -> None:
+        """An ending that waits behind a slow reader's backlog would never arrive."""
+        await self._admissions.cluster.out_of_time.wait()
+        if writer.rewind():
+            await writer.fail(error := error_for(Reason.SHUTDOWN))
+            self._outcome = error.code
+            buffer.close()
+
+    async def _write(self, writer: Writer, buffer: SendBuffer) -> None:
         if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
             await writer.fail(error)
         else:
@@ -119,13 +132,13 @@ class RequestHandler(Response):
             choice.pass_over(part)
         if (taken := len(choice.output.tokens)) < len(resumed):
             raise bad_field("resume", f"this request would have ended after {taken} of these tokens")
-        if choice.finish_reason is None or choice.job.sampling.prompt_logprobs is not None:
+        if not choice.has_ended or choice.job.sampling.prompt_logprobs is not None:
             stream = self._streams[choice.index] = await self._admissions.cluster.start(choice.job, resumed)
             choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
 
     async def _relay(self, choice: Choice, writer: Writer, buffer: SendBuffer) -> None:
         if choice.index not in self._streams:  # It asked for nothing, or resumed from all there is.
-            writer.put(choice, choice.take(Progress((), (), ())))
+            await self._pass_on(choice, Progress((), (), ()), writer)
             return
         stream = self._streams[choice.index]
         timer = ChoiceTimer(self._metrics, len(choice.job.prompt), self._arrived_s)
@@ -137,13 +150,19 @@ class RequestHandler(Response):
                 buffer.check_share()
                 # If it was queued, this was not known when the reply began.
                 choice.cached_tokens = min(stream.cached_tokens, len(choice.job.prompt))
-                piece = choice.take(part)
-                writer.put(choice, piece)
+                piece = await self._pass_on(choice, part, writer)
                 timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
                 if choice.finish_reason is not None:
                     self._streams.pop(choice.index).close()
                     return
-            progress = await stream.read(KEEP_ALIVE_S)
+            progress = await stream.read(writer.wait_s)
+
+    async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
+        piece = await choice.checked(choice.take(progress), self._check_schema)
+        writer.put(choice, piece)
+        if choice.error:
+            raise choice.error
+        return piece
 
     async def _first_progress(
         self, choice: Choice, stream: Stream, writer: Writer, buffer: SendBuffer

@@ -3,8 +3,10 @@
 import time
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any, NamedTuple
 
+import msgspec
 from fastapi import APIRouter, Request, Response
 from fastapi.responses import JSONResponse
 
@@ -22,11 +24,15 @@ from relay.gateway.api.dialects import (
 )
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
 from relay.gateway.api.preprocessor import Preprocessor
-from relay.gateway.api.replies import Json, Reply
+from relay.gateway.api.replies import Json, Reply, encode
 from relay.gateway.api.request_handler import RequestHandler
 from relay.gateway.api.send_buffer import DirectResponse
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.checks import flaw_under_schema
+from relay.gateway.errors import ApiError
 from relay.gateway.monitoring.request_metrics import RequestMetrics
+
+_SCHEMA_CHECK = "schema check"  # Work for the preprocessor's helpers that is no route.
 
 
 class Route(NamedTuple):
@@ -58,7 +64,12 @@ ROUTES = {
 
 def open_preprocessor(model: ServedModel) -> Preprocessor:
     """It forks, so call this before the process has threads or much memory."""
-    return Preprocessor(model, {path: route.prepare for path, route in ROUTES.items()})
+    routes = {path: route.prepare for path, route in ROUTES.items()}
+    return Preprocessor(model, {**routes, _SCHEMA_CHECK: _answer_schema_question})
+
+
+def _answer_schema_question(question: bytes, _model: ServedModel, _tenant: str | None) -> DirectReply:
+    return DirectReply(encode(flaw_under_schema(question)))
 
 
 class Api:
@@ -123,9 +134,19 @@ class Api:
             self._admissions.check_room(parsed)
             choices = make_choices(parsed, self._model)
             reply = route.reply(parsed, choices, self._model)
-            return RequestHandler(parsed, choices, reply, self._admissions, self._metrics, arrived_s)
+            check = partial(self._check_schema, parsed.tenant)
+            return RequestHandler(parsed, choices, reply, check, self._admissions, self._metrics, arrived_s)
 
         return handle
+
+    async def _check_schema(self, tenant: str, question: bytes) -> str | None:
+        try:
+            answer = await self._preprocessor.prepare(_SCHEMA_CHECK, tenant, bytearray(question))
+        except ApiError as error:
+            return f"could not be held to its schema ({error.code})"
+        assert isinstance(answer, DirectReply)
+        flaw: str | None = msgspec.json.decode(answer.json)
+        return flaw
 
 
 def _takes(body: type[Body]) -> dict[str, object]:

@@ -23,6 +23,7 @@ class SendBuffer:
         self._send, self._ledger, self.tenant = send, ledger, tenant
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
+        self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.
         self._head: dict[str, object] = {}
         self._is_closed = False
         self._news = asyncio.Event()
@@ -49,8 +50,17 @@ class SendBuffer:
 
     def put(self, part: bytes) -> None:
         self._parts += (part[start : start + WRITE_BYTES] for start in range(0, len(part), WRITE_BYTES))
+        self.put_bytes += len(part)
         self.hold(len(part))
         self._news.set()
+
+    def truncate(self, size_bytes: int) -> None:
+        """Go back to when `put_bytes` was this, for another ending."""
+        assert self.taken_bytes <= size_bytes, (self.taken_bytes, size_bytes)
+        while self.put_bytes > size_bytes:
+            self.put_bytes -= (dropped := len(self._parts.pop()))
+            self.hold(-dropped)
+        self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
@@ -81,6 +91,7 @@ class SendBuffer:
         body = bytearray()
         while self._parts and len(body) < WRITE_BYTES:
             body += self._parts.popleft()
+        self.taken_bytes += len(body)
         return bytes(body)
 
 

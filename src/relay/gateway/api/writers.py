@@ -5,26 +5,72 @@ that for success.
 """
 
 import time
-from collections.abc import Iterable, Mapping
+from collections import deque
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
+from relay.gateway.api.blocks import Extent
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.replies import Reply, encode
-from relay.gateway.api.send_buffer import SendBuffer
+from relay.gateway.api.send_buffer import WRITE_BYTES, SendBuffer
 from relay.gateway.errors import ApiError
 
 KEEP_ALIVE_S = 5.0
 _UNBUFFERED = {"cache-control": "no-cache", "x-accel-buffering": "no"}  # Or nginx holds tokens back.
 
 
+class _Checkpoint(NamedTuple):
+    """A place between two events, and each choice's committed tokens and blocks there."""
+
+    offset_bytes: int
+    choices: Sequence[tuple[int, Extent]]
+
+
 class EventWriter:
-    def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
-        self._reply, self._buffer = reply, buffer
+    def __init__(self, reply: Reply, choices: Sequence[Choice], buffer: SendBuffer) -> None:
+        self._reply, self._choices, self._buffer = reply, choices, buffer
+        self._checkpoints: deque[_Checkpoint] = deque()  # Among the bytes that wait for a slow reader.
         buffer.open(200, {"content-type": "text/event-stream; charset=utf-8", **_UNBUFFERED, **reply.headers})
         buffer.put(reply.first_events())
+        self._sent_s = time.monotonic()
+
+    @property
+    def wait_s(self) -> float:
+        """How long it can wait for tokens. It goes by bytes sent, since a token may release none."""
+        return max(0.0, self._sent_s + KEEP_ALIVE_S - time.monotonic())
 
     def put(self, choice: Choice, piece: Piece) -> None:
-        self._buffer.put(self._reply.events(choice, piece))
+        events = self._reply.events(choice, piece)
+        if not events and not self.wait_s:
+            events = self._reply.events(choice, Piece((), (), (), (), ()))
+        if events:
+            self._buffer.put(events)
+            self._sent_s = time.monotonic()
+            self._keep_checkpoint()
+
+    def rewind(self) -> bool:
+        """Drop what a slow reader has not been sent, as if it had never been committed. False if none was."""
+        self._forget_sent()
+        if not self._checkpoints:
+            return False
+        offset_bytes, choices = self._checkpoints[0]
+        self._buffer.truncate(offset_bytes)
+        for choice, (tokens, extent) in zip(self._choices, choices, strict=True):
+            choice.committed_tokens = tokens
+            choice.committed_blocks.rewind(extent)
+        return True
+
+    def _keep_checkpoint(self) -> None:
+        self._forget_sent()
+        last_bytes = self._checkpoints[-1].offset_bytes if self._checkpoints else self._buffer.taken_bytes
+        if self._buffer.put_bytes - last_bytes >= WRITE_BYTES:
+            choices = [(each.committed_tokens, each.committed_blocks.extent) for each in self._choices]
+            self._checkpoints.append(_Checkpoint(self._buffer.put_bytes, choices))
+
+    def _forget_sent(self) -> None:
+        while self._checkpoints and self._checkpoints[0].offset_bytes < self._buffer.taken_bytes:
+            self._checkpoints.popleft()
 
     async def finish(self) -> None:
         self._buffer.put(self._reply.last_events())
@@ -34,20 +80,15 @@ class EventWriter:
 
 
 class WholeWriter:
-    """The status depends on how the choices end, so it sends nothing for as long as it dares.
+    """It sends nothing until the end. Clients take any 200 for success, whatever its body says."""
 
-    Then it answers 200, and keeps the connection alive with the blank lines that JSON may begin with.
-    """
+    wait_s = KEEP_ALIVE_S
 
-    def __init__(self, reply: Reply, buffer: SendBuffer, quiet_s: float) -> None:
-        self._reply, self._buffer, self._due_s = reply, buffer, time.monotonic() + quiet_s
+    def __init__(self, reply: Reply, buffer: SendBuffer) -> None:
+        self._reply, self._buffer = reply, buffer
 
     def put(self, choice: Choice, piece: Piece) -> None:
         self._buffer.hold(self._reply.keep(choice, piece))
-        if (now_s := time.monotonic()) >= self._due_s:
-            self._due_s = now_s + KEEP_ALIVE_S
-            self._buffer.open(200, {"content-type": "application/json", **_UNBUFFERED, **self._reply.headers})
-            self._buffer.put(b"\n")
 
     async def finish(self) -> None:
         self._buffer.release()  # What was kept is counted again as it is put.

@@ -24,7 +24,7 @@ from relay.gateway.api.parsing import DialectFields, parse_generation
 from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
-from relay.gateway.api.tools import grammars, schemas
+from relay.gateway.api.tools import checks, grammars, schemas
 from relay.gateway.api.tools.syntax import MARKS, Syntax
 from relay.gateway.errors import bad_field
 
@@ -106,6 +106,10 @@ def _must_call(body: ChatBody) -> bool:
     return body.tool_choice not in ("none", "auto")
 
 
+def _is_restricted(body: ChatBody, tools: Sequence[Function]) -> bool:
+    return any(tool.strict for tool in tools) or 0 < len(tools) < len({t.function.name for t in body.tools})
+
+
 def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
     form, answer = rendered.call_format, constraint_of(body)
     reasoning = rendered.before_forced if answer or _must_call(body) else rendered.reasoning
@@ -115,7 +119,7 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
         instead = answer.grammar if answer and not _must_call(body) else None
         grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
         answer = OutputConstraint(answer.field if answer and instead else "tools", grammar)
-    elif any(tool.strict for tool in tools) or 0 < len(tools) < len({t.function.name for t in body.tools}):
+    elif _is_restricted(body, tools):
         answer = OutputConstraint("tools", grammars.optional_calls(form, tools))
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
@@ -130,7 +134,25 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
     is_xml = MARKS[rendered.call_format].parameter
     types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
     form = rendered.call_format if tools else None
-    return Syntax(rendered.reasoning, form, types, one_call=not body.parallel_tool_calls)
+    must_call = _must_call(body)
+    return Syntax(
+        rendered.reasoning,
+        form,
+        types,
+        only_known_tools=must_call or _is_restricted(body, tools),
+        must_call=must_call,
+        schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
+        one_call=not body.parallel_tool_calls,
+    )
+
+
+def _is_checked(tool: Function, must_call: bool) -> bool:
+    """Whether its calls are held to its schema. Only a strict tool is refused for one that is invalid."""
+    if not (tool.strict or must_call):
+        return False
+    if (flaw := checks.flaw_in_schema(tool.parameters)) and tool.strict:
+        raise bad_field("tools", f"the schema of '{tool.name}' is invalid: {flaw}")
+    return flaw is None
 
 
 class ChatReply(ChunkedReply):
@@ -148,10 +170,9 @@ class ChatReply(ChunkedReply):
         # Clients join the deltas, so a role is sent only once.
         said: Json = {} if choice.index in self._begun else {"role": "assistant"}
         calls: dict[int, Json] = {}
+        said |= self._reasoning("".join(delta.text for delta in piece.deltas if delta.kind == "reasoning"))
         for kind, text, call in piece.deltas:
-            if kind == "reasoning":
-                said |= self._reasoning(text)
-            elif kind == "call":
+            if kind == "call":
                 calls[call] = {"index": call, **_call(choice, call, text, "")}
             elif kind == "arguments":
                 calls.setdefault(call, {"index": call, "function": {}})["function"]["arguments"] = text

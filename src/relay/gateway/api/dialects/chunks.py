@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import ClassVar
 
+import msgspec
+
 from relay.backend.interface import Logprobs
 from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
@@ -104,6 +106,15 @@ class ChunkedReply(Reply):
         outputs = (choice.output.tokens for choice in self._choices)
         if prediction := self._choices[0].job.prediction:
             self._accepted_predictions = await count_accepted(prediction, outputs, self._request.tenant)
+
+    def _committed(self, choice: Choice) -> Json:
+        """A reply that was not streamed also has the scores that it kept, which a resumed one leaves out."""
+        fields = super()._committed(choice)
+        if choice.committed_tokens and (columns := self._kept_logprobs.get(choice.index)):
+            fields["logprobs"] = msgspec.Raw(b"".join(_object_of(columns)))
+        if choice.committed_tokens and (scores := self._kept_prompt_logprobs.get(choice.index)):
+            fields["prompt_logprobs"] = msgspec.Raw(b"".join(scores.parts()))
+        return fields
 
     def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}

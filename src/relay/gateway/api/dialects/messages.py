@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from itertools import groupby
 from typing import Annotated, Literal
 
+import msgspec
 from pydantic import Field
 
 from relay.gateway.api.blocks import Block
@@ -16,6 +17,7 @@ from relay.gateway.api.bodies import (
     JsonObject,
     LenientBody,
     ModelBody,
+    PastBody,
     SamplingBody,
     Stops,
     TextPart,
@@ -23,7 +25,7 @@ from relay.gateway.api.bodies import (
     ToolName,
     flatten,
 )
-from relay.gateway.api.conversation import arguments_of, render
+from relay.gateway.api.conversation import render
 from relay.gateway.api.dialects.block_events import BlockReply
 from relay.gateway.api.dialects.chat import ChatBody, parse_chat
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
@@ -36,19 +38,19 @@ _BILLING_NOTE = "x-anthropic-billing-header:"
 _SIGNATURE = "relay"  # Clients keep only thinking that has one. We never check it.
 
 
-class ThinkingPart(LenientBody):
+class ThinkingPart(PastBody):
     type: Literal["thinking", "redacted_thinking"]
     thinking: str = ""
 
 
-class ToolUsePart(LenientBody):
+class ToolUsePart(PastBody):
     type: Literal["tool_use"]
     id: str
     name: str
     input: JsonObject
 
 
-class FoundToolPart(LenientBody):
+class FoundToolPart(PastBody):
     type: Literal["tool_reference"]
     tool_name: str
 
@@ -57,7 +59,7 @@ class FoundToolPart(LenientBody):
         return f"You can call {self.tool_name}."
 
 
-class ToolResultPart(LenientBody):
+class ToolResultPart(PastBody):
     type: Literal["tool_result"]
     tool_use_id: str
     content: str | list[Annotated[TextPart | FoundToolPart, Field(discriminator="type")]] = ""
@@ -67,7 +69,7 @@ class ToolResultPart(LenientBody):
 Part = Annotated[TextPart | ThinkingPart | ToolUsePart | ToolResultPart, Field(discriminator="type")]
 
 
-class MessageParam(LenientBody):
+class MessageParam(PastBody):
     role: Literal["user", "assistant", "system"]
     content: str | Annotated[list[Part], Field(fail_fast=True)]
 
@@ -219,6 +221,7 @@ def _tool(tool: ClientTool) -> JsonObject:
 
 class MessageReply(BlockReply):
     id_prefix = "msg_"
+    call_prefix = "toolu_"
 
     def first_events(self) -> bytes:
         return self._encode([{"type": "message_start", "message": self._message([], stop_reason=None)}])
@@ -235,7 +238,7 @@ class MessageReply(BlockReply):
         return error.anthropic_body(committed)
 
     def whole(self) -> Iterable[bytes]:
-        content = [self._block(block) for block in self._blocks.all]
+        content = [self._block(block) for block in self._blocks.all if not block.is_cut_call]
         return [encode(self._message(content, self._stop_reason()))]
 
     def _keep_alive(self) -> Json:
@@ -250,6 +253,8 @@ class MessageReply(BlockReply):
         yield {"type": "content_block_delta", "index": block.index, "delta": {"type": kind, field: text}}
 
     def _closed(self, block: Block) -> Iterator[Json]:
+        if block.is_cut_call:  # Clients run a call when its block stops.
+            return
         if block.kind == "reasoning":
             delta = {"type": "signature_delta", "signature": _SIGNATURE}
             yield {"type": "content_block_delta", "index": block.index, "delta": delta}
@@ -260,8 +265,9 @@ class MessageReply(BlockReply):
             return {"type": "text", "text": block.content}
         if block.kind == "reasoning":
             return {"type": "thinking", "thinking": block.content, "signature": _SIGNATURE}
-        call_id = f"toolu_{self._choice.call_id(block.call)}"
-        return {"type": "tool_use", "id": call_id, "name": block.name, "input": arguments_of(block.content)}
+        call_id = self.call_prefix + self._choice.call_id(block.call)
+        arguments = msgspec.Raw(block.content if block.is_finished else "{}")
+        return {"type": "tool_use", "id": call_id, "name": block.name, "input": arguments}
 
     def _message(self, content: list[Json], stop_reason: str | None) -> Json:
         return {

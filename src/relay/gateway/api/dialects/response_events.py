@@ -8,7 +8,6 @@ import msgspec
 
 from relay.gateway.api.blocks import Block
 from relay.gateway.api.choice import Choice
-from relay.gateway.api.conversation import arguments_of
 from relay.gateway.api.dialects.block_events import BlockReply
 from relay.gateway.api.dialects.responses import CUSTOM_INPUT
 from relay.gateway.api.parsed_request import ParsedRequest, ToolAlias
@@ -73,10 +72,10 @@ class ResponseReply(BlockReply):
                 block, f"{_PART_TYPES[block.kind]}.done", text=block.content, **_no_logprobs(block)
             )
             yield self._event(block, "content_part.done", part=_part(block))
-        elif self._alias(block).is_custom:  # Its input is inside the JSON, so it is known only now.
+        elif block.is_finished and self._alias(block).is_custom:  # Its input is known only now.
             yield self._event(block, "custom_tool_call_input.delta", delta=item["input"])
             yield self._event(block, "custom_tool_call_input.done", input=item["input"])
-        else:
+        elif block.is_finished:
             yield self._event(
                 block, "function_call_arguments.done", name=item["name"], arguments=block.content
             )
@@ -109,10 +108,8 @@ class ResponseReply(BlockReply):
         item |= {"call_id": f"call_{self._choice.call_id(block.call)}", "name": alias.name}
         item |= {"namespace": alias.namespace} if alias.namespace else {}
         if alias.is_custom:
-            return item | {
-                "type": "custom_tool_call",
-                "input": str(arguments_of(block.content).get(CUSTOM_INPUT, "")),
-            }
+            text = msgspec.json.decode(block.content)[CUSTOM_INPUT] if block.is_finished else ""
+            return item | {"type": "custom_tool_call", "input": text}
         return item | {"type": "function_call", "arguments": block.content}
 
     def _response(self, status: str) -> Json:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Annotated, Literal
 
+from msgspec.structs import replace
 from pydantic import BeforeValidator, Field
 
 from relay.gateway.api.bodies import (
@@ -15,6 +16,7 @@ from relay.gateway.api.bodies import (
     ModelBody,
     Name,
     NamedSchema,
+    PastBody,
     SamplingBody,
     StreamOptions,
     TokenLimit,
@@ -35,7 +37,7 @@ _CUSTOM_PARAMETERS = {
 }
 
 
-class ItemText(LenientBody):
+class ItemText(PastBody):
     type: Literal["input_text", "output_text", "reasoning_text", "summary_text", "text"]
     text: str
 
@@ -43,19 +45,19 @@ class ItemText(LenientBody):
 Texts = str | Annotated[list[Annotated[ItemText, Field(discriminator="type")]], Field(fail_fast=True)]
 
 
-class MessageItem(LenientBody):
+class MessageItem(PastBody):
     type: Literal["message"]
     role: Literal["system", "developer", "user", "assistant"]
     content: Texts
 
 
-class ReasoningItem(LenientBody):
+class ReasoningItem(PastBody):
     type: Literal["reasoning"]
     content: Texts = ""
     summary: Texts = ""
 
 
-class CallItem(LenientBody):
+class CallItem(PastBody):
     type: Literal["function_call", "custom_tool_call"]
     call_id: str
     name: str
@@ -64,7 +66,7 @@ class CallItem(LenientBody):
     input: str | None = None  # Of a custom tool.
 
 
-class CallOutputItem(LenientBody):
+class CallOutputItem(PastBody):
     type: Literal["function_call_output", "custom_tool_call_output"]
     call_id: str
     output: Texts
@@ -181,6 +183,10 @@ def parse_response(body: ResponsesBody, model: ServedModel, tenant: str | None) 
     ignored |= {
         "tools.format" for _, t in tools if isinstance(t, CustomTool) and t.format.get("type") != "text"
     }
+    if request.syntax:  # Anything but that one string would be lost on the way to the client.
+        only_input = _CUSTOM_PARAMETERS | {"additionalProperties": False}
+        customs = {name: encode(only_input) for name, alias in aliases.items() if alias.is_custom}
+        request = replace(request, syntax=replace(request.syntax, schemas=request.syntax.schemas | customs))
     return request.with_options(
         echoed_fields=_echoed(body), tool_aliases=aliases, ignored=tuple(sorted(ignored))
     )

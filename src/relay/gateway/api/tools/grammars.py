@@ -7,22 +7,15 @@ from llguidance import regex_to_lark
 
 from relay.backend.grammar import json_rule
 from relay.gateway.api.bodies import Function
-from relay.gateway.api.tools.schemas import Schema, constants, properties, types_of
-from relay.gateway.api.tools.syntax import MARKS, THOUGHTS, CallFormat, Marks, Reasoning
+from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
+from relay.gateway.api.tools.syntax import MARKS, PYTHON_TAG, THOUGHTS, CallFormat, Marks, Reasoning
 from relay.gateway.errors import bad_field
 
 _ANY = "/(?s:.*)/"
 # What a grammar for an XML string can honour, or need not.
-_STRING_KEYWORDS = {
-    "type",
-    "minLength",
-    "maxLength",
-    "pattern",
-    "title",
-    "description",
-    "default",
-    "examples",
-}
+_STRING_KEYWORDS = {"type", "minLength", "maxLength", "pattern", *NOTES}
+# Likewise for a list of XML parameters, which never has any but those that are declared.
+_OBJECT_KEYWORDS = {"type", "additionalProperties", "unevaluatedProperties", "$defs", "definitions", *NOTES}
 
 
 def forced_calls(
@@ -35,13 +28,19 @@ def forced_calls(
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
-    """Any text, but a call, once begun, is valid."""
+    """Any text, but a call, once begun, is valid. It begins at any opening that the parser takes."""
+    marks, rules = MARKS[form], _call_rules(form, tools)
     if form is CallFormat.BARE_JSON:
-        return f"start: call | /\\s*([^{{\\s](?s:.*))?/\n{_call_rules(form, tools)}"
-    marks = MARKS[form]
-    lead, *rest = (marks.call or marks.begin).partition("\n")
-    calls = f"{_literal(''.join(rest))} call {'' if marks.call else _more(marks) + _literal(marks.end)}"
-    return f"start: (lead {calls})* {_ANY}\nlead[lazy]: {_ANY} {_literal(lead)}\n{_call_rules(form, tools)}"
+        text = f"/\\s*([^{{\\s](?s:.*))?/ & ~({_literal(PYTHON_TAG)} {_ANY})"
+        return f"start: {_literal(PYTHON_TAG)}? call | TEXT\nTEXT: {text}\n{rules}"
+    if marks.call:
+        lines = [line for line in marks.call.split("\n") if line]
+        leads = {line: f"{_literal(marks.call.partition(line)[2])} call" for line in lines}
+    else:
+        leads = {marks.begin.removesuffix("["): f'" "? "[" call {_more(marks)} {_literal(marks.end)}'}
+    calls = " | ".join(f"lead_{number} {rest}" for number, rest in enumerate(leads.values()))
+    lazy = "".join(f"lead_{number}[lazy]: {_ANY} {_literal(lead)}\n" for number, lead in enumerate(leads))
+    return f"start: ({calls})* {_ANY}\n{lazy}{rules}"
 
 
 def as_answer(grammar: str, reasoning: Reasoning) -> str:
@@ -90,18 +89,23 @@ def _json_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
 
 def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
     assert marks.parameter
-    (before, between, after, then), required, parts, rules = (
-        marks.parameter,
-        tool.parameters.get("required"),
-        [],
-        [],
-    )
-    for number, (name, schema) in enumerate(properties(tool.parameters).items()):
-        opening = _literal(before + name + between)
-        is_required = isinstance(required, list) and name in required
-        parts.append(f"({opening} {rule}_{number} {_literal(then)}){'' if is_required else '?'}")
-        rules.append(_xml_value(f"{rule}_{number}", schema, tool, after))
-    return [f"{rule}: {_literal(f'{tool.name}{marks.named}')} {' '.join(parts)}", *rules]
+    (before, between, after, then), shapes = marks.parameter, variants(tool.parameters, tool.parameters)
+    if len(shapes) > MAX_VARIANTS:
+        raise bad_field("tools", f"in this model's format, arguments may have {MAX_VARIANTS} shapes at most")
+    options: list[str] = []
+    rules: list[str] = []
+    for shape in shapes:
+        if tool.strict and (unmet := shape.others - _OBJECT_KEYWORDS):
+            problem = f"in this model's format, a strict tool's parameters cannot have '{min(unmet)}'"
+            raise bad_field("tools", problem, "unsupported_parameter")
+        undeclared = {name: {"type": "string"} for name in sorted(shape.required - shape.properties.keys())}
+        parts = [_literal(f"{tool.name}{marks.named}")]
+        for name, schema in (shape.properties | undeclared).items():
+            value, count = f"{rule}_{len(rules)}", "" if name in shape.required else "?"
+            parts.append(f"({_literal(before + name + between)} {value} {_literal(then)}){count}")
+            rules.append(_xml_value(value, schema, tool, after))
+        options.append(" ".join(parts))
+    return [f"{rule}: {' | '.join(options)}", *rules]
 
 
 def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:

@@ -1,7 +1,8 @@
 """Splits a model's output into reasoning, text and tool calls, as it streams.
 
 What must always hold: the parts are a function of the text, however it is cut. What looks like the start of
-a call but never names a tool is passed on as text, so that nothing is lost.
+a call but never names a tool is passed on as text, so that nothing is lost. A call has its `end` only
+if the model closed it as its format does, with nothing left over. Any other call ends the output.
 """
 
 import json
@@ -13,7 +14,17 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
-from relay.gateway.api.tools.syntax import END_MESSAGE, MARKS, MESSAGE, THOUGHTS, CallFormat, Marks, Syntax
+from relay.gateway.api.tools.schemas import Parameter
+from relay.gateway.api.tools.syntax import (
+    END_MESSAGE,
+    MARKS,
+    MESSAGE,
+    PYTHON_TAG,
+    THOUGHTS,
+    CallFormat,
+    Marks,
+    Syntax,
+)
 
 # A call is `call` with the tool's name, then `arguments` that join into JSON, then `end` if it was finished.
 Kind = Literal["reasoning", "text", "call", "arguments", "end"]
@@ -22,6 +33,11 @@ _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", f
 _PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}  # As the templates write past calls.
 _NOT_JSON = object()
 _RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
+_TOOL_NAME = re.compile(r"[\w.:/-]+")
+_CALL_NUMBER = re.compile(r":\d*$")  # A tool's name may have colons of its own.
+_MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other may be a misplaced argument.
+_HARMONY_ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
+_UNDECLARED = Parameter(frozenset({"string"}))
 
 
 class Delta(NamedTuple):
@@ -30,11 +46,22 @@ class Delta(NamedTuple):
     call: int = 0  # Which of the output's calls it is part of.
 
 
+class Call(NamedTuple):
+    name: str
+    arguments: str
+
+
+class _NotWhole(Exception):
+    """The open call was cut off, or is not written as its format has it."""
+
+
 class OutputParser:
     def __init__(self, syntax: Syntax) -> None:
         self.is_done = False  # It wants no more text.
         self.is_reasoning = False
-        self.calls = 0
+        self.calls = 0  # How many it has begun.
+        self.finished: list[Call] = []
+        self._open_call: list[str] = []  # Its name, and then the pieces of its arguments.
         self._syntax = syntax
         self._scanner = Scanner()
         self._deltas: list[Delta] = []
@@ -52,12 +79,18 @@ class OutputParser:
     def _send(self, char: str) -> None:
         try:
             self._parse.send(char)
-        except StopIteration:
+        except (StopIteration, _NotWhole):
             self.is_done = True
 
     def _emit(self, kind: Kind, text: str = "") -> None:
         assert text or kind != "call", "a call has a name"
-        self.calls += kind == "call"
+        if kind == "call":
+            self.calls, self._open_call = self.calls + 1, [text]
+        elif kind == "arguments":
+            self._open_call.append(text)
+        elif kind == "end":
+            self.finished.append(Call(self._open_call[0], "".join(self._open_call[1:])))
+            self._open_call = []
         if text or kind == "end":
             self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
 
@@ -87,9 +120,10 @@ class OutputParser:
         while opening := (yield from scanner.accept_after_spaces("<|start|>", "<|channel|>", "to=")):
             header = opening + (yield from scanner.text_until([MESSAGE]))[0]
             recipient = _RECIPIENT.search(header)
-            if recipient and self._syntax.calls and (yield from scanner.peek()):
+            if recipient and self._syntax.calls:
                 yield from scanner.spaces()
                 yield from self._json_arguments(recipient[1])
+                yield from self._end_json_call(*_HARMONY_ENDS)
                 yield from scanner.until([], _discard)  # The token that ends a call ends the output.
             elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
                 yield from self._thought(END_MESSAGE)
@@ -122,15 +156,17 @@ class OutputParser:
     def _bare_calls(self, marks: Marks) -> Step[None]:
         scanner, opening = self._scanner, marks.begin.removesuffix("[")
         if not opening:
-            yield from scanner.accept("<|python_tag|>")
+            yield from scanner.accept(PYTHON_TAG)
         elif (yield from scanner.until([opening], partial(self._emit, "text"))):
             opening += (yield from scanner.spaces()) + ((yield from scanner.accept("[")) or "")
         else:
             return
+        separator = (marks.between or ";").strip()
         while (unused := (yield from self._json_call())) is None:
+            yield from self._end_json_call("{", *_lines(marks.end), separator=separator)
             if self._syntax.one_call:
                 return
-            yield from self._pass_over(marks.between or ";", marks.end)
+            yield from self._pass_over(separator, marks.end)
             yield from self._scanner.spaces()
         self._emit("text", unused if self.calls else opening + unused)
         yield from self._plain_text()
@@ -148,21 +184,33 @@ class OutputParser:
                 return taken
             taken += line
         if marks.named is None:
-            return (yield from self._json_call())
-        name, closing = yield from scanner.text_until(f"\n<[{{{marks.named[:1]}")
+            unused = yield from self._json_call()
+        else:
+            unused = yield from self._named_call(marks, marks.named)
+        if unused is None and not marks.parameter:
+            yield from self._end_json_call(*_lines(marks.end_call, marks.end, marks.call))
+        return None if unused is None else taken + unused
+
+    def _named_call(self, marks: Marks, named: str) -> Step[str | None]:
+        """If it turns out to be no call, returns the text that it took."""
+        scanner, is_numbered = self._scanner, named.startswith(":#")
+        name, closing = yield from scanner.text_until("\n<[{" + ("" if is_numbered else named[:1]))
         scanner.put_back(closing)
         tool = name.strip().removeprefix(marks.namespace)
-        if not closing or not tool or len(name.split()) != 1:
-            return taken + name
+        tool = _CALL_NUMBER.sub("", tool) if is_numbered else tool
+        if not closing or not _TOOL_NAME.fullmatch(tool):
+            return name
         if marks.parameter:
-            yield from self._pass_over(marks.named)
-            yield from self._parameters(tool, *marks.parameter[:3])
+            yield from self._pass_over(named)
+            yield from self._parameters(tool, marks)
             return None
-        between, brace = yield from scanner.text_until("{")  # It may hold the model's own id for the call.
-        scanner.put_back(brace)
-        if brace:
-            yield from self._json_arguments(tool)
-        return None if brace else taken + name + between
+        # This may hold the model's own id for the call, but nothing of its arguments, or of the next call.
+        between, mark = yield from scanner.text_until(["{", '"', *_lines(marks.call)])
+        scanner.put_back(mark)
+        if mark != "{" and tool not in self._syntax.tools:
+            return name + between
+        yield from self._json_arguments(tool)
+        return None
 
     def _json_call(self) -> Step[str | None]:
         """If it turns out to be no call, returns the text that it took."""
@@ -170,26 +218,39 @@ class OutputParser:
         taken = [(yield from scanner.spaces())]
         members: dict[str, str] = {}
         while (yield from scanner.accept(separator)):
-            taken += [separator, (yield from scanner.spaces())]
-            key = _decoded((yield from self._json_text(taken)))
-            if not isinstance(key, str) or not (yield from scanner.accept(":")):
-                return "".join(taken)
-            taken += [":", (yield from scanner.spaces())]
-            key = "arguments" if key == "parameters" else key
+            taken.append(separator)
+            if (key := (yield from self._key(taken))) is None or key in members:
+                return self._no_call(members, taken)
             name = self._tool_named(members.get("name"))
             if key == "arguments" and name and (yield from scanner.peek()) == "{":
                 yield from self._json_arguments(name)
-                yield from self._rest_of_object()
+                yield from self._rest_of_object([*members, key])
                 return None
             members[key], separator = (yield from self._json_text(taken)), ","
-        if not (name := self._tool_named(members.get("name"))) or not (yield from scanner.accept("}")):
-            return "".join(taken)
+        name = self._tool_named(members.get("name"))
+        if not name or members.keys() - _MEMBERS or not (yield from scanner.accept("}")):
+            return self._no_call(members, taken)
         # The arguments came before the name, or as a string of JSON, or not at all.
         arguments = _decoded(written := members.get("arguments", "{}"))
         self._emit("call", name)
         self._emit("arguments", (arguments or "{}") if isinstance(arguments, str | None) else written)
-        self._emit("end")
         return None
+
+    def _no_call(self, members: dict[str, str], taken: list[str]) -> str:
+        """A faulty object is text, unless both a tag and a name say that it was to be a call."""
+        if self._syntax.calls is not CallFormat.BARE_JSON and (name := self._tool_named(members.get("name"))):
+            self._emit("call", name)
+            raise _NotWhole
+        return "".join(taken)
+
+    def _key(self, taken: list[str]) -> Step[str | None]:
+        """Takes a member as far as its value."""
+        taken.append((yield from self._scanner.spaces()))
+        key = _decoded((yield from self._json_text(taken)))
+        if not isinstance(key, str) or not (yield from self._scanner.accept(":")):
+            return None
+        taken += [":", (yield from self._scanner.spaces())]
+        return "arguments" if key == "parameters" else key
 
     def _json_text(self, taken: list[str]) -> Step[str]:
         chars: list[str] = []
@@ -205,46 +266,73 @@ class OutputParser:
 
     def _json_arguments(self, name: str) -> Step[None]:
         self._emit("call", name)
-        is_whole = yield from self._scanner.json_value(partial(self._emit, "arguments"))
-        if is_whole or (yield from self._scanner.peek()):
-            self._emit("end")
+        is_object = (yield from self._scanner.peek()) == "{"
+        _require(is_object and (yield from self._scanner.json_value(partial(self._emit, "arguments"))))
 
-    def _rest_of_object(self) -> Step[None]:
-        while (yield from self._scanner.accept_after_spaces(",", ":")):  # Members that mean nothing to us.
-            yield from self._scanner.spaces()
-            yield from self._scanner.json_value(_discard)
-        yield from self._scanner.accept_after_spaces("}")
+    def _rest_of_object(self, keys: list[str | None]) -> Step[None]:
+        while (yield from self._scanner.accept_after_spaces(",")):
+            keys.append((yield from self._key([])))
+            _require(_decoded((yield from self._json_text([]))) is not _NOT_JSON)
+        _require(set(keys) <= _MEMBERS and len(set(keys)) == len(keys))
+        _require((yield from self._scanner.accept_after_spaces("}")))
 
-    def _parameters(self, tool: str, before: str, between: str, after: str) -> Step[None]:
+    def _end_json_call(self, *marks: str, separator: str = "") -> Step[None]:
+        """One of `marks` must follow, perhaps after the separator; or nothing; or a line of prose.
+
+        A stray quote or brace closes JSON too early. Only what is left over shows that.
+        """
+        scanner = self._scanner
+        taken = yield from scanner.spaces()
+        if separator and (yield from scanner.accept(separator)):
+            taken += separator + (yield from scanner.spaces())
+        if not (mark := (yield from scanner.accept(*marks))):
+            following = yield from scanner.peek()
+            _require(not following or ("\n" in taken and following.isalpha()))
+        scanner.put_back(taken + (mark or ""))
+        self._emit("end")
+
+    def _parameters(self, tool: str, marks: Marks) -> Step[None]:
+        assert marks.parameter
         self._emit("call", tool)
-        arguments, types, separator = partial(self._emit, "arguments"), self._syntax.tools.get(tool, {}), ""
+        scanner, arguments, separator = self._scanner, partial(self._emit, "arguments"), ""
+        (before, between, after, _), declared = marks.parameter, self._syntax.tools.get(tool, {})
         arguments("{")
-        while (yield from self._scanner.accept_after_spaces(before)):
-            first, *others = _lines(between)
-            name, _ = yield from self._scanner.text_until([first, "\n"])
-            yield from self._pass_over(*others)
-            if between.endswith("\n"):
-                yield from self._scanner.accept("\n")
-            arguments(f'{separator}"{_escaped(name.strip())}": ')
-            if not (yield from self._value(types.get(name.strip(), frozenset({"string"})), after)):
-                return
+        while (yield from scanner.accept_after_spaces(before)):
+            name = yield from self._parameter_name(between)
+            arguments(f'{separator}"{_escaped(name)}": ')
+            yield from self._value(declared.get(name, _UNDECLARED), after)
             separator = ", "
-        yield from self._scanner.spaces()
-        if (yield from self._scanner.peek()):
-            arguments("}")
-            self._emit("end")
+        _require(closing := (yield from scanner.accept_after_spaces(*_lines(marks.end_call))))
+        scanner.put_back(closing or "")
+        arguments("}")
+        self._emit("end")
 
-    def _value(self, types: frozenset[str], after: str) -> Step[bool]:
-        """Returns whether it was whole. A string is passed on as it comes, since it may be a whole file."""
+    def _parameter_name(self, between: str) -> Step[str]:
+        tags = _lines(between.replace("><", ">\n<"))
+        name, mark = yield from self._scanner.text_until(f"\n<{tags[0][0]}")
+        self._scanner.put_back(mark)
+        for tag in tags:
+            _require((yield from self._scanner.accept_after_spaces(tag)))
+        if between.endswith("\n"):
+            yield from self._scanner.accept("\n")
+        return name.strip()
+
+    def _value(self, parameter: Parameter, after: str) -> Step[None]:
+        """A string is passed on as it comes, since it may be a whole file."""
         arguments, ends = partial(self._emit, "arguments"), [after, after.strip()]
-        if types == {"string"}:
+        if parameter.types == {"string"}:
             arguments('"')
-            end = yield from self._scanner.until(ends, lambda char: arguments(_escaped(char)))
-            arguments('"' if end else "")
+            _require((yield from self._scanner.until(ends, lambda char: arguments(_escaped(char)))))
+            arguments('"')
         else:
             written, end = yield from self._scanner.text_until(ends)
-            arguments(_typed(written, types) if end else "")
-        return bool(end)
+            _require(end)
+            arguments(_typed(written, parameter))
+
+
+def _require(is_as_expected: object) -> None:
+    if not is_as_expected:
+        raise _NotWhole
 
 
 def joined(deltas: list[Delta]) -> list[Delta]:
@@ -259,13 +347,14 @@ def _lines(*marks: str) -> list[str]:
     return [line.strip() for mark in marks for line in mark.split("\n") if line]
 
 
-def _typed(written: str, types: frozenset[str]) -> str:
+def _typed(written: str, parameter: Parameter) -> str:
     """An XML parameter as JSON. It stays a string unless it reads as another type that it may have."""
-    text = _PYTHON_WORDS.get(written.strip(), written.strip())
+    types, text = parameter.types, _PYTHON_WORDS.get(written.strip(), written.strip())
     value = _decoded(text)
     found = "null" if value is None else _JSON_TYPES.get(type(value))
     fits = "string" not in types or found in types or (found == "integer" and "number" in types)
-    return text if fits and value is not _NOT_JSON else f'"{_escaped(written)}"'
+    is_string = not fits or value is _NOT_JSON or written in parameter.strings
+    return f'"{_escaped(written)}"' if is_string else text
 
 
 def _decoded(text: str) -> object:

@@ -1,26 +1,77 @@
 """The little that the gateway itself must understand of a tool's JSON schema. None of it is trusted."""
 
 from collections.abc import Mapping
-from typing import Any
+from itertools import islice, product
+from typing import Any, NamedTuple
 
 Schema = Mapping[str, Any]
 
 MAX_DEPTH = 8
-_TYPE_OF = {str: "string", bool: "boolean", int: "integer", float: "number", type(None): "null"}
+MAX_VARIANTS = 64
+NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id"})
+_TYPE_OF = {
+    str: "string",
+    bool: "boolean",
+    int: "integer",
+    float: "number",
+    type(None): "null",
+    list: "array",
+}
+_COMBINING = ("allOf", "anyOf", "oneOf")
 
 
-def properties(schema: Schema) -> dict[str, Schema]:
+class Parameter(NamedTuple):
+    """How to read a value that is written bare. XML does not show whether 12 is a string."""
+
+    types: frozenset[str]
+    strings: frozenset[str] = frozenset()  # Those that its schema lists.
+
+
+class Variant(NamedTuple):
+    """One of the shapes that a schema allows a call's arguments."""
+
+    properties: dict[str, Schema]
+    required: frozenset[str]
+    others: frozenset[str]  # The keywords that say more than this.
+
+
+def variants(schema: Schema, root: Schema, depth: int = 0) -> list[Variant]:
+    """Follows `$ref`, `allOf`, `anyOf` and `oneOf`. What it cannot follow is among `others`."""
+    required = frozenset(map(str, _listed(schema, "required")))
+    target = _target(schema, root)
+    followed = (*_COMBINING, *(() if target is None else ["$ref"])) if depth < MAX_DEPTH else ()
+    others = frozenset(schema.keys() - {"properties", "required", *followed})
+    found = [Variant(properties(schema, root), required, others)]
+    if not followed:
+        return found
+    # Each of these must hold, by any one of its options.
+    parts = [[each] for each in _listed(schema, "allOf")]
+    parts += [options for key in ("anyOf", "oneOf") if (options := _listed(schema, key))]
+    parts += [[target]] if target is not None else []
+    for options in parts:
+        shapes = [v for each in options if isinstance(each, dict) for v in variants(each, root, depth + 1)]
+        found = [_both_variants(*pair) for pair in islice(product(found, shapes), MAX_VARIANTS + 1)] or found
+    return found
+
+
+def properties(schema: Schema, root: Schema | None = None) -> dict[str, Schema]:
     """The schema's properties, with their `$ref`s resolved."""
     declared = schema.get("properties")
     return (
-        {name: _resolved(each, schema) for name, each in declared.items()}
+        {name: _resolved(each, root or schema) for name, each in declared.items()}
         if isinstance(declared, dict)
         else {}
     )
 
 
-def parameter_types(schema: Schema) -> dict[str, frozenset[str]]:
-    return {name: types_of(each, schema) for name, each in properties(schema).items()}
+def parameter_types(schema: Schema) -> dict[str, Parameter]:
+    found: dict[str, Parameter] = {}
+    for variant in variants(schema, schema):
+        for name, each in variant.properties.items():
+            types, strings = found.get(name, Parameter(frozenset()))
+            listed = {value for value in constants(each) if isinstance(value, str)}
+            found[name] = Parameter(types | types_of(each, schema), strings | listed)
+    return found
 
 
 def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
@@ -41,12 +92,33 @@ def constants(schema: Schema) -> list[object]:
     return values if isinstance(values, list) else []
 
 
-def _resolved(schema: object, root: Schema) -> Schema:
+def _listed(schema: Schema, keyword: str) -> list[object]:
+    return values if isinstance(values := schema.get(keyword), list) else []
+
+
+def _both_variants(first: Variant, second: Variant) -> Variant:
+    joint = {name: _both(first.properties.get(name, {}), each) for name, each in second.properties.items()}
+    return Variant(first.properties | joint, first.required | second.required, first.others | second.others)
+
+
+def _both(first: Schema, second: Schema) -> Schema:
+    clashes = any(first[key] != second[key] for key in first.keys() & second.keys() - NOTES)
+    return {"allOf": [first, second]} if clashes else {**first, **second}
+
+
+def _resolved(schema: object, root: Schema, depth: int = 0) -> Schema:
     if not isinstance(schema, dict):
         return {}
-    if not isinstance(reference := schema.get("$ref"), str):
+    if depth == MAX_DEPTH or (target := _target(schema, root)) is None:
         return schema
+    neighbours = {key: value for key, value in schema.items() if key != "$ref"}
+    return _both(_resolved(target, root, depth + 1), neighbours)
+
+
+def _target(schema: Schema, root: Schema) -> Schema | None:
+    if not isinstance(reference := schema.get("$ref"), str) or not reference.startswith("#"):
+        return None
     target: object = root
     for step in reference.split("/")[1:]:
         target = target.get(step) if isinstance(target, dict) else None
-    return target if isinstance(target, dict) else schema
+    return target if isinstance(target, dict) else None

@@ -5,9 +5,12 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from relay.gateway.api.tools.schemas import Parameter
+
 THINK, END_THINK = "<think>", "</think>"
 CALL, END_CALL = "<tool_call>", "</tool_call>"
 MESSAGE, END_MESSAGE = "<|message|>", "<|end|>"  # Harmony's. Each message has a header before it.
+PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
 
 
 class CallFormat(StrEnum):
@@ -151,14 +154,15 @@ THOUGHTS: dict[Reasoning, Thought] = {
 }
 # The thoughts that a model opens itself, and what each is once the prompt has opened it.
 OPENED: dict[Reasoning, Reasoning] = {"possible": "open", "bracketed": "open_bracket"}
-# The JSON types that each parameter of each tool may have. XML does not show whether 12 is a string.
-ParameterTypes = dict[str, dict[str, frozenset[str]]]
 
 
 class Syntax(Struct, frozen=True):
     reasoning: Reasoning = "none"
     calls: CallFormat | None = None  # None if no tool may be called.
-    tools: ParameterTypes = {}
+    tools: dict[str, dict[str, Parameter]] = {}  # Those that may be called.
+    only_known_tools: bool = False  # A call of any other is an error, and not left to the client.
+    must_call: bool = False
+    schemas: dict[str, bytes] = {}  # In JSON, for the tools whose calls must keep them.
     one_call: bool = False  # The output ends with its first call.
     min_indent: int = 0  # The output ends before a line that is indented less. For fill-in.
 

@@ -1,0 +1,37 @@
+# W1: A faulty or cut tool call arrived as a valid call with other arguments
+
+State: mended. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked as cut by `max_tokens`.
+
+## How it showed
+
+The model wrote `"rm -rf /srv/app/"old build""`. Anthropic's SDK showed `rm -rf /srv/app/` and `tool_use`, and OpenAI's the same with
+`completed`. A call that end-of-text or a stop string had cut ended the same way.
+
+## Cause
+
+Replies were read with the lenient parser that is meant for past calls. No dialect asked whether a call had finished. The output's parser
+also took JSON as whole once its brackets balanced, dropped members that it did not know, and closed a list of tags at any character.
+
+## Fix
+
+`Choice` decides the ending for every dialect. A call gets its `end` only if:
+
+- the parser saw it closed as its format has it, with nothing left over. A stray `"}` closes JSON early, and only what follows shows that;
+- its arguments are one strict JSON object, with no key twice (`tools/checks.py`);
+- no value in tags runs on into the next parameter's tag.
+
+Dialects act only on `end`, and pass the arguments on as they were written. Messages leaves out a call that `max_tokens` cut, and does not
+stop its block in a stream. A custom tool's call must be exactly one string.
+
+What opens like a call but never names a tool is still text. A value that itself holds all of its format's closing tags cannot be told
+from the end of a call by any parser.
+
+## Test
+
+`tests/gateway/test_endings.py` cuts calls of all twelve formats at each character and each token, deletes each character, and inserts
+`"`, `}` and `"}` before each. The official SDKs read each reply in three dialects, streamed and whole.
+
+## Cost
+
+Availability: a faulty call, which chat used to pass on for the client to reject, fails its request with a 500, and with it the request's other
+choices. So does a call with one brace too few, and a value that holds the tag which opens a parameter. Protocol: a new error code.

@@ -1,0 +1,72 @@
+"""Whether a call that the model finished may be reported. Each function returns what is wrong, if anything.
+
+A grammar guides the model towards valid calls. These checks do not rely on it: they read what the client
+would get. Nothing is ever repaired, since a repaired call is one that the model did not make.
+"""
+
+import json
+from collections.abc import Awaitable, Callable
+from typing import Any, NoReturn
+
+import jsonschema_rs
+import msgspec
+
+from relay.gateway.api.tools.parser import Call
+from relay.gateway.api.tools.schemas import Schema
+from relay.gateway.api.tools.syntax import MARKS, Syntax
+
+MAX_FLAW_CHARS = 300
+
+# Runs `flaw_under_schema` away from the event loop: a hostile schema can make it take any time.
+SchemaCheck = Callable[[bytes], Awaitable[str | None]]
+
+
+def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
+    assert syntax.calls is not None
+    if syntax.only_known_tools and call.name not in syntax.tools:
+        return "names a tool that it may not call"
+    try:
+        arguments = msgspec.json.decode(call.arguments, type=dict[str, Any])
+        json.loads(call.arguments, object_pairs_hook=_refuse_repeats)
+    except (msgspec.DecodeError, ValueError, RecursionError) as error:
+        return f"has arguments that are not a JSON object ({error})"
+    tags = MARKS[syntax.calls].parameter
+    if tags and any(tags[0] in value for value in arguments.values() if isinstance(value, str)):
+        return "has a parameter that runs on into the next"
+    return None
+
+
+def schema_question(call: Call, schema: bytes) -> bytes:
+    return b"[%b,%b]" % (schema, call.arguments.encode())
+
+
+def flaw_under_schema(question: bytes) -> str | None:
+    schema, arguments = json.loads(question)
+    try:
+        _validator(schema).validate(arguments)
+    except ValueError as error:
+        return f"breaks its schema ({str(error).splitlines()[0][:MAX_FLAW_CHARS]})"
+    return None
+
+
+def flaw_in_schema(schema: Schema) -> str | None:
+    try:
+        _validator(schema)
+    except (ValueError, jsonschema_rs.ReferencingError) as error:
+        return str(error).splitlines()[0][:MAX_FLAW_CHARS]
+    return None
+
+
+def _validator(schema: Schema) -> jsonschema_rs.Validator:
+    return jsonschema_rs.validator_for(dict(schema), validate_formats=False, retriever=_fetch_nothing)
+
+
+def _fetch_nothing(address: str) -> NoReturn:
+    """By default a `$ref` would be fetched from any URL or file."""
+    raise ValueError(f"{address} is outside the schema")
+
+
+def _refuse_repeats(members: list[tuple[str, object]]) -> None:
+    """Clients differ in which of the values they would take."""
+    if len(dict(members)) < len(members):
+        raise ValueError("a key comes twice")

@@ -1,0 +1,107 @@
+"""A gateway's request path in this process, over a ring that gives the tokens which a test chooses."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import cache
+from types import SimpleNamespace
+
+import anthropic
+import httpx2
+import openai
+from prometheus_client import CollectorRegistry
+
+from relay.backend.interface import Logprobs
+from relay.gateway.api.admission import AdmissionControl
+from relay.gateway.api.choice import make_choices
+from relay.gateway.api.request_handler import RequestHandler
+from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.checks import flaw_under_schema
+from relay.gateway.errors import ApiError
+from relay.gateway.interface import Progress, StreamError
+from relay.gateway.monitoring.request_metrics import RequestMetrics
+from relay.placement.record import Reason
+
+END = 0  # The toy's end-of-text.
+
+
+def scores(tokens: Sequence[int]) -> list[Logprobs]:
+    return [Logprobs(-float(token), ()) for token in tokens]
+
+
+class ScriptedStream:
+    """After its tokens it stalls."""
+
+    cached_tokens = 0
+
+    def __init__(self, tokens: Sequence[int], job, is_resumed: bool) -> None:
+        self._tokens, self._sampling = tokens, job.sampling
+        self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
+
+    async def read(self, wait_s: float) -> Progress:
+        tokens, self._tokens = self._tokens, ()
+        if not tokens:
+            raise StreamError(Reason.STALLED)
+        return Progress(
+            tokens, () if self._sampling.logprobs is None else scores(tokens), (), scores(self._scored)
+        )
+
+    def close(self) -> None:
+        pass
+
+
+async def _check_schema(question: bytes) -> str | None:
+    return flaw_under_schema(question)
+
+
+class ScriptedGateway:
+    """The model writes `tokens`, whatever the prompt or the grammar."""
+
+    def __init__(self, model: ServedModel) -> None:
+        self.model, self.tokens = model, list[int]()
+        self.view = SimpleNamespace(plans={})
+        self.out_of_time = asyncio.Event()
+        self._admissions = AdmissionControl(self, model.context)
+        self._metrics = RequestMetrics(CollectorRegistry(), model.name)
+        self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))
+        self.http = httpx2.Client(base_url="http://relay", transport=httpx2.MockTransport(self._respond))
+        options = {"api_key": "k", "max_retries": 0, "http_client": self.http}
+        self.gpt = openai.OpenAI(base_url="http://relay/v1", **options)
+        self.claude = anthropic.Anthropic(base_url="http://relay", **options)
+
+    def says(self, text: str) -> None:
+        self.tokens = [*self.model.encode(text), END]
+
+    async def start(self, job, committed: Sequence[int]) -> ScriptedStream:
+        return ScriptedStream(self.tokens[len(committed) :], job, bool(committed))
+
+    async def serve(self, path: str, body: bytes, send) -> None:
+        has_ended, self.out_of_time = asyncio.Event(), asyncio.Event()
+
+        async def deliver(message) -> None:
+            await send(message)
+            if message["type"] == "http.response.body" and not message.get("more_body"):
+                has_ended.set()
+
+        try:
+            request = self._parsed(path, body)
+            self._admissions.check_share(request)
+            choices = make_choices(request, self.model)
+            reply = ROUTES[path].reply(request, choices, self.model)
+            handler = RequestHandler(
+                request, choices, reply, _check_schema, self._admissions, self._metrics, 0
+            )
+        except ApiError as error:
+            handler = error.response()
+        await handler({"type": "http", "path": path}, has_ended.wait, deliver)
+
+    def _respond(self, request: httpx2.Request) -> httpx2.Response:
+        sent = []
+
+        async def send(message) -> None:
+            sent.append(message)
+
+        asyncio.run(self.serve(request.url.path, request.read(), send))
+        head, *parts = sent
+        content = b"".join(part["body"] for part in parts)
+        return httpx2.Response(head["status"], headers=head["headers"], content=content)

@@ -1,0 +1,58 @@
+"""Relay's own client passes on all of the output, or refuses the request."""
+
+import json
+
+import pytest
+
+from relay.client import Client, RelayError
+from tests.gateway.readings import PROMPT, TOKENIZER
+
+HELLO = [{"role": "user", "content": "hi"}]
+SCHEMA = {"type": "object", "properties": {"mode": {"const": "read only"}}, "required": ["mode"]}
+FORCED = {
+    "tools": [{"function": {"name": "open", "parameters": SCHEMA}}],
+    "tool_choice": {"type": "function", "function": {"name": "open"}},
+    "seed": 7,
+}
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.url, trust_env=False) as opened:
+        yield opened
+
+
+def test_a_tool_call_arrives(client):
+    chunks = list(client.chat(HELLO, **FORCED))
+
+    pieces = [call["function"] for chunk in chunks for call in chunk.tool_calls]
+    assert (pieces[0]["name"], chunks[-1].finish_reason) == ("open", "tool_calls")
+    assert json.loads("".join(each["arguments"] for each in pieces)) == {"mode": "read only"}
+
+
+def test_a_faulty_call_is_raised_and_not_tried_again(client):
+    with pytest.raises(RelayError, match=r"^The model's tool call 1 was cut off"):
+        list(client.chat(HELLO, stop=" only", **FORCED))
+
+
+def test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised(client):
+    twice = {"type": "array", "items": {"const": 1}, "minItems": 2, "maxItems": 2, "uniqueItems": True}
+    tools = [{"function": {"name": "open", "parameters": SCHEMA | {"properties": {"mode": twice}}}}]
+
+    with pytest.raises(RelayError, match="breaks its schema"):
+        list(client.chat(HELLO, **FORCED | {"tools": tools}))
+
+
+def test_scores_and_usage_arrive(client):
+    options = {"echo": True, "logprobs": 0, "stream_options": {"include_usage": True}}
+
+    chunks = list(client.complete(PROMPT, max_tokens=3, ignore_eos=True, **options))
+
+    total = len(TOKENIZER.encode(PROMPT).ids) + 3
+    assert sum(len(chunk.logprobs["tokens"]) for chunk in chunks) == chunks[-1].usage["total_tokens"] == total
+
+
+@pytest.mark.parametrize("prompts", [["a", "b"], [[1], [2]]], ids=str)
+def test_a_list_of_prompts_is_refused(prompts):
+    with Client("http://127.0.0.1:1") as client, pytest.raises(ValueError, match="one prompt"):
+        client.complete(prompts)

@@ -1,0 +1,349 @@
+"""A client gets exactly the calls that the model made, or is told otherwise in a way that its SDK shows."""
+
+import json
+from collections.abc import Iterator
+from functools import cache
+from typing import NamedTuple
+
+import anthropic
+import openai
+import pytest
+from openai.lib.streaming.chat import ChatCompletionStreamState
+
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
+from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
+from tests.gateway.test_families import FOLDER, FORMATS
+
+TAGGED, XML, BARE, *_ = CallFormat
+TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
+TEMPLATES |= {TAGGED: QWEN, XML: QWEN_CODER, BARE: LLAMA}
+SCHEMA = {"type": "object", "properties": {"cmd": {"type": "string"}, "env": {"type": "object"}, "n": {}}}
+CALLS = [("sh", {"cmd": "rm a/b", "env": {"x": 1}, "n": 25}), ("sh", {"cmd": "pwd"})]
+MODE = {"type": "object", "properties": {"mode": {"enum": ["read"]}}, "required": ["mode"]}
+MOST_TOKENS = 999
+THINKING = {"chat_template_kwargs": {"enable_thinking": True}}
+TOLD = None  # In place of an `Answer`: the SDK raised, or the reply is marked as incomplete.
+
+
+class Answer(NamedTuple):
+    calls: list[tuple[str, dict]]
+    text: str  # With any reasoning.
+
+
+@pytest.fixture(scope="module")
+def gateway_for(tmp_path_factory):
+    @cache
+    def gateway(form: CallFormat) -> ScriptedGateway:
+        (file := tmp_path_factory.mktemp("template") / "template").write_text(TEMPLATES[form])
+        return ScriptedGateway(ServedModel(CHECKPOINT, template=file))
+
+    return gateway
+
+
+def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
+    marks = MARKS[form]
+
+    def call(name: str, arguments: dict) -> str:
+        if marks.named is None:
+            return json.dumps({"name": name, "arguments": arguments})
+        head = marks.namespace + name + marks.named.replace("#", "0")
+        if not marks.parameter:
+            return head + json.dumps(arguments)
+        before, between, after, then = marks.parameter
+        values = (
+            (key, each if isinstance(each, str) else json.dumps(each)) for key, each in arguments.items()
+        )
+        return head + "".join(before + key + between + value + after + then for key, value in values)
+
+    whole = (marks.call + call(*each) + marks.end_call for each in calls)
+    return marks.begin + ("; " if marks.between is None else marks.between).join(whole) + marks.end
+
+
+def chat(gateway: ScriptedGateway, stream: bool, limit: int) -> Answer | None:
+    tools = [{"type": "function", "function": {"name": "sh", "parameters": SCHEMA}}]
+    reply = gateway.gpt.chat.completions.create(
+        model=gateway.model.name,
+        messages=HELLO,
+        tools=tools,
+        max_tokens=limit,
+        stream=stream,
+        extra_body=THINKING,
+    )
+    if stream:
+        state = ChatCompletionStreamState()
+        for chunk in reply:
+            state.handle_chunk(chunk)
+        reply = state.current_completion_snapshot
+    (choice,) = reply.choices
+    if choice.finish_reason == "length":
+        return TOLD
+    said = choice.message
+    calls = [(each.function.name, json.loads(each.function.arguments)) for each in said.tool_calls or ()]
+    return Answer(calls, (said.content or "") + (getattr(said, "reasoning", None) or ""))
+
+
+def responses(gateway: ScriptedGateway, stream: bool, limit: int) -> Answer | None:
+    tools = [{"type": "function", "name": "sh", "parameters": SCHEMA}]
+    reply = gateway.gpt.responses.create(
+        input="hi", tools=tools, max_output_tokens=limit, stream=stream, extra_body=THINKING
+    )
+    if stream:
+        reply = list(reply)[-1].response
+    if reply.status == "incomplete":
+        return TOLD
+    calls = [(each.name, json.loads(each.arguments)) for each in reply.output if each.type == "function_call"]
+    return Answer(
+        calls, "".join(each.content[0].text for each in reply.output if each.type != "function_call")
+    )
+
+
+def messages(gateway: ScriptedGateway, stream: bool, limit: int) -> Answer | None:
+    ask = {
+        "model": gateway.model.name,
+        "messages": HELLO,
+        "max_tokens": limit,
+        "thinking": {"type": "adaptive"},
+    }
+    ask["tools"] = [{"name": "sh", "input_schema": SCHEMA}]
+    if stream:
+        try:
+            with gateway.claude.messages.stream(**ask) as events:
+                reply = events.get_final_message()
+        except ValueError as error:  # It parses arguments as they come, and so may object before we do.
+            assert "Unable to parse tool parameter JSON" in str(error)
+            return TOLD
+    else:
+        reply = gateway.claude.messages.create(**ask)
+    if reply.stop_reason == "max_tokens":
+        return TOLD
+    calls = [(each.name, each.input) for each in reply.content if each.type == "tool_use"]
+    return Answer(calls, "".join(getattr(each, each.type, "") for each in reply.content))
+
+
+def answers(gateway: ScriptedGateway, limit: int = MOST_TOKENS) -> Iterator[Answer | None]:
+    """In each dialect, streamed and whole."""
+    for ask in (chat, responses, messages):
+        for stream in (False, True):
+            try:
+                yield ask(gateway, stream, limit)
+            except (openai.APIError, anthropic.APIError) as error:
+                assert error.body.get("error", error.body)["code"] == "invalid_tool_call"
+                yield TOLD
+
+
+def lead_in(gateway: ScriptedGateway) -> str:
+    return "</think>" * (
+        parse(gateway.model, tools=[{"function": {"name": "sh"}}], **THINKING).syntax.reasoning == "open"
+    )
+
+
+def is_faithful(form: CallFormat, text: str, calls: list, answer: Answer) -> bool:
+    """Each call's arguments are untouched, or are just what the damage made of them. None is lost unseen."""
+
+    def is_as_written(call: tuple[str, dict]) -> bool:
+        versions = (written(form, [*calls[:at], call, *calls[at + 1 :]]) for at in range(len(calls)))
+        return any("".join(each.split()) == "".join(text.split()) for each in versions)
+
+    def is_untouched(call: tuple[str, dict]) -> bool:
+        return call[0] in text and any(call[1] == arguments for _, arguments in calls)
+
+    begun = sum(arguments["cmd"] in text for _, arguments in calls)
+    shown = sum(arguments["cmd"] in answer.text for _, arguments in calls) + len(answer.calls)
+    return shown >= begun and all(is_untouched(call) or is_as_written(call) for call in answer.calls)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("form", CallFormat)
+def test_a_call_cut_or_damaged_anywhere_arrives_as_written_or_the_client_is_told(gateway_for, form):
+    gateway, calls = gateway_for(form), CALLS[: 1 if form is CallFormat.HARMONY else 2]
+    whole, lead = written(form, calls), lead_in(gateway)
+    first = len(written(form, calls[:1]))
+    cuts = {whole[:at] for at in range(len(whole))}
+    deletions = {whole[:at] + whole[at + 1 :] for at in range(first)}
+    insertions = {whole[:at] + stray + whole[at:] for at in range(first) for stray in ('"', "}", '"}')}
+
+    gateway.says(lead + whole)
+    assert [*answers(gateway)] == [Answer(calls, "")] * 6
+    for limit in range(1, len(gateway.tokens)):
+        assert [*answers(gateway, limit)] == [TOLD] * 6, limit
+    for text in sorted(cuts | deletions | insertions):
+        gateway.says(lead + text)
+        first_answer, *others = answers(gateway)
+        assert others == [first_answer] * 5, text
+        assert first_answer is TOLD or is_faithful(form, text, calls, first_answer), (text, first_answer)
+
+
+def tagged(arguments: str, end: str = "}\n</tool_call>") -> str:
+    return f'<tool_call>\n{{"name": "sh", "arguments": {arguments}{end}'
+
+
+@pytest.mark.parametrize(
+    ("form", "text"),
+    [
+        (TAGGED, tagged('{"cmd": "rm -rf /srv/app/"old build""}')),
+        (TAGGED, tagged('{"cmd": "echo "}}" done"}')),
+        (TAGGED, tagged('{"cmd": "a\nb"}')),
+        (TAGGED, tagged('{"cmd": "a", "cmd": "b"}')),
+        (TAGGED, tagged('{"n": NaN}')),
+        (TAGGED, tagged('{"cmd": "\\ud800"}')),
+        (TAGGED, tagged('["ls"]')),
+        (TAGGED, tagged('{"cmd": "rm"}, "dry_run": true')),
+        (TAGGED, tagged('{"cmd": "rm -rf /srv/app', end="")),
+        (TAGGED, '<tool_call>{"name": "sh", "args": {"cmd": "ls"}}</tool_call>'),
+        (XML, "<function=sh><parameter=cmd>rm</parameter>"),
+        (XML, "<function=sh><parameter=cmd>rm\n<parameter=n>1</parameter></function>"),
+        (CallFormat.MISTRAL, '[TOOL_CALLS]sh[ARGS][TOOL_CALLS]other[ARGS]{"cmd": "rm"}'),
+    ],
+)
+def test_a_faulty_call_is_an_error_in_every_dialect(gateway_for, form, text):
+    (gateway := gateway_for(form)).says(text)
+
+    assert [*answers(gateway)] == [TOLD] * 6
+
+
+def ask(
+    gateway: ScriptedGateway, name: str = "sh", schema: dict = SCHEMA, strict: bool = False, **fields
+) -> dict:
+    tools = [{"function": {"name": name, "parameters": schema, "strict": strict}}]
+    return gateway.http.post(
+        "/v1/chat/completions", json={"messages": HELLO, "tools": tools, **fields}
+    ).json()
+
+
+def test_a_call_that_a_stop_string_cuts_is_an_error_that_shows_what_was_written(gateway_for):
+    (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/build"}'))
+
+    error = ask(gateway, stop="/build")["error"]
+
+    (call,) = error["committed"]["tool_calls"]
+    assert (error["code"], call["arguments"], call["finished"]) == (
+        "invalid_tool_call",
+        '{"cmd": "rm -rf /srv',
+        False,
+    )
+    assert ask(gateway, stop="</tool_call>")["choices"][0]["finish_reason"] == "tool_calls"
+
+
+def test_messages_offers_no_call_to_run_that_max_tokens_cut(gateway_for):
+    (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/app/build/of/last/week"}'))
+    body = {
+        "messages": HELLO,
+        "tools": [{"name": "sh", "input_schema": {}}],
+        "max_tokens": len(gateway.tokens) - 12,
+    }
+
+    whole, streamed = (gateway.http.post("/v1/messages", json=body | {"stream": s}) for s in (False, True))
+
+    assert (whole.json()["stop_reason"], whole.json()["content"]) == ("max_tokens", [])
+    assert "rm" in streamed.text and "content_block_stop" not in streamed.text
+
+
+@pytest.mark.parametrize(
+    "arguments", ['{"patch": "+a"}', '{"input": ["+a"]}', '{"input": "+a", "more": "-b"}']
+)
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_custom_tool_gets_all_that_the_model_gave_it_or_nothing(gateway_for, arguments, stream):
+    (gateway := gateway_for(TAGGED)).says(tagged(arguments))
+
+    with pytest.raises(openai.APIError, match="breaks its schema"):
+        for event in gateway.gpt.responses.create(
+            input="hi", tools=[{"type": "custom", "name": "sh"}], stream=stream
+        ):
+            assert event.type != "response.output_item.done"
+
+
+@pytest.mark.parametrize("fields", [{"strict": True}, {"tool_choice": "required"}], ids=str)
+@pytest.mark.parametrize("call", [("sh", {"mode": "burn"}), ("sh", {}), ("other", {"mode": "read"})], ids=str)
+@pytest.mark.parametrize("form", [TAGGED, XML])
+def test_a_call_that_slips_past_its_grammar_is_an_error_also_when_resumed(gateway_for, form, call, fields):
+    (gateway := gateway_for(form)).says(written(form, [call]))
+
+    error = ask(gateway, schema=MODE, seed=1, **fields)["error"]
+    again = ask(gateway, schema=MODE, seed=1, resume=error["committed"], **fields)
+
+    assert (error["code"], error["committed"]["tool_calls"][0]["finished"]) == ("invalid_tool_call", False)
+    assert "error" in again
+
+
+def test_a_forced_call_that_never_comes_is_an_error(gateway_for):
+    (gateway := gateway_for(TAGGED)).says(tagged("{}"))
+
+    assert ask(gateway, tool_choice="required", stop='"name"')["error"]["code"] == "invalid_tool_call"
+
+
+def test_a_schema_is_never_fetched(gateway_for, tmp_path):
+    (file := tmp_path / "schema.json").write_text("{}")
+    schema = {"type": "object", "additionalProperties": {"$ref": file.as_uri()}}
+
+    assert "outside the schema" in ask(gateway_for(XML), schema=schema, strict=True)["error"]["message"]
+
+
+def grammar_of(gateway: ScriptedGateway, schema: dict, **fields) -> str:
+    tools = [{"function": {"name": "sh", "parameters": schema, "strict": True}}]
+    return parse(gateway.model, tools=tools, **fields).prompts[0].job.sampling.grammar
+
+
+@pytest.mark.parametrize(
+    ("form", "exact", "loose"),
+    [
+        (XML, "<tool_call>\n<function=", "<function="),
+        (CallFormat.MISTRAL_LIST, "[TOOL_CALLS][", "[TOOL_CALLS] ["),
+        (BARE, "{", "<|python_tag|>{"),
+    ],
+)
+def test_a_grammar_holds_a_call_from_any_opening_that_the_parser_takes(gateway_for, form, exact, loose):
+    gateway = gateway_for(form)
+    grammar, text = grammar_of(gateway, MODE), written(form, [("sh", {"mode": "read"})])
+    text = text.replace("arguments", "parameters") if form is BARE else text
+
+    for opened in (text, text.replace(exact, loose, 1)):
+        assert allows(gateway.model, grammar, opened)
+        assert not allows(gateway.model, grammar, opened.replace("read", "burn"))
+    assert allows(gateway.model, grammar, "<b>Text</b>, and no call.")
+
+
+SMALL = {"type": "integer", "minimum": 0, "maximum": 9}
+ONE = {"type": "object", "properties": {"n": SMALL}, "required": ["n"]}
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid", "invalid"),
+    [
+        ({"$ref": "#/$defs/one", "$defs": {"one": ONE}}, {"n": 1}, {}),
+        ({"allOf": [ONE, {"properties": {"n": {"minimum": 5}}}]}, {"n": 5}, {"n": 4}),
+        ({"anyOf": [ONE, MODE]}, {"mode": "read"}, {}),
+        (
+            {"properties": {"n": {"$ref": "#/$defs/n", "minimum": 9}}, "$defs": {"n": SMALL}},
+            {"n": 9},
+            {"n": 8},
+        ),
+        ({"properties": {"n": {"enum": ["1", 22]}}}, {"n": "1"}, {"n": 2}),
+        ({"required": ["n"]}, {"n": "a"}, {}),
+    ],
+)
+def test_parameters_in_tags_keep_a_schema_of_any_shape(gateway_for, schema, valid, invalid):
+    (gateway := gateway_for(XML)).says(written(XML, [("sh", valid)]))
+    grammar = grammar_of(gateway, schema, tool_choice="required")
+
+    (call,) = ask(gateway, schema=schema, strict=True)["choices"][0]["message"]["tool_calls"]
+
+    assert json.loads(call["function"]["arguments"]) == valid
+    assert allows(gateway.model, grammar, written(XML, [("sh", valid)]))
+    assert not allows(gateway.model, grammar, written(XML, [("sh", invalid)]))
+
+
+def test_a_strict_tool_is_refused_for_a_keyword_that_tags_cannot_keep(gateway_for):
+    error = ask(gateway_for(XML), schema=ONE | {"minProperties": 2}, strict=True)["error"]
+
+    assert (error["param"], error["code"]) == ("tools", "unsupported_parameter")
+
+
+def test_kimi_may_call_a_tool_with_a_colon_in_its_name(gateway_for):
+    (gateway := gateway_for(CallFormat.KIMI)).says(written(CallFormat.KIMI, [("git:log", {})]))
+
+    (call,) = ask(gateway, "git:log")["choices"][0]["message"]["tool_calls"]
+
+    assert call["function"]["name"] == "git:log"

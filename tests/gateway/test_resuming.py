@@ -1,0 +1,86 @@
+"""An error's `committed` is what a stream would have had, and joins with the resumed reply."""
+
+import json
+
+import pytest
+
+from relay.gateway.api.served_model import ServedModel
+from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.templates import QWEN
+from tests.gateway.test_conversations import CHECKPOINT, HELLO
+
+CALL = '<tool_call>\n{"name": "f", "arguments": {"a": "é"}}\n</tool_call>'
+SCRIPT = f"<think>\nOne.\n\nTwo.\n</think>\n\nA <tool is\n\n  near.\n\n{CALL}\n{CALL}"
+CHAT = {"messages": HELLO, "tools": [{"function": {"name": "f"}}], "seed": 1}
+
+
+@pytest.fixture
+def gateway(tmp_path):
+    (tmp_path / "template").write_text(QWEN)
+    return ScriptedGateway(ServedModel(CHECKPOINT, template=tmp_path / "template"))
+
+
+def broken_and_resumed(gateway: ScriptedGateway, path: str, body: dict, cut: int) -> tuple[dict, dict]:
+    tokens, gateway.tokens = gateway.tokens, gateway.tokens[:cut]
+    committed = gateway.http.post(path, json=body).json()["error"]["committed"]
+    gateway.tokens = tokens
+    return committed, gateway.http.post(path, json=body | {"resume": committed}).json()["choices"][0]
+
+
+def test_a_whole_reply_joins_with_its_prefix_wherever_it_breaks(gateway):
+    gateway.says(SCRIPT)
+    whole = gateway.http.post("/v1/chat/completions", json=CHAT).json()["choices"][0]["message"]
+
+    for cut in range(len(gateway.tokens)):
+        committed, choice = broken_and_resumed(gateway, "/v1/chat/completions", CHAT, cut)
+
+        rest = choice["message"]
+        assert committed["text"] + (rest["content"] or "") == whole["content"]
+        assert committed.get("reasoning", "") + (rest["reasoning"] or "") == whole["reasoning"]
+        calls = [
+            (each["id"], each["arguments"]) for each in committed.get("tool_calls", ()) if each["finished"]
+        ]
+        calls += [(each["id"], each["function"]["arguments"]) for each in rest.get("tool_calls", ())]
+        assert calls == [(each["id"], each["function"]["arguments"]) for each in whole["tool_calls"]]
+
+
+def test_committed_is_exactly_what_was_streamed_wherever_a_stream_breaks(gateway):
+    tokens = gateway.model.encode(SCRIPT)
+
+    for cut in range(len(tokens)):
+        gateway.tokens = tokens[:cut]
+        events = gateway.http.post("/v1/chat/completions", json=CHAT | {"stream": True}).text.split("\n\n")
+
+        *chunks, last = (json.loads(each.removeprefix("data: ")) for each in events if each)
+        deltas, committed = [each["choices"][0]["delta"] for each in chunks], last["error"]["committed"]
+        calls = [call["function"] for delta in deltas for call in delta.get("tool_calls", ())]
+        assert committed["text"] == "".join(delta.get("content", "") for delta in deltas)
+        assert committed.get("reasoning", "") == "".join(delta.get("reasoning", "") for delta in deltas)
+        assert "".join(each["arguments"] for each in committed.get("tool_calls", ())) == "".join(
+            each["arguments"] for each in calls
+        )
+
+
+@pytest.mark.parametrize("cut", [0, 2])
+def test_no_score_is_lost_or_comes_twice(gateway, cut):
+    gateway.says("x, y): return")
+    body = {"prompt": "def parse(", "echo": True, "logprobs": 0, "prompt_logprobs": 0, "seed": 1}
+    whole = gateway.http.post("/v1/completions", json=body).json()["choices"][0]
+
+    committed, rest = broken_and_resumed(gateway, "/v1/completions", body, cut)
+
+    before = committed.get("logprobs", {})
+    assert {name: before.get(name, []) + column for name, column in rest["logprobs"].items()} == whole[
+        "logprobs"
+    ]
+    assert committed.get("prompt_logprobs", []) + (rest["prompt_logprobs"] or []) == whole["prompt_logprobs"]
+
+
+def test_an_echoed_prompts_offsets_count_characters_that_tokens_split(gateway):
+    gateway.says("x")
+    body = {"prompt": "a = '☃é☃' + b", "echo": True, "logprobs": 0, "max_tokens": 1}
+
+    choice = gateway.http.post("/v1/completions", json=body).json()["choices"][0]
+
+    placed = zip(choice["logprobs"]["tokens"], choice["logprobs"]["text_offset"], strict=True)
+    assert all(choice["text"].startswith(token, at) for token, at in placed if "\\" not in token)
