@@ -223,3 +223,13 @@ def test_a_machine_that_dies_as_it_loads_does_not_keep_its_stage_from_a_sound_sp
         cluster.decide(after_s=6)
 
     assert cluster.workers()[1] == "bri1"
+
+
+def test_a_named_city_that_comes_after_the_ring_has_formed_gets_its_stage():
+    cluster = Cluster()
+    cluster.join("syd0", "syd1", "mel0", "bri0")
+    settle(cluster)
+    cluster.join("per0")
+    idle(cluster)
+
+    assert cluster.workers() == FIRST

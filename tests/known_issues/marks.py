@@ -1,4 +1,4 @@
-"""The tests in this folder show bugs that are still open. Once one is mended, its test moves to its subject."""
+"""The tests in this folder show bugs that are still open. A mended bug's test moves to its subject."""
 
 import pytest
 

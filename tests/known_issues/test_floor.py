@@ -1,4 +1,4 @@
-"""Where speculation is below 0.95 of off. Speeds are in virtual time, at the costs of an 8B on four machines."""
+"""Where speculation is below 0.95 of off. Speeds are in virtual time, at the costs of an 8B."""
 
 from collections import Counter
 from functools import partial
@@ -39,7 +39,7 @@ SHARES_OF_A_STAGE = {"head": 0.17, "sibling": 0.6}
 
 @pytest.fixture
 def on_over_off(tmp_path, monkeypatch):
-    """The least of the median's, the slowest stream's and the total. The drafter runs, but an oracle answers."""
+    """The least of the median, the slowest and the total. The drafter runs, but an oracle answers."""
     checkpoint = open_checkpoint(write_random_checkpoint(tmp_path / "model", layers=LAYERS, context=4096))
 
     def compare(kind, hit_rate, *, streams, tokens, shared=0, own=16, hops=HARBOURLINE, pages=2**14, hard=()):
@@ -96,7 +96,9 @@ def calls(monkeypatch, kind: type, method: str, job: Job) -> Counter[str]:
 def test_a_drafters_file_does_not_make_a_ring_lopsided():
     toy = open_checkpoint()
     fitted = fitted_layers(toy, None)
-    settings = Settings(layers=8, fingerprint="", stages=2, footprint=footprint_of(toy, 2), first_stage_layers=fitted)
+    settings = Settings(
+        layers=8, fingerprint="", stages=2, footprint=footprint_of(toy, 2), first_stage_layers=fitted
+    )
 
     assert max(map(len, default_split(settings))) == 4
 
@@ -125,7 +127,8 @@ def test_no_memory_is_kept_for_a_drafter_that_is_not_there(tmp_path):
     worker = Member(Peer("a", 0, "here", "nowhere:1"), "worker", 0, "", memory_bytes=470 * 10**6)
     footprints = (footprint_of(model, 2, speculating=each) for each in (True, False))
     on, off = (
-        affordable_pages(worker, range(4), Settings(layers=8, fingerprint="", footprint=each)) for each in footprints
+        affordable_pages(worker, range(4), Settings(layers=8, fingerprint="", footprint=each))
+        for each in footprints
     )
 
     assert on >= FLOOR * off

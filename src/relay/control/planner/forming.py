@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 
+from msgspec import structs
+
 from relay.control.plan import Member, Plan
 from relay.control.planner.decision import Decision
 from relay.control.planner.settings import Settings
@@ -19,7 +21,7 @@ from relay.control.planner.sizing import (
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
 SETTLE_S = 2.0  # Round trips, a drafting machine, or more cities if the operator has named none.
-AWAIT_SITES_S = 10.0  # Cities that the operator has named. A lopsided ring stays so, hence the wait.
+AWAIT_SITES_S = 10.0  # Cities that the operator has named. A later one gets its stage once the ring is idle.
 MAX_WAIT_S = 30.0  # Since there were enough workers, however often another arrives.
 HEAVY_DRAFTING_SHARE = 0.5  # Of a stage's work. A sibling takes that, and a head does not.
 
@@ -39,7 +41,7 @@ def form_ring(decision: Decision) -> bool:
     drafting, lighter = _drafting_machine(decision, workers), replace(settings, first_stage_layers=1)
     if drafting and split([drafting, *workers], lighter):
         workers, settings = [drafting, *workers], lighter
-    decision.put(_plan(decision.unused_ring, workers, settings))
+    decision.put(_with_named_homes(decision, _plan(decision.unused_ring, workers, settings)))
     return True
 
 
@@ -77,6 +79,18 @@ def _plan(ring: int, workers: Sequence[Member], settings: Settings) -> Plan:
     specs = tuple(spec_for(worker, layers) for worker, layers in work)
     pages = min(affordable_pages(worker, layers, settings) for worker, layers in work)
     return Plan(ring, version=0, generation=0, stages=specs, capacity_pages=pages)
+
+
+def _with_named_homes(decision: Decision, plan: Plan) -> Plan:
+    """If a city that the operator has named is late, the stages' homes are as if it had not been."""
+    stages, named = decision.settings.stages, decision.settings.sites
+    present = {member.peer.site for member in decision.view.members.values() if member.role == "worker"}
+    if present.issuperset(named[:stages]):
+        return plan
+    homes = [named[at] for at in sorted(stage % len(named) for stage in range(stages))]
+    homes = homes[:1] * (len(plan.stages) - stages) + homes  # A drafting machine goes before the first.
+    specs = (structs.replace(spec, home=home) for spec, home in zip(plan.stages, homes, strict=True))
+    return structs.replace(plan, stages=tuple(specs))
 
 
 def _wants_drafting_machine(settings: Settings) -> bool:

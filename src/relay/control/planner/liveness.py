@@ -20,25 +20,35 @@ class Outage:
     """While most workers are unheard, and for as long again, no single worker is blamed.
 
     Silence then says nothing about any one of them. The time afterwards is for connections that have been
-    backing off, and for writes that were on their way to etcd.
+    backing off, and for writes that were on their way to etcd. Short outages may follow each other for ever,
+    so they do not excuse a worker that has also been unheard for long between them.
     """
 
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
-        self._clear_s: float | None = None  # When we last heard most workers.
+        self._clear_s = -math.inf  # When we last heard most workers.
         self._over_s = -math.inf
+        self._seen_s = math.inf
+        self._missed_s: dict[Peer, float] = {}  # How long each has been unheard while most were heard.
 
     def is_on(self, view: View, unheard_s: Mapping[Peer, float], now_s: float) -> bool:
         """Call at every decision."""
         workers = {member.peer for member in view.members.values() if member.role == "worker"}
         # One that has lost its lease, and has long been unheard, is gone rather than cut off.
         workers |= {peer for peer, seconds in unheard_s.items() if seconds < self._timing.distrust_s}
-        if self._clear_s is None or 2 * len(workers & unheard_s.keys()) <= len(workers):
+        are_most_heard = 2 * len(workers & unheard_s.keys()) <= len(workers)
+        clear_for_s = now_s - self._clear_s if are_most_heard and self._clear_s == self._seen_s else 0
+        self._missed_s = {peer: self._missed_s.get(peer, 0) + clear_for_s for peer in unheard_s}
+        self._seen_s = now_s
+        if are_most_heard or self._clear_s == -math.inf:
             self._clear_s = now_s
         else:
             back_off_s = min(now_s - self._clear_s, self._timing.lease_s)
             self._over_s = max(self._over_s, now_s + back_off_s + self._timing.first_contact_s)
         return now_s < self._over_s
+
+    def explains(self, plan: Plan) -> bool:
+        return all(self._missed_s.get(spec.worker, 0) < self._timing.distrust_s for spec in plan.stages)
 
 
 class _Accusation(NamedTuple):
@@ -79,7 +89,8 @@ class Liveness:
         self._gateways = [member.peer for member in view.members.values() if member.role == "gateway"]
         self._generations.observe((plan.generation for plan in view.plans.values()), now_s)
         excused = self._outage.is_on(view, seen.unheard_s, now_s)
-        silent = [] if excused else [p for p in view.plans.values() if not seen.is_answering(p)]
+        silent = [plan for plan in view.plans.values() if not seen.is_answering(plan)]
+        silent = [plan for plan in silent if not (excused and self._outage.explains(plan))]
         self._absent.observe((s.worker for p in silent for s in p.stages if not self.member(s.worker)), now_s)
         generations = {plan.generation for plan in silent}
         accusers = (member for member in view.members.values() if member.peer not in seen.deaf)
