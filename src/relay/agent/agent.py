@@ -37,8 +37,11 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
         with closing(ProcessGroup()) as group, set_up(group) as agent:
             return_freed_memory()
             uvloop.run(run(agent))
-    except* UserError as errors:
-        raise first_of(errors) from None
+    except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` would wrap what it raises again.
+        ours, others = errors.split(UserError)
+        if ours is None or others:
+            raise
+        raise first_of(ours) from None
 
 
 def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

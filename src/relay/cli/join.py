@@ -78,9 +78,7 @@ def token(
     hours: Annotated[float, Option(min=0, max=1e6, help="Hours until it expires.")] = options.TOKEN_HOURS,
     via: Annotated[
         list[str] | None,
-        Option(
-            help="HOST:PORT of a later gateway's registrar, or a name that leads to any. May be repeated."
-        ),
+        Option(help="HOST:PORT of a later gateway's registrar. The host may lead to any. May be repeated."),
     ] = None,
     revoke: Annotated[str | None, Option(help="End this token now. Machines that it admitted stay.")] = None,
 ) -> None:
@@ -90,6 +88,11 @@ def token(
     from relay.control.joining.token import parse_token
     from relay.transport.tcp import is_loopback, split_address
 
+    for address in via or ():
+        try:
+            split_address(address)
+        except ValueError as error:
+            raise UserError(f"--via {error}; a registrar's port is one above its --node-port") from None
     folder = gateways_folder(state_dir)
     if revoke:
         admin.revoke(folder, parse_token(revoke))

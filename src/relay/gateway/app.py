@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
+from importlib.metadata import version
 
 from fastapi import FastAPI, Request, Response
 from prometheus_client import CollectorRegistry, ProcessCollector
@@ -47,7 +48,9 @@ def build_app(
             chore.cancel()
 
     # FastAPI's own documentation pages load their scripts from elsewhere.
-    app = FastAPI(title="Relay", lifespan=lifespan, docs_url=None, redoc_url=None)
+    app = FastAPI(
+        title="Relay", version=version("relay-wan"), lifespan=lifespan, docs_url=None, redoc_url=None
+    )
     admissions = AdmissionControl(cluster, model.context)
     app.include_router(Api(model, preprocessor, admissions, RequestMetrics(registry, model.name)).router())
     app.include_router(
