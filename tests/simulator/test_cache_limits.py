@@ -1,13 +1,18 @@
-"""A request is admitted by what it holds, and ends early only if no ring's KV cache can hold more."""
+"""A request is admitted by what it holds, and no failover makes its answer shorter and calls it finished."""
 
+import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Sampling
 from relay.placement.placer import MAX_RECORDS
+from relay.placement.record import Reason
 from relay.ring.messages import Job
+from relay.testbed.profile import Profile
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
+
+pytestmark = pytest.mark.long
 
 PROMPT = range(1, 50)
 LARGE, SMALL = 600, 520  # Pages.
@@ -34,29 +39,95 @@ def assert_exact(sim: Simulation, stream: Stream, tokens: int) -> None:
     assert (stream.tokens, stream.failures) == (sim.unsplit(replace(stream.job, max_tokens=tokens)), [])
 
 
-def test_a_stream_with_no_limit_goes_on_after_failing_over_to_a_smaller_spare_until_the_cache_runs_out():
-    sim = cluster(SMALL_SPARES, stages=2)
-    stream = longest(sim, SMALL * PAGE_SLOTS - 60)
+def assert_ended_with_an_error(sim: Simulation, stream: Stream, tokens: int) -> None:
+    """The client then resumes, and is refused."""
+    assert stream.tokens == sim.unsplit(replace(stream.job, max_tokens=tokens))
+    assert [reason for _, reason in stream.failures] == [Reason.CACHE_TOO_SMALL, Reason.TOO_LARGE]
+    assert not stream.is_out_of_room
+
+
+def test_a_stream_with_no_limit_ends_with_length_on_filling_the_cache_that_it_was_admitted_to():
+    sim = cluster({}, stages=2)
+    stream = longest(sim, LARGE * PAGE_SLOTS - 60)
     sim.run_until(lambda: stream.tokens)
 
     sim.crash(sim.stage(1))
     sim.finish(limit_s=60)
 
     assert_exact(sim, stream, 60)
+    assert stream.is_out_of_room
 
 
-def test_a_stream_that_a_smaller_spare_cannot_hold_ends_and_its_tenant_is_still_served():
+def test_a_stream_goes_on_after_failing_over_to_a_smaller_spare_and_gets_an_error_when_that_is_full():
+    sim = cluster(SMALL_SPARES, stages=2, stall_s=10)
+    stream = longest(sim, SMALL * PAGE_SLOTS - 60)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash(sim.stage(1))
+    sim.finish(limit_s=60)
+
+    assert_ended_with_an_error(sim, stream, 60)
+
+
+def test_a_stream_that_a_smaller_spare_cannot_hold_gets_an_error_and_its_tenant_is_served_meanwhile():
     sim = cluster(SMALL_SPARES, stages=2)
     stream = longest(sim, SMALL * PAGE_SLOTS + 60)
     sim.run_until(lambda: stream.tokens)
 
     sim.crash(sim.stage(1))
-    sim.finish(limit_s=5)
+    sim.run_for(5)
     later = sim.submit(PROMPT, max_tokens=5)
-    sim.finish(limit_s=5)
+    sim.run_until(later.ended, limit_s=5)
+    sim.finish(limit_s=sim.stall_s)
 
-    assert_exact(sim, stream, len(stream.tokens))
+    assert_ended_with_an_error(sim, stream, len(stream.tokens))
     assert_exact(sim, later, 5)
+
+
+def test_a_stream_that_a_smaller_spare_cannot_hold_goes_on_once_the_cache_has_grown_again():
+    sim = cluster(SMALL_SPARES, stages=2)
+    stream = sim.submit([1 + number % 60 for number in range(SMALL * PAGE_SLOTS + 60)], 50)
+    sim.run_until(lambda: stream.tokens)
+    sim.crash(large := sim.stage(1))
+    sim.run_until(lambda: sim.plans[0].capacity_pages == SMALL, limit_s=5)
+    sim.restart(large)
+    sim.run_for(1)
+
+    sim.crash(sim.stage(1))
+    sim.finish(limit_s=60)
+
+    assert_exact(sim, stream, 50)
+
+
+def test_a_stream_that_resumes_on_another_gateway_is_not_cut_short_by_a_cache_that_shrank_before():
+    sim = cluster(SMALL_SPARES, stages=2, stall_s=10)
+    stream = longest(sim, SMALL * PAGE_SLOTS - 60)
+    sim.run_until(lambda: stream.tokens)
+    sim.crash(sim.stage(1))
+    sim.run_until(lambda: len(stream.tokens) > 30)
+
+    sim.crash("gateway-0")
+    sim.restart("gateway-0")
+    sim.finish(limit_s=60)
+
+    assert stream.resumes and not stream.is_out_of_room
+    assert stream.failures[-2][1] is Reason.CACHE_TOO_SMALL
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_prompt_that_no_longer_fits_gets_an_error_and_its_reader_never_spins(is_queued):
+    """The handler of a prompt that is scored reads until it has a token, so each read must wait or raise."""
+    sim = cluster(SMALL_SPARES, stages=2, stall_s=10, profile=Profile(hops_ms=(5, 5, 5, 5), layer_row_us=500))
+    prompt = tuple(1 + number % 60 for number in range(SMALL * PAGE_SLOTS + 60))
+    job = Job("tenant", prompt, 1, Sampling(0, prompt_logprobs=0))
+    streams = [sim.submit_job(job) for _ in range(1 + is_queued)]
+    sim.run_for(0.5)
+
+    sim.crash(sim.stage(1))
+    sim.finish(limit_s=20)
+
+    for stream in streams:
+        assert_ended_with_an_error(sim, stream, 0)
 
 
 def test_a_failover_passes_over_a_nearer_spare_whose_cache_would_cut_an_answer_short():

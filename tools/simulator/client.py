@@ -9,10 +9,11 @@ from relay.gateway.interface import StreamError
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from tools.simulator.nodes import Gateway
-from tools.simulator.virtual_time import Clock, raise_failure
+from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 RETRY_S = 0.5
 READ_WAIT_S = 10.0
+NO_ROOM = Reason.TOO_LARGE, Reason.CACHE_TOO_SMALL  # Each is checked as it comes.
 
 
 class Stream:
@@ -25,14 +26,21 @@ class Stream:
         self.failures: list[tuple[float, Reason]] = []
         self.resumes, self.retry_after_s = 0, 0.0
         self._retries = retries
-        self.cancelled = self.is_out_of_room = False
-        self.room_slots = 0  # In the largest ring that etcd had shown its gateway, as it ran out of room.
+        self.cancelled = False
+        self.is_out_of_room = False  # It ended with `length`, short of `max_tokens`.
+        self.is_too_large = False  # It was refused for good.
+        self.promised_slots = 0  # The largest cache that etcd had shown its gateway, as its answer began.
         self._clock, self._pick_gateway = clock, pick_gateway
         self._handler: asyncio.Task[None] | None = None
         clock.at(at_s, self._send)
 
     def ended(self) -> bool:
-        return self.cancelled or self.is_out_of_room or len(self.tokens) >= self.job.max_tokens
+        is_cut = self.cancelled or self.is_out_of_room or self.is_too_large
+        return is_cut or len(self.tokens) >= self.job.max_tokens
+
+    @property
+    def length(self) -> int:
+        return len(self.job.prompt) + len(self.tokens)
 
     def cancel(self) -> None:
         self.cancelled = not self.ended() or self.cancelled
@@ -52,6 +60,8 @@ class Stream:
 
     async def _read(self, gateway: Gateway) -> None:
         """In the gateway's process, where its HTTP handler would be."""
+        if not self.tokens:
+            self.promised_slots = _most_slots(gateway)
         try:
             with closing(await gateway.start(self.job, self.tokens)) as reader:
                 while not self.ended():
@@ -64,7 +74,13 @@ class Stream:
             self._clock.record(error.reason.encode())
             self.failures.append((self._clock.now_s, error.reason))
             self.retry_after_s, self.cancelled = error.retry_after_s, not self._retries
-            self.is_out_of_room = error.reason is Reason.TOO_LARGE
-        if self.is_out_of_room:
-            plans = (plan for plan in gateway.view.plans.values() if plan.stages)
-            self.room_slots = PAGE_SLOTS * max(plan.capacity_pages for plan in plans)
+            self.is_too_large = error.reason is Reason.TOO_LARGE
+            if error.reason in NO_ROOM and self.length < _most_slots(gateway):
+                raise SimulationError(f"a stream that a ring could hold failed as {error.reason}") from None
+        if self.is_out_of_room and self.length < max(self.promised_slots, _most_slots(gateway)):
+            raise SimulationError(f"an answer was cut at {self.length} tokens, and called finished")
+
+
+def _most_slots(gateway: Gateway) -> int:
+    plans = (plan for plan in gateway.view.plans.values() if plan.stages)
+    return PAGE_SLOTS * max((plan.capacity_pages for plan in plans), default=0)

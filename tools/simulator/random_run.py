@@ -16,7 +16,7 @@ from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.worker.loading import Loaded
 from tools.random_model import LayerKinds
-from tools.simulator.client import Stream
+from tools.simulator.client import NO_ROOM, Stream
 from tools.simulator.faults import EXTRA_FAULTS, FAULTS, heal, spoil_disk
 from tools.simulator.jobs import Jobs
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
@@ -266,12 +266,11 @@ class RandomRun:
 
     def _check_streams(self, healed_s: float) -> None:
         for number, (stream, expected) in enumerate(self._expected.items()):
-            could_fill = len(stream.job.prompt) + len(stream.tokens) >= stream.room_slots
-            is_cut = stream.cancelled or (stream.is_out_of_room and self._is_scarce and could_fill)
+            is_cut = stream.cancelled or (self._is_scarce and (stream.is_out_of_room or stream.is_too_large))
             if stream.tokens != (expected[: len(stream.tokens)] if is_cut else expected):
                 raise SimulationError(f"stream {number} got {stream.tokens}, not {expected}")
             for at_s, reason in stream.failures:
-                if reason != Reason.FULL and at_s > healed_s + SETTLING_S:
+                if reason not in (Reason.FULL, *NO_ROOM) and at_s > healed_s + SETTLING_S:
                     raise SimulationError(
                         f"stream {number} failed as {reason} {at_s - healed_s:.1f} s after healing"
                     )

@@ -33,6 +33,10 @@ _REASONS = {
     Reason.FULL: (429, "The cluster is too busy to begin this request in time. See Retry-After."),
     Reason.UNAVAILABLE: (503, "No ring is up. Try again shortly."),
     Reason.TOO_LARGE: (400, "The prompt is too long: it needs more KV cache than any ring has."),
+    Reason.CACHE_TOO_SMALL: (
+        503,
+        "No ring's KV cache now holds more of this request. It can be resumed once a larger ring is up.",
+    ),
     Reason.INVALID_JOB: (400, "This request has a token or a setting that the model cannot run."),
     Reason.NON_FINITE: (
         500,

@@ -84,7 +84,7 @@ class Stream:
             finally:
                 timer.cancel()
         if self._read == len(record.tokens) and record.failure:
-            if record.failure is Reason.TOO_LARGE:
+            if record.failure is Reason.TOO_LARGE and self.has_begun:
                 return Progress((), (), (), is_out_of_room=True)
             raise StreamError(record.failure)
         progress = Progress(

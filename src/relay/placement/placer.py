@@ -5,6 +5,7 @@ Whatever goes wrong with a placement, the remedy is to place the request again, 
 What must always hold: an open record is queued for admission, or is lost, or is on a ring.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import islice
@@ -51,7 +52,7 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        record = Record(job, list(committed), now_s, now_s)
+        record = Record(job, list(committed), now_s, now_s, math.inf if committed else self._most_slots)
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         if not (rings := [ring for ring in alive if record.length < ring.slots]):
             reason = Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE
@@ -107,8 +108,15 @@ class Placer:
         record.failure = reason
         return [*self.close(record), Wake(record)]
 
+    @property
+    def _most_slots(self) -> int:
+        return max((ring.slots for ring in self._rings.values()), default=0)
+
     def _fits_nowhere(self, record: Record) -> bool:
-        return bool(self._rings) and all(record.length >= ring.slots for ring in self._rings.values())
+        return 0 < self._most_slots <= record.length
+
+    def _open_records(self) -> list[Record]:
+        return [record for own in self._records.values() for record in own]
 
     def on_plans(self, plans: Iterable[Plan], now_s: float) -> list[Effect]:
         """Call after `monitor.watch`, and update the links before performing the effects."""
@@ -121,7 +129,11 @@ class Placer:
                 before.plan = plan
                 continue
             effects += self._lose(before, now_s) if before else []
+            most_slots = self._most_slots
             self.monitor.begin_generation(plan, now_s)
+            if (slots := self._most_slots) > most_slots:
+                for record in self._open_records():
+                    record.room_slots = max(record.room_slots, slots)
         return effects + self._resume_lost(now_s)
 
     def on_link_lost(self, worker: Peer, now_s: float) -> list[Effect]:
@@ -229,13 +241,18 @@ class Placer:
         self.admission.tick(is_serving=bool(taking))
         effects += self._resume_lost(now_s) + self._start_queued(now_s)
         slots = max((ring.slots for ring in taking), default=0)
-        for record in [record for own in self._records.values() for record in own]:
+        for record in self._open_records():
             if not record.placements and record.length < slots:  # It is only waiting its turn.
                 effects += [] if record.is_accepted else [Wake(record)]
                 record.advanced_s, record.is_accepted = now_s, True
             elif self._has_stalled(record, now_s):
-                effects += self.fail(record, Reason.STALLED if record.is_accepted else Reason.UNAVAILABLE)
+                effects += self.fail(record, self._why_stalled(record))
         return effects
+
+    def _why_stalled(self, record: Record) -> Reason:
+        if not record.is_accepted:
+            return Reason.UNAVAILABLE
+        return Reason.CACHE_TOO_SMALL if self._fits_nowhere(record) else Reason.STALLED
 
     def _has_stalled(self, record: Record, now_s: float) -> bool:
         """A ring may be in good health, and still never answer one request."""
@@ -256,7 +273,7 @@ class Placer:
             elif (record.last, record.lane) in blocked:
                 continue
             elif not (rings := _best(ring for ring in able if record.length < ring.slots)):
-                effects += self.fail(record, Reason.TOO_LARGE) if self._fits_nowhere(record) else []
+                effects += self.fail(record, Reason.TOO_LARGE) if record.length >= record.room_slots else []
             elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
                 blocked.add((record.last, record.lane))
                 own = [ring for ring in rings if ring.number == record.last.number]
@@ -283,6 +300,7 @@ class Placer:
         effects: list[Effect] = []
         queue, rings, passed = self.admission.queues[lane], list(self._rings.values()), set(self._crowded)
         late = self._late_tenants(now_s) if lane == "short" else set()
+        open_rings = [ring for ring in rings if ring.is_open]
         while queue:
             passed |= unread_tenants(lane, rings)
             due = queue.arrived_before(now_s - self.timing.due_s)
@@ -291,15 +309,18 @@ class Placer:
                 break
             tenant = record.job.tenant
             holds_some = any(tenant in ring.streams for ring in rings)
-            if self._fits_nowhere(record):
+            if self._fits_nowhere(record) and not record.is_accepted:
                 effects += self.fail(record, Reason.TOO_LARGE)
+            elif open_rings and all(record.length >= ring.slots for ring in open_rings):
+                queue.remove(record)  # It waits for a larger ring as a lost stream does, and holds up nobody.
+                record.last, self.placements.lost[record] = open_rings[0], None
             elif (tenant in late or not (late and holds_some) or due) and (
                 ready := self._ready_for(record, now_s)
             ):
                 queue.remove(record, ends_turn=True)
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
                 effects.append(self.placements.place(record, ring, "start", lane, now_s))
-            elif holds_some or any(ring.is_open and record.length >= ring.slots for ring in rings):
+            elif holds_some or any(record.length >= ring.slots for ring in open_rings):
                 late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()
                 passed.add(tenant)
             else:

@@ -3,6 +3,7 @@
 What must always hold: its tokens only grow, each from its own absolute offset.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
@@ -19,7 +20,8 @@ MAX_TRACE_EVENTS = 20_000
 class Reason(StrEnum):
     FULL = "full"  # Before admission: 429.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
-    TOO_LARGE = "too_large"  # Before admission: 400. After it, the output ends with `length`.
+    TOO_LARGE = "too_large"  # Before admission: 400. After it, it has filled `Record.room_slots`: `length`.
+    CACHE_TOO_SMALL = "cache_too_small"  # It outgrew a cache that had shrunk, and none larger came in time.
     INVALID_JOB = "invalid_job"  # Before admission: 400. A first stage found what the gateway had missed.
     NON_FINITE = "non_finite"  # However often it was run again, the model gave a NaN or an infinity.
     GRAMMAR_TOO_COSTLY = "grammar_too_costly"  # It compiled, but passed a limit part of the way through.
@@ -48,6 +50,9 @@ class Record:
     tokens: list[int]  # Committed.
     arrived_s: float
     advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
+    # The largest KV cache that a ring has had in its life. Only on filling that is an answer finished, so no
+    # failover shortens one. What a resumed stream began with is not known, and so it has no such ending.
+    room_slots: float = math.inf
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)
     trace: list[TraceEvent] = field(default_factory=list)
