@@ -13,6 +13,7 @@ from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
 from relay.placement.timing import HEARTBEAT_S
+from relay.ring.page_waiters import OVERDUE_S
 
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
@@ -139,12 +140,21 @@ def note_sharing(record: Record, open_records: Reversible[Record]) -> None:
 
 
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:
+    """If it lacks only pages, its wait for them begins here."""
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
     has_room = has_seat or ring.can_owe_more(record.lane) or _is_under_share(record, ring)
     if not (has_room and ring.has_place_for(record.job.tenant)) or now_s - ring.refused_s < HEARTBEAT_S / 2:
         return False
     # A full ring is asked about one request at a time: it may make room, at the cost of its largest tenant.
-    return not ring.unreported or ring.candidate().has_room(record.length)
+    if not ring.unreported or ring.candidate().has_room(record.length):
+        return True
+    # A busy ring always has a request on its way, so an overdue one gives way only to another that is.
+    record.crowded_s = min(record.crowded_s, now_s)
+    return _is_overdue(record, now_s) and not any(_is_overdue(each.record, now_s) for each in ring.unreported)
+
+
+def _is_overdue(record: Record, now_s: float) -> bool:
+    return record.waited_for_pages_s(now_s) >= OVERDUE_S
 
 
 def _is_under_share(record: Record, ring: Ring) -> bool:

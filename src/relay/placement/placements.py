@@ -10,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from relay.control.plan import Peer
+from relay.fields import MAX_SECONDS
 from relay.placement.record import Placement, Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.states import Purpose
@@ -50,11 +51,22 @@ class Placements:
         _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
         job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
         can_wait = (purpose, lane) == ("recover", "spare")
-        submit = Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens), can_wait)
+        waited_s = min(record.waited_for_pages_s(now_s), MAX_SECONDS) if len(record.placements) == 1 else 0
+        submit = Submit(ring.plan.generation, placement.ticket, job, tuple(record.tokens), can_wait, waited_s)
         return Send(ring.first_stage, submit)
 
-    def admit(self, placement: Placement, cached_tokens: int) -> None:
+    def hold(self, placement: Placement) -> None:
+        """It waits for pages on its ring. Meanwhile it must not keep smaller requests from being sent."""
+        ring, placement.record.is_accepted = placement.ring, True
+        ring.waiting[placement] = None
+        ring.unreported.pop(placement, None)
+        ring.owed_s[placement.lane].pop(placement, None)
+
+    def admit(self, placement: Placement, cached_tokens: int, now_s: float) -> None:
         record, ring = placement.record, placement.ring
+        if placement in ring.waiting:
+            del ring.waiting[placement]
+            placement.placed_s = now_s
         # A mended ring's first stage may recall rows that its new stage lacks.
         is_mended = record.last and record.last.number == ring.number and not record.has_pages_on(ring)
         if not placement.has_answered:
@@ -79,7 +91,7 @@ class Placements:
         record.extend(commit, now_s)
         if not placement.has_answered:
             placement.has_answered, record.last = True, ring
-            del ring.owed_s[placement.lane][placement]
+            ring.owed_s[placement.lane].pop(placement, None)
         if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.
             return [*self.withdraw_all(record), Wake(record)]
         if len(record.placements) > 1 and is_level:
@@ -108,6 +120,7 @@ class Placements:
         if not ring.streams[record.job.tenant]:
             del ring.streams[record.job.tenant]
         ring.unreported.pop(placement, None)
+        ring.waiting.pop(placement, None)
         ring.owed_s[placement.lane].pop(placement, None)
         if record.last and not record.placements:
             self.lost[record] = None

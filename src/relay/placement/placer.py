@@ -18,7 +18,7 @@ from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.record import Placement, Reason, Record
-from relay.placement.remedies import hedges, moves, refuge
+from relay.placement.remedies import has_room_elsewhere, hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
 from relay.placement.states import POLICIES, Purpose, Seen, State
@@ -28,6 +28,7 @@ from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
+READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
 FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
 
 
@@ -207,15 +208,19 @@ class Placer:
                 record.cached_tokens = answer.cached_tokens
                 open_rings = max(sum(each.is_open for each in self._rings.values()), 1)
                 self.admission.on_start(record, ring.work_s(record.length, record.length) / open_rings)
-            self.placements.admit(placement, answer.cached_tokens)
+            self.placements.admit(placement, answer.cached_tokens, now_s)
             return [Wake(record), *(self._start_queued(now_s) if placement.lane == "long" else ())]
-        effects = self.placements.withdraw(placement)
+        if answer.outcome == "waiting":
+            self.placements.hold(placement)
+            record.advanced_s = now_s
+            return [Wake(record)]
+        effects = self._take_back(placement)
         if record.placements or answer.outcome not in ("spoiled", *FINAL_OUTCOMES):  # It is full, or stale.
             record.retry_s, ring.refused_s = now_s + self.timing.retry_s, now_s
             if ring.status.sequences:
                 record.advanced_s = now_s  # It is waiting its turn.
-            if not (record.last or record.placements):
-                self.admission.queues[record.lane].add(record, ring, is_back=True)
+            if answer.outcome == "full" and not record.placements:
+                record.crowded_s = min(record.crowded_s, now_s)
             return effects
         if reason := FINAL_OUTCOMES.get(answer.outcome):
             return effects + self.fail(record, reason)
@@ -228,6 +233,13 @@ class Placer:
         record.spoilings += 1
         return effects
 
+    def _take_back(self, placement: Placement) -> list[Effect]:
+        """A request that has not begun returns to the head of its tenant's queue."""
+        record, effects = placement.record, self.placements.withdraw(placement)
+        if not (record.last or record.placements):
+            self.admission.queues[record.lane].add(record, placement.ring, is_back=True)
+        return effects
+
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every heartbeat, after `monitor.tick`."""
         effects: list[Effect] = []
@@ -238,6 +250,8 @@ class Placer:
             for record, target in moves(self.monitor, ring, now_s):
                 if not self._isolation.is_suspect(record):
                     effects.append(self.placements.place(record, target, "move", "spare", now_s))
+            for placement in [each for each in ring.waiting if now_s - each.placed_s > self.timing.confirm_s]:
+                effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         self.admission.tick(is_serving=bool(taking))
         effects += self._resume_lost(now_s) + self._start_queued(now_s)
         slots = max((ring.slots for ring in taking), default=0)
@@ -247,7 +261,31 @@ class Placer:
                 record.advanced_s, record.is_accepted = now_s, True
             elif self._has_stalled(record, now_s):
                 effects += self.fail(record, self._why_stalled(record))
+        return effects + self._end_longest_waits(now_s)
+
+    def _end_longest_waits(self, now_s: float) -> list[Effect]:
+        """Waiting its turn is no stall, but it too has an end. Long prompts may take hours, and are added."""
+        effects: list[Effect] = []
+        timing, reading_s = self.timing, None
+        for record in self._open_records():
+            deadline, limit_s = record.deadline, timing.gap_limit_s if record.tokens else timing.start_limit_s
+            if now_s - deadline.from_s <= limit_s:
+                continue
+            if deadline.reading_s is None:
+                deadline.reading_s = reading_s = self._reading_s() if reading_s is None else reading_s
+            if now_s - deadline.from_s > limit_s + deadline.reading_s:
+                effects += self.fail(record, self._why_stalled(record) if record.tokens else Reason.FULL)
         return effects
+
+    def _reading_s(self) -> float:
+        """The longest that a ring should take over all the text that is now waiting, and a trip."""
+        lengths = [each.length for each in self._open_records()]
+
+        def on(ring: Ring) -> float:
+            work_s = sum(ring.reading_s(rows, rows) for rows in (*lengths, ring.status.waiting_rows))
+            return READING_SLACK * work_s + ring.window_s
+
+        return max(map(on, self._rings.values()), default=0)
 
     def _why_stalled(self, record: Record) -> Reason:
         if not record.is_accepted:

@@ -18,7 +18,7 @@ MAX_TRACE_EVENTS = 20_000
 
 
 class Reason(StrEnum):
-    FULL = "full"  # Before admission: 429.
+    FULL = "full"  # Before admission: 429. After it, its wait to begin has passed every estimate.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
     TOO_LARGE = "too_large"  # Before admission: 400. After it, it has filled `Record.room_slots`: `length`.
     CACHE_TOO_SMALL = "cache_too_small"  # It outgrew a cache that had shrunk, and none larger came in time.
@@ -44,6 +44,14 @@ class Placement:
     has_answered: bool = False  # It has brought a token, even if the record had that one.
 
 
+@dataclass(slots=True)
+class Deadline:
+    """For a record's next token, whatever it is waiting for. Nothing but a token puts it off."""
+
+    from_s: float
+    reading_s: float | None = None  # Time for the prompts that it may be behind. It is granted only once.
+
+
 @dataclass(slots=True, eq=False)
 class Record:
     job: Job
@@ -65,8 +73,16 @@ class Record:
     placements: list[Placement] = field(default_factory=list)  # The older first.
     last: Ring | None = None  # Where it last ran. None until it has begun.
     retry_s: float = 0  # It is not placed again before this.
+    crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
+    deadline: Deadline = field(init=False)
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
+
+    def __post_init__(self) -> None:
+        self.deadline = Deadline(self.arrived_s)
+
+    def waited_for_pages_s(self, now_s: float) -> float:
+        return max(now_s - self.crowded_s, 0)
 
     @property
     def lane(self) -> Lane:
@@ -96,5 +112,6 @@ class Record:
             self.tokens += tokens
             self.prompt_logprobs = self.prompt_logprobs or commit.prompt_logprobs
             self.advanced_s, self.spoilings = now_s, 0
+            self.crowded_s, self.deadline.from_s, self.deadline.reading_s = math.inf, now_s, None
         self.logprobs += commit.logprobs[fresh]
         self.trace += commit.trace[: max(MAX_TRACE_EVENTS - len(self.trace), 0)]

@@ -10,7 +10,7 @@ from itertools import islice
 
 from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
-from relay.placement.record import Record
+from relay.placement.record import Placement, Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.states import POLICIES, State
 
@@ -45,6 +45,12 @@ def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, 
     newest = (each.record for each in reversed(list(ring.placements.values())) if each.record.tokens)
     for record in _affordable(islice(_movable(newest, target, now_s), count), target):
         yield record, target
+
+
+def has_room_elsewhere(monitor: Monitor, placement: Placement) -> bool:
+    """For one that is waiting for pages: whether another ring has them."""
+    others = (ring for ring in monitor.rings.values() if ring is not placement.ring and ring.takes("start"))
+    return any(ring.candidate().has_room(placement.record.length) for ring in others)
 
 
 def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ring, Lane] | None:

@@ -44,6 +44,9 @@ class Ring:
         self.streams: Counter[str] = Counter()  # Those placements, by tenant.
         self.owed_s: dict[Lane, dict[Placement, float]] = {"short": {}, "long": {}, "spare": {}}
         self.unreported: dict[Placement, int] = {}  # The rows of those that its status does not yet count.
+        self.waiting: dict[
+            Placement, None
+        ] = {}  # Those for which it is keeping pages. They are owed no time.
         self.left: deque[tuple[float, Record]] = deque(maxlen=64)  # The latest to be cancelled, and when.
         self.copy: Ring | None = None  # The ring that has its streams' pages: its twin, or its successor.
         self.refused_s = -math.inf  # When its KV cache last had no room.
@@ -115,10 +118,13 @@ class Ring:
         return WINDOW_TIMEOUTS * self.timeout_s
 
     def work_s(self, rows: int, length: int) -> float:
+        return min(self.reading_s(rows, length), LONGEST_TURN_S)
+
+    def reading_s(self, rows: int, length: int) -> float:
         """What the last `rows` of a text cost it. Opening a sequence counts as a page more."""
         far_slots = max(length - rows // 2 - NEAR_SLOTS, 0)
         far_s = far_slots * max(load.cost.far_slot_s for load in self.status.loads)
-        return min((rows + PAGE_SLOTS) * (self._row_s + far_s), LONGEST_TURN_S)
+        return (rows + PAGE_SLOTS) * (self._row_s + far_s)
 
     @property
     def _row_s(self) -> float:

@@ -6,6 +6,8 @@ What depends on the model and the machines is measured instead: see `Ring.timeou
 from dataclasses import dataclass
 
 from relay.options import ServingOptions
+from relay.ring.kv_budget import TURN_S
+from relay.ring.page_waiters import OVERDUE_S
 
 HEARTBEAT_S = 0.1
 
@@ -43,6 +45,16 @@ class Timing:
     def due_s(self) -> float:
         """A request that has been queued this long no longer waits for its tenant's turn."""
         return self.max_queue_s / 2
+
+    @property
+    def start_limit_s(self) -> float:
+        """The longest wait for a first token, prompts apart. It leaves a claim on pages time to succeed."""
+        return 2 * max(self.max_queue_s + self.stall_s, OVERDUE_S + TURN_S)
+
+    @property
+    def gap_limit_s(self) -> float:
+        """Likewise for a later token. Wanting short queues is no reason to give up on what has begun."""
+        return max(self.start_limit_s, ServingOptions.max_queue_s)
 
     @property
     def twin_grace_s(self) -> float:

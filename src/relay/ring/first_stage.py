@@ -179,9 +179,9 @@ class FirstStage:
             return []
         self._tick_s = now_s + TICK_S
         self._scheduler.rebuild_lost(now_s)
-        self._scheduler.restart_preempted(now_s)
+        admissions = self._scheduler.start_waiters(now_s)
         self.spare = self._scheduler.budget.spare(self._scheduler.waiting_rows, now_s)
-        effects: list[Effect] = [Announce(self._status(now_s))]
+        effects: list[Effect] = [*admissions, Announce(self._status(now_s))]
         is_loading = self._scheduler.fetching and self._scheduler.budget.flowing(now_s)
         if now_s - self._reported_s >= QUEUED_S and (self._stepped_s > self._reported_s or is_loading):
             self._reported_s = now_s
@@ -195,7 +195,7 @@ class FirstStage:
         for sequence in (
             *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
             *self._scheduler.long,
-            *self._scheduler.preempted,
+            *self._scheduler.waiters,
             *self._scheduler.fetching,
         ):
             tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
@@ -207,8 +207,8 @@ class FirstStage:
             self._ring,
             self._generation,
             spare=self.spare,
-            sequences=len(scheduler) + len(scheduler.preempted),
-            waiting_prompts=scheduler.queue.prompts + len(scheduler.long) + len(scheduler.preempted),
+            sequences=len(scheduler) + len(scheduler.waiters),
+            waiting_prompts=scheduler.queue.prompts + len(scheduler.long) + len(scheduler.waiters),
             waiting_rows=scheduler.waiting_rows,
             reserved_pages=scheduler.kv.granted_pages,
             capacity_pages=scheduler.kv.capacity_pages,

@@ -3,15 +3,16 @@
 The first stage grants each sequence pages a little ahead of its text, and sends no row beyond the grant.
 So later stages, which have the same capacity, never run out. When the pages do, the newest sequence of the
 tenant that holds the most is preempted, as in vLLM: it gives up its pages, waits, and is recomputed from
-its committed text, which changes no token.
+its committed text, which changes no token. One that has had to claim its pages (`page_waiters`) is
+*protected* for a turn, or the next small request would take them back.
 
 What must always hold: the grants add up to no more than the capacity.
 """
 
+import math
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
-from relay.backend.footprint import MAX_SEQUENCES
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import pages_for
@@ -23,6 +24,7 @@ _AMPLE_BELOW = 0.25  # Of the capacity.
 # preempting each other.
 _CLEARLY_MORE = 1.25
 _LARGE_SHARE = 1 / 8  # A tenant with less of the cache is not preempted for a newcomer, which can wait.
+TURN_S = 15.0  # From its first token. If it took longer than this to reach that, its turn is as long again.
 
 
 class KvBudget:
@@ -32,6 +34,37 @@ class KvBudget:
         self._least_pages = -(-capacity_pages // max_sequences)
         self._grants: dict[str, dict[Sequence, int]] = {}  # By tenant, the oldest first.
         self._held: Counter[str] = Counter()
+        self._running: dict[Sequence, None] = {}  # The oldest first.
+        self._protected: dict[Sequence, tuple[float, float]] = {}  # From when, and until when.
+
+    @property
+    def free_pages(self) -> int:
+        return self.capacity_pages - self.granted_pages
+
+    def pages_to_start(self, sequence: Sequence) -> int:
+        return self._pages_ahead(sequence, LEAN_SLOTS)
+
+    def protect(self, sequence: Sequence, now_s: float) -> None:
+        self._protected[sequence] = now_s, math.inf
+
+    def end_turns(self, now_s: float) -> None:
+        for sequence, (from_s, until_s) in list(self._protected.items()):
+            if now_s >= until_s:
+                del self._protected[sequence]
+            elif until_s == math.inf and sequence.has_advanced:
+                self._protected[sequence] = from_s, now_s + max(TURN_S, now_s - from_s)
+
+    def preemptible(self, tenant: str | None) -> Iterator[tuple[Sequence, int]]:
+        """A tenant's sequences or everyone's, newest first, with their pages."""
+        for sequence in reversed(self._running if tenant is None else self._grants.get(tenant, {})):
+            if sequence not in self._protected:
+                yield sequence, self._pages_of(sequence)
+
+    def _preemptible_pages(self) -> Counter[str]:
+        held = self._held.copy()
+        for sequence in self._protected:
+            held[sequence.job.tenant] -= self._pages_of(sequence)
+        return held
 
     def held_by(self, tenant: str) -> int:
         return self._held[tenant]
@@ -41,13 +74,13 @@ class KvBudget:
 
     def make_room(self, sequence: Sequence) -> list[Sequence] | None:
         """The sequences to preempt so that this one can start, often none. None if it must be refused."""
-        pages = self._pages_ahead(sequence, LEAN_SLOTS)
-        lacking = self.granted_pages + pages - self.capacity_pages
+        pages = self.pages_to_start(sequence)
+        lacking = pages - self.free_pages
         if lacking <= 0:
             return []
-        ours, held = self._held[sequence.job.tenant] + pages, self._held.copy()
+        ours, held = self._held[sequence.job.tenant] + pages, self._preemptible_pages()
         most = max(_CLEARLY_MORE * ours, _LARGE_SHARE * self.capacity_pages)
-        newest_first = {tenant: reversed(grants.items()) for tenant, grants in self._grants.items()}
+        newest_first = {tenant: self.preemptible(tenant) for tenant in self._grants}
         victims = []
         while lacking > 0:
             ((tenant, theirs),) = held.most_common(1)
@@ -70,25 +103,28 @@ class KvBudget:
     def grow(self, sequence: Sequence) -> bool:
         """Grant what its text needs, and slots for its drafts. False if someone must be preempted first."""
         pages = self._pages_of(sequence)
-        most = pages + self.capacity_pages - self.granted_pages
+        most = pages + self.free_pages
         if most < pages_for(len(sequence.text)) or (
             most < self._pages_ahead(sequence, LEAN_SLOTS) and self._is_outweighed(sequence.job.tenant)
         ):
             return False
         if (more := min(self._pages_ahead(sequence, self._ahead_slots), most) - pages) > 0:
             self._grants.setdefault(sequence.job.tenant, {})[sequence] = pages + more
+            self._running[sequence] = None
             self._held[sequence.job.tenant] += more
             self.granted_pages += more
         return True
 
     def victim(self) -> Sequence:
         """Whom to preempt so that another can grow."""
-        ((tenant, _),) = self._held.most_common(1)
-        return next(reversed(self._grants[tenant]))
+        ((tenant, pages),) = self._preemptible_pages().most_common(1)
+        return next(self.preemptible(tenant))[0] if pages else next(reversed(self._running))
 
     def release(self, sequence: Sequence) -> None:
         tenant = sequence.job.tenant
         pages = self._grants[tenant].pop(sequence)
+        del self._running[sequence]
+        self._protected.pop(sequence, None)
         self._held[tenant] -= pages
         self.granted_pages -= pages
         if not self._grants[tenant]:
@@ -96,7 +132,7 @@ class KvBudget:
 
     def _is_outweighed(self, tenant: str) -> bool:
         """Whether another tenant holds clearly more. That one is preempted, so that this one can draft."""
-        return max(self._held.values(), default=0) > _CLEARLY_MORE * (
+        return max(self._preemptible_pages().values(), default=0) > _CLEARLY_MORE * (
             self._held[tenant] + pages_for(LEAN_SLOTS)
         )
 
@@ -107,36 +143,3 @@ class KvBudget:
     def _pages_ahead(self, sequence: Sequence, slots: int) -> int:
         wanted = pages_for(min(sequence.reach + slots, sequence.limit_slots))
         return min(max(wanted, self._least_pages), self.capacity_pages)
-
-
-class Preempted:
-    """Preempted sequences, waiting for pages. They hold none, and no stage knows of them."""
-
-    def __init__(self) -> None:
-        # By tenant. The newest request is preempted first, so the last entry is the oldest request.
-        self._waiting: dict[str, dict[Sequence, None]] = {}
-
-    def __len__(self) -> int:
-        return sum(map(len, self._waiting.values()))
-
-    def __iter__(self) -> Iterator[Sequence]:
-        return (sequence for waiting in self._waiting.values() for sequence in waiting)
-
-    def __contains__(self, sequence: Sequence) -> bool:
-        return sequence in self._waiting.get(sequence.job.tenant, ())
-
-    def bars(self, tenant: str) -> bool:
-        """Whether a new request must be refused: a tenant's admitted streams go before its new ones."""
-        return tenant in self._waiting or len(self) >= MAX_SEQUENCES
-
-    def add(self, sequence: Sequence) -> None:
-        self._waiting.setdefault(sequence.job.tenant, {})[sequence] = None
-
-    def remove(self, sequence: Sequence) -> None:
-        del self._waiting[sequence.job.tenant][sequence]
-        if not self._waiting[sequence.job.tenant]:
-            del self._waiting[sequence.job.tenant]
-
-    def next_of_each(self, held_by: Callable[[str], int]) -> list[Sequence]:
-        """Each tenant's oldest request, starting with the tenant that holds the fewest pages."""
-        return [next(reversed(self._waiting[tenant])) for tenant in sorted(self._waiting, key=held_by)]

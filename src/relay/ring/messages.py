@@ -164,6 +164,7 @@ class Submit(Struct, frozen=True, tag=True):
     job: Job
     committed: Tokens
     can_wait: bool = False  # Though it has begun, the running streams are not to be slowed for it.
+    waited_s: Seconds = 0  # For room in a KV cache, since its last token.
 
 
 class Cancel(Struct, frozen=True, tag=True):
@@ -176,11 +177,11 @@ class Admission(Struct, frozen=True, tag=True):
     `stale` means that the worker is not the first stage of that generation. `too_large` means that even an
     empty ring could not hold the request, and `invalid` that it fails `checks`. Two outcomes may follow
     `admitted`, and end the sequence: `spoiled` (it met a NaN or an infinity) and `too_costly` (its grammar
-    passed a limit).
+    passed a limit). `waiting` means that the ring is full, but will keep pages for it: `admitted` follows.
     """
 
     ticket: Id
-    outcome: Literal["admitted", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
+    outcome: Literal["admitted", "waiting", "full", "stale", "too_large", "invalid", "spoiled", "too_costly"]
     cached_tokens: Count = 0  # How many of its tokens the first stage expects to find cached.
 
 

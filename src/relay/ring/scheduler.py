@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
 from relay.ring.interface import GatewayId, Respond
-from relay.ring.kv_budget import KvBudget, Preempted
+from relay.ring.kv_budget import KvBudget
 from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
     Admission,
@@ -40,6 +40,7 @@ from relay.ring.messages import (
     Tally,
     Verdicts,
 )
+from relay.ring.page_waiters import PageWaiters
 from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import StageCache, pages_for
 from relay.ring.token_budget import TokenBudget
@@ -89,7 +90,11 @@ class Scheduler:
         self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
         self.retry_s = math.inf  # When there will be room again, if `schedule` found none.
-        self.kv, self.preempted = KvBudget(capacity_pages, cache.layers.max_sequences), Preempted()
+        self.kv = KvBudget(capacity_pages, cache.layers.max_sequences)
+        self.waiters = PageWaiters(self.kv)
+        self._unadmitted: set[Sequence] = (
+            set()
+        )  # Waiters whose gateways are yet to hear that they have pages.
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
         self.lead_in_rows: int | None = None  # See `Drafter`. None if no taps are wanted.
@@ -129,19 +134,20 @@ class Scheduler:
         sequence = Sequence(self._next_sequence, gateway, submit, self.tally, now_s)
         if pages_for(sequence.total) > self.kv.capacity_pages:
             return Admission(submit.ticket, "too_large")
-        if self.preempted.bars(submit.job.tenant) or not self._start(sequence, now_s):
+        if not self.waiters.bars(sequence) and (victims := self.kv.make_room(sequence)) is not None:
+            self._start(sequence, victims, now_s)
+            return Admission(submit.ticket, "admitted", sequence.cached_tokens)
+        if not self.waiters.has_place_for(sequence, now_s):
             return Admission(submit.ticket, "full")
-        return Admission(submit.ticket, "admitted", sequence.cached_tokens)
+        self._by_ticket[gateway, submit.ticket] = sequence
+        self._unadmitted.add(sequence)
+        self.waiters.add(sequence, has_run=bool(submit.committed))
+        return Admission(submit.ticket, "waiting")
 
-    def _start(self, sequence: Sequence, now_s: float) -> bool:
-        """Number the sequence and grant its first pages, preempting others if it may.
-
-        False if there is no room.
-        """
-        if (victims := self.kv.make_room(sequence)) is None:
-            return False
+    def _start(self, sequence: Sequence, victims: list[Sequence], now_s: float) -> None:
+        """Number the sequence and grant its first pages, for which `victims` make room."""
         for victim in victims:
-            self._preempt(victim)
+            self._preempt(victim, now_s)
         sequence.number, self._next_sequence = self._next_sequence, self._next_sequence + 1
         self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
         self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys())
@@ -153,32 +159,45 @@ class Scheduler:
             self.queue.add(sequence, now_s)
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
-        self._grow(sequence)
-        return True
+        self._grow(sequence, now_s)
 
-    def _grow(self, sequence: Sequence) -> None:
+    def _grow(self, sequence: Sequence, now_s: float) -> None:
         """Keep the sequence's grant of KV cache ahead of its text.
 
         That may preempt any sequence, even this one.
         """
         while sequence.number in self._sequences and not self.kv.grow(sequence):
-            self._preempt(self.kv.victim())
+            self._preempt(self.kv.victim(), now_s)
         self._forest.limit(sequence.number, self.kv.slots_of(sequence))
 
-    def _preempt(self, sequence: Sequence) -> None:
+    def _preempt(self, sequence: Sequence, now_s: float) -> None:
         self._end(sequence)
-        self._by_ticket[sequence.gateway, sequence.ticket] = successor = sequence.successor()
-        self.preempted.add(successor)
+        self._by_ticket[sequence.gateway, sequence.ticket] = successor = sequence.successor(now_s)
+        self.waiters.add(successor, has_run=True)
         self.tally.preemptions += 1
 
-    def restart_preempted(self, now_s: float) -> None:
-        for sequence in self.preempted.next_of_each(self.kv.held_by):
-            if self._start(sequence, now_s):
-                self.preempted.remove(sequence)
+    def start_waiters(self, now_s: float) -> list[Respond]:
+        self.kv.end_turns(now_s)
+        admissions = []
+        for sequence, claim in self.waiters.next_to_start(now_s):
+            if (victims := self.kv.make_room(sequence)) is None and claim:
+                victims = self.waiters.forced_out(claim, now_s)
+            if victims is None:
+                continue
+            self.waiters.remove(sequence)
+            if claim and claim.is_on_ring:
+                self.kv.protect(sequence, now_s)
+            self._start(sequence, victims, now_s)
+            if sequence in self._unadmitted:
+                self._unadmitted.remove(sequence)
+                admission = Admission(sequence.ticket, "admitted", sequence.cached_tokens)
+                admissions.append(Respond(sequence.gateway, admission))
+        return admissions
 
     def cancel(self, gateway: GatewayId, ticket: int) -> None:
-        if (sequence := self._by_ticket.get((gateway, ticket))) and sequence in self.preempted:
-            self.preempted.remove(self._by_ticket.pop((gateway, ticket)))
+        if (sequence := self._by_ticket.get((gateway, ticket))) and sequence in self.waiters:
+            self.waiters.remove(self._by_ticket.pop((gateway, ticket)))
+            self._unadmitted.discard(sequence)
         elif sequence:
             self._end(sequence)
 
@@ -394,7 +413,7 @@ class Scheduler:
             self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):
-                self._grow(sequence)
+                self._grow(sequence, now_s)
         return [Respond(gateway, Commits(tuple(each))) for gateway, each in commits.items()]
 
     def _new_tokens(self, verdicts: tuple[Verdict, ...]) -> Iterator[tuple[Sequence, Verdict, slice]]:

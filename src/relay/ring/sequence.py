@@ -44,6 +44,8 @@ class Sequence:
         self.last_serial = 0  # Of the batch that took the latest window.
         self.cached_tokens = 0  # What the prefix cache has of it, or will have once it is loaded.
         self.can_wait = submit.can_wait
+        self.waiting_from_s = now_s - submit.waited_s  # For pages. It stays as it is once it has them.
+        self._first_length = len(self.text)
         self.next_tapped = 0  # The position whose taps would continue those that have come.
         self._was_tapped = self._has_lead_in = False
         self._has_root = False
@@ -61,6 +63,11 @@ class Sequence:
     def has_begun(self) -> bool:
         """Whether its client is mid-stream. Such a sequence is prefilled first, unless it can wait."""
         return len(self.text) > len(self.job.prompt) and not self.can_wait
+
+    @property
+    def has_advanced(self) -> bool:
+        """Whether it has gained a token since it was given pages."""
+        return len(self.text) > self._first_length
 
     @property
     def is_new(self) -> bool:
@@ -98,10 +105,12 @@ class Sequence:
             self._keys.append(_key(b"page", before + tokens.tobytes()))
         return self._keys
 
-    def successor(self) -> "Sequence":
+    def successor(self, now_s: float) -> "Sequence":
         """The sequence that resumes this request after preemption. It gets its own number when it starts."""
         submit = Submit(0, self.ticket, self.job, tuple(self.text[len(self.job.prompt) :]), can_wait=True)
-        return Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
+        successor = Sequence(self.number, self.gateway, submit, self._tally, self._began_s)
+        successor.waiting_from_s = now_s if self.has_advanced else self.waiting_from_s
+        return successor
 
     def rebuild(self, held: int) -> None:
         """Open an epoch that resends the text, assuming only that the stages hold its first `held` rows."""
