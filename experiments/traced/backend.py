@@ -17,6 +17,9 @@ class Played:
     def __init__(self, traces: list[Trace]) -> None:
         self._traces = {trace.request.seed: trace for trace in traces}
 
+    def sequences_in(self, capacity_pages):
+        return self.max_sequences
+
     def open(self, limit_slots, keys):
         return 0, 0
 

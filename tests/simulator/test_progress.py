@@ -27,7 +27,9 @@ def cluster(hop_ms: float = 100, **settings) -> Simulation:
 
 def submit(sim: Simulation, tenant: str, prompt_tokens: int, max_tokens: int, after_s: float = 0) -> Stream:
     rng = Random(len(sim.streams))
-    job = Job(tenant, tuple(rng.choices(range(1, 60), k=prompt_tokens)), max_tokens, Sampling(len(sim.streams)))
+    job = Job(
+        tenant, tuple(rng.choices(range(1, 60), k=prompt_tokens)), max_tokens, Sampling(len(sim.streams))
+    )
     return sim.submit_job(job, after_s, retries=False)
 
 
@@ -123,7 +125,9 @@ def test_a_preempted_stream_ends_with_an_error_though_it_is_waiting_its_turn():
 
 def test_prompts_that_take_longer_to_read_than_any_limit_are_not_failed_for_it():
     profile = Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=1, layer_row_us=20_000)
-    sim = Simulation(profile=profile, checkpoint=tiny_checkpoint(4096), stall_s=10, max_queue_s=5, poison=False)
+    sim = Simulation(
+        profile=profile, checkpoint=tiny_checkpoint(4096), stall_s=10, max_queue_s=5, poison=False
+    )
     stream = submit(sim, "agent", 4000, 2)
 
     assert_all_exact(sim)

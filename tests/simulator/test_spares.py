@@ -1,7 +1,16 @@
 """A large model takes many seconds to load, so a failover must not wait for that."""
 
-from relay.worker.assignment import Shard
+import pytest
+
+from relay.backend.interface import Sampling
+from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.control.planner.footprint import Footprint
+from relay.model.checkpoint import open_checkpoint
+from relay.ring.messages import Cost, Job
+from relay.speculation.config import SpeculationConfig
+from relay.worker.assignment import Assignments, Shard
 from relay.worker.stage_runner import StageRunner
+from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation
 
 
@@ -33,3 +42,59 @@ def test_a_smaller_kv_cache_makes_no_stage_load_again():
 
     runner.prepare(Shard(plan.stages[1].layers, plan.capacity_pages + 1))
     assert runner.loaded is not before
+
+
+def small_spares(name: str) -> int:
+    return 2048 if int(name.split("-")[1]) >= 4 else 4096
+
+
+def test_a_small_spare_loads_only_the_cache_that_it_can_afford_and_keeps_it_when_it_takes_over():
+    sim = Simulation(capacity_pages=4096, pages_of=small_spares)
+    sim.run_for(2)
+    before = {name: runner.loaded for name, runner in runners(sim).items()}
+
+    sim.crash(lost := sim.stage(2))
+    sim.run_until(lambda: sim.stage(2) != lost and sim.is_whole)
+
+    for name, runner in runners(sim).items():
+        assert runner.loaded is before[name] and runner.loaded.layers.capacity_pages == small_spares(name)
+
+
+@pytest.mark.parametrize(("memory_bytes", "layers"), [(50, None), (150, range(3, 4)), (400, range(3))])
+def test_a_spare_loads_no_layers_that_pass_its_memory(memory_bytes, layers):
+    footprint = Footprint(layer_bytes=(100,) * 4, stage_slot_bytes=1)
+    stages = (
+        StageSpec(Peer("a", 1, "here", "a"), 0, 3, Cost(0, 0), home="here"),
+        StageSpec(Peer("b", 2, "there", "b"), 3, 4, Cost(0, 0), home="there"),
+    )
+    me = Member(Peer("spare", 3, "here", "spare"), "worker", 0, "", memory_bytes=memory_bytes)
+    assignments = Assignments(me, lambda _: footprint, suspect_after_s=1)
+    assignments.learn(Plan(0, 1, 1, stages, capacity_pages=100), now_s=0)
+
+    shard = assignments.shard_to_hold(None)
+
+    assert (shard and shard.layers) == layers
+    assert not shard or 100 * len(layers) + 16 * shard.capacity_pages <= memory_bytes
+
+
+@pytest.mark.long
+def test_a_mended_ring_runs_no_more_sequences_than_its_smallest_stage_has_states_for(tmp_path):
+    wide = {"linear_key_head_dim": 64, "linear_value_head_dim": 64}
+    checkpoint = open_checkpoint(write_random_checkpoint(tmp_path, kinds="hybrid", **wide))
+    off = SpeculationConfig("off")
+    sim = Simulation(
+        checkpoint=checkpoint, capacity_pages=4096, pages_of=small_spares, speculation=off, stall_s=10
+    )
+    streams = [
+        sim.submit_job(Job("tenant", (n + 1, 2, 3), 150, Sampling(n)), retries=False) for n in range(20)
+    ]
+    sim.run_for(3)
+
+    for name in [name for name in sim.workers if name.startswith("perth")]:
+        sim.crash(name)
+    sim.finish()
+
+    assert runners(sim)[sim.stage(2)].loaded.layers.max_sequences < len(streams)
+    assert [(each.tokens, each.failures) for each in streams] == [
+        (sim.unsplit(each.job), []) for each in streams
+    ]

@@ -10,6 +10,7 @@ from relay.control import wire
 from relay.control.etcd import client, endpoint
 from relay.control.host import Closable
 from relay.control.plan import Member, Peer
+from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.rings import Rings
 from relay.model.config import Config
@@ -59,6 +60,7 @@ class Worker(real.Worker):
         server: Etcd,
         me: Member,
         config: Config,
+        footprint: Footprint,
         runner: StageRunner,
         suspect_after_s: float,
         disk: VirtualDisk,
@@ -70,6 +72,7 @@ class Worker(real.Worker):
             host,
             me,
             config,
+            lambda _stages: footprint,
             runner,
             suspect_after_s,
             partial(disk.start, host.process),

@@ -42,6 +42,7 @@ from tools.simulator.nodes import Gateway, Worker
 from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
+FOOTPRINT = Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS)
 PATIENCE_S = 600.0
 RESTART_S = 3.0  # For a supervisor to start a node again.
 
@@ -197,7 +198,7 @@ class Simulation:
             me.fingerprint,
         )
         self.workers[name] = Worker(
-            self.etcd, me, self.checkpoint.config, runner, self.suspect_after_s, self.disks[name]
+            self.etcd, me, self.checkpoint.config, FOOTPRINT, runner, self.suspect_after_s, self.disks[name]
         )
         if mismatched:
             self.network.strangers.add(self.workers[name].process)
@@ -211,7 +212,7 @@ class Simulation:
             rings=self.rings,
             standby=self.standby,
             sites=self.profile.sites,
-            footprint=Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS),
+            footprint=FOOTPRINT,
             least_pages=LEAST_PAGES,
             timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s),
             capacity_pages=self.capacity_pages,

@@ -127,6 +127,9 @@ class Layers(Protocol):
     def max_sequences(self) -> int:
         """How many may be open, given the room for their recurrent states. The caller keeps to it."""
 
+    def sequences_in(self, capacity_pages: int) -> int:
+        """The `max_sequences` of any stage of this model whose cache has this many pages."""
+
     @property
     def used_pages(self) -> int:
         """Pages that an open sequence holds. Those kept only for the prefix cache do not count."""

@@ -10,7 +10,7 @@ from relay.backend.feedback import encode_taps
 from relay.backend.footprint import efficient_rows, max_sequences, number_bytes, row_bytes
 from relay.backend.formats import Bytes
 from relay.backend.hybrid_cache import HybridCache
-from relay.backend.interface import Draw, Floats, Ints, Logprobs, Rows
+from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Logprobs, Rows
 from relay.backend.kernels.forward import Step, forward, new_scratch
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.kv_cache import PagedCache
@@ -88,6 +88,9 @@ class LayerRange:
     @property
     def used_pages(self) -> int:
         return self.cache.pool.used
+
+    def sequences_in(self, capacity_pages: int) -> int:
+        return max_sequences(self.checkpoint.config, capacity_pages * PAGE_SLOTS)
 
     def open(self, limit_slots: int, keys: Sequence[bytes]) -> tuple[int, int]:
         return self.cache.open(limit_slots, keys)

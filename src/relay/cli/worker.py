@@ -26,7 +26,6 @@ def worker(
     replica: node.Replica = None,
 ) -> None:
     """Hold one stage of a ring, or wait as a spare."""
-    import psutil
     import uvloop
 
     from relay import logs
@@ -34,6 +33,7 @@ def worker(
     from relay.control.host import RealHost
     from relay.ring.messages import Cost
     from relay.transport.tls import Credentials
+    from relay.worker.memory import usable_bytes
     from relay.worker.modelled_cost import ModelledCost
     from relay.worker.process import WorkerSettings, serve
 
@@ -55,9 +55,7 @@ def worker(
         serving=serving,
         floor=ModelledCost(Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6)),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
-        memory_bytes=int(
-            (compute.memory_gb or 0) * 1e9 or options.MEMORY_SHARE * psutil.virtual_memory().total
-        ),
+        memory_bytes=usable_bytes(compute.memory_gb),
         kv_cache=kv_cache or tls_dir / "kv-cache",
     )
     uvloop.run(serve(host, settings))

@@ -90,7 +90,8 @@ class Scheduler:
         self.price = 1.0
         self.step_rows = self.budget.step_rows(0)
         self.retry_s = math.inf  # When there will be room again, if `schedule` found none.
-        self.kv = KvBudget(capacity_pages, cache.layers.max_sequences)
+        # By the plan, and not by our own cache, which may be larger than another stage's.
+        self.kv = KvBudget(capacity_pages, cache.layers.sequences_in(capacity_pages))
         self.waiters = PageWaiters(self.kv)
         self._unadmitted: set[Sequence] = (
             set()

@@ -7,10 +7,14 @@ that wakes from a pause still believes in its old stage, but the others' generat
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from relay.control.plan import Peer, Plan, StageSpec
+from relay.backend.interface import PAGE_SLOTS
+from relay.control.plan import Member, Peer, Plan, StageSpec
+from relay.control.planner.footprint import Footprint
 from relay.worker.failure_detector import FailureDetector
 
 MAX_EARLY_SPARES = 2  # Links are opened to this many, since the first may have died unnoticed.
+
+Footprints = Callable[[int], Footprint]  # The model's, in a ring of so many stages.
 
 
 class Shard(NamedTuple):
@@ -41,12 +45,12 @@ class Assignment(NamedTuple):
 
 
 class Assignments:
-    def __init__(self, me: Peer, suspect_after_s: float) -> None:
+    def __init__(self, me: Member, footprints: Footprints, suspect_after_s: float) -> None:
         self.assignment: Assignment | None = None
         self._covered: Assignment | None = None  # As a spare, the stage whose pages it is sent.
         self.detector = FailureDetector(suspect_after_s)
         self.workers: Sequence[Peer] = ()  # Who was registered when we last looked. Only a hint.
-        self._me = me
+        self._me, self._memory_bytes, self._footprints = me.peer, me.memory_bytes, footprints
         self._plans: dict[int, Plan] = {}
 
     def learn(self, plan: Plan, now_s: float) -> bool:
@@ -66,17 +70,26 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self.assignment.shard
-        if expected := self._find(lambda spec: spec.successor) or self._covered:
-            return expected.shard
-        stages = [
+        expected = self._find(lambda spec: spec.successor) or self._covered
+        if expected and (shard := self._affordable(expected)):
+            return shard
+        stages = (
             Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
-        ]
-        local = [each for each in stages if each.spec.home == self._me.site]
-        shards = sorted({each.shard for each in local or stages}, key=lambda shard: shard.layers.start)
+        )
+        able = [(each.spec.home, shard) for each in stages if (shard := self._affordable(each))]
+        local = [(home, shard) for home, shard in able if home == self._me.site]
+        shards = sorted({shard for _, shard in local or able}, key=lambda shard: shard.layers.start)
         if not shards or (held and any(map(held.serves, shards))):
             return held
         earlier_spares = sum(peer.name < self._me.name for peer in self._spares(self._me.site))
         return shards[earlier_spares % len(shards)]
+
+    def _affordable(self, stage: Assignment) -> Shard | None:
+        """Another's stage, with the cache that the planner would give us for it. None if it does not fit."""
+        footprint, layers = self._footprints(len(stage.plan.stages)), stage.spec.layers
+        left_bytes = self._memory_bytes - footprint.fixed_bytes(layers)
+        pages = left_bytes // max(PAGE_SLOTS * footprint.slot_bytes(layers), 1)
+        return Shard(layers, min(pages, stage.plan.capacity_pages)) if pages > 0 else None
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""

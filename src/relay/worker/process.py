@@ -10,7 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 import structlog
@@ -26,14 +26,16 @@ from relay.control.host import Host, RealHost
 from relay.control.joining.replica import open_replica
 from relay.control.membership import Membership
 from relay.control.plan import Member, Peer
+from relay.control.planner.footprint import footprint_of
 from relay.logs import pulse
-from relay.model.checkpoint import Config, open_checkpoint
+from relay.model.checkpoint import Checkpoint, Config, open_checkpoint
+from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
-from relay.worker.assignment import Assignment, Assignments, Shard
+from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
 from relay.worker.dispatcher import Dispatcher, StartDisk
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
@@ -106,6 +108,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         host,
         member,
         checkpoint.config,
+        _footprints(checkpoint, serving),
         runner,
         serving.suspect_after_s,
         partial(start_disk, settings.kv_cache),
@@ -117,6 +120,13 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
+
+
+def _footprints(checkpoint: Checkpoint, serving: ServingOptions) -> Footprints:
+    """As the planner has them, so that what a spare has loaded is what it is then asked for."""
+    draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.debug)
+    speculating = serving.speculation != "off"
+    return cache(partial(footprint_of, checkpoint, speculating=speculating, draft_model=draft))
 
 
 def _backend_digest() -> str:
@@ -145,6 +155,7 @@ class Worker:
         host: Host,
         me: Member,
         config: Config,
+        footprints: Footprints,
         runner: StageRunner,
         suspect_after_s: float,
         start_disk: StartDisk,
@@ -153,7 +164,7 @@ class Worker:
         self._host, self.runner = host, runner
         self._survey_is_outdated = asyncio.Event()
         self._shard: Shard | None = None  # What it should hold.
-        self._assignments = Assignments(me.peer, suspect_after_s)
+        self._assignments = Assignments(me, footprints, suspect_after_s)
         self._dispatcher = Dispatcher(
             host, me, config, self._assignments, runner, start_disk, make_engine, self._on_assigned
         )
