@@ -106,7 +106,7 @@ def test_a_request_that_cannot_begin_ends_with_an_error_though_it_is_waiting_its
     sim = cluster(stall_s=10, max_queue_s=5)
     first = submit(sim, "first", 600, 400)
     sim.run_until(lambda: first.tokens)
-    second = submit(sim, "second", 600, 5)
+    second = submit(sim, "second", 900, 5)
 
     sim.run_until(second.ended, limit_s=50)
 

@@ -62,6 +62,16 @@ def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
     assert not isinstance(outcome := try_seed(2286), str), outcome
 
 
+@pytest.mark.parametrize("seed", [2549, 7586, 8542, 9649, 4608, 6824, 5324, 8727])
+def test_a_tiny_cache_a_slow_stage_that_hangs_and_a_lone_stage_that_is_full_break_no_promise(seed):
+    assert not isinstance(outcome := try_seed(seed), str), outcome
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_core_of_sound_machines_serves_every_request_while_the_other_faults_stay(seed):
+    assert not isinstance(outcome := try_seed(seed, liveness=True), str), outcome
+
+
 @pytest.mark.parametrize("first", range(FIRST_SCARCE_SEED, FIRST_SCARCE_SEED + 80, 2 * SEEDS_A_TEST))
 def test_nor_do_they_on_uneven_machines_under_a_flood(first):
     test_random_faults_break_no_promise(first)

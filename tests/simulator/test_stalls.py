@@ -34,6 +34,16 @@ def test_a_stage_that_beats_but_does_not_compute_is_replaced(stages, stage):
     assert sim.stage(stage) != name
 
 
+def test_a_slow_stage_that_hangs_in_a_small_step_is_stopped_as_soon_as_a_quick_one():
+    sim = Simulation(stages=1, profile=slow_profile(step_ms=5, row_us=4500))
+    stream = sim.submit(range(1, 9), max_tokens=60)
+    sim.run_until(lambda: len(stream.tokens) > 2)
+    sim.workers[name := sim.stage(0)].engine.stall(HANG_S)
+
+    sim.run_until(lambda: not sim.workers[name].process.alive, "the hung worker to exit", 11)
+    assert_exact_without_failure(sim, limit_s=30)
+
+
 def test_a_stage_that_was_once_very_slow_and_then_hangs_is_still_replaced():
     sim = Simulation()
     engine = sim.workers[name := sim.stage(2)].engine

@@ -25,6 +25,9 @@ def simulate(
         Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"],
         typer.Option(help="The kind of model that meets the faults."),
     ] = "attention",
+    liveness: Annotated[
+        bool, typer.Option(help="Heal only enough for one ring, and bound every wait under steady traffic.")
+    ] = False,
     processes: options.Processes = None,
     workload: Annotated[
         Path | None, typer.Option(help="Instead, replay these requests with no faults.")
@@ -36,18 +39,24 @@ def simulate(
     """Run real workers and gateways on a virtual clock, network and etcd."""
     if workload:
         _replay_workload(workload, streams, profile, speculation)
+    elif seed is not None and liveness:
+        from tools.simulator.liveness import LivenessRun
+
+        typer.echo(LivenessRun(seed, typer.echo, layers).play())
     elif seed is not None:
         from tools.simulator.random_run import play_seed
 
         coverage, digest = play_seed(seed, layers, typer.echo)
         typer.echo(f"{coverage}, digest {digest:08x}")
     elif bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds):
-        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers)
+        _try_seeds(range(int(bounds[1]), int(bounds[2])), processes, digests, layers, liveness)
     else:
         raise UserError(f"--seeds takes two numbers, such as 0:1000, not {seeds!r}")
 
 
-def _try_seeds(seeds: range, processes: int | None, digests: bool, kinds: "LayerKinds") -> None:
+def _try_seeds(
+    seeds: range, processes: int | None, digests: bool, kinds: "LayerKinds", liveness: bool
+) -> None:
     from collections import Counter
 
     from rich.console import Console
@@ -56,7 +65,8 @@ def _try_seeds(seeds: range, processes: int | None, digests: bool, kinds: "Layer
     from tools.simulator.seeds import try_seeds
 
     totals: Counter[str] = Counter(clean=0, failed=0)
-    outcomes = track(try_seeds(seeds, processes, kinds), "seeds", len(seeds), console=Console(stderr=True))
+    tried = try_seeds(seeds, processes, kinds, liveness=liveness)
+    outcomes = track(tried, "seeds", len(seeds), console=Console(stderr=True))
     for seed, outcome in zip(seeds, outcomes, strict=True):
         if isinstance(outcome, str):
             typer.echo(outcome)

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from relay.placement.record import Reason
+from relay.ring.messages import RingStatus
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import CITIES, Profile
 from relay.worker.loading import Loaded
@@ -33,7 +34,7 @@ FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
 RACED_STREAMS = 4
 PROVOKING_S = 120.0
-FULL_SHARE = 0.9
+FULL_SHARE, FEW_DRAFTS = 0.9, 0.01  # Of a stage's time; for each token.
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
 FREEING_S = 10.0
@@ -59,6 +60,10 @@ def play_seed(seed: int, kinds: LayerKinds, tell: Callable[[str], object]) -> tu
     return coverage, run.sim.clock.digest
 
 
+def _is_full(ring: RingStatus) -> bool:
+    return max((load.busy_share for load in ring.loads), default=0) > FULL_SHARE
+
+
 class RandomRun:
     def __init__(
         self,
@@ -80,6 +85,7 @@ class RandomRun:
         self._is_scarce = seed >= FIRST_SCARCE_SEED and seed // TOY_EVERY_SEEDS % 2 == 0
         self._expected: dict[Stream, list[int]] = {}
         self.was_priced_out = False
+        self._once_full: set[int] = set()  # Generations.
         self.sim = self._cluster(seed, speculation)
 
     def play(self) -> Coverage:
@@ -192,14 +198,22 @@ class RandomRun:
                 raise SimulationError(f"the run saw no {what}, and so proves nothing")
             provoke()
             self.sim.run_for(1)
+            self._once_full |= {each.generation for each in self.sim.statuses if _is_full(each)}
 
     def _is_priced_out(self) -> bool:
-        """By the stages' own busy time, and not by the price alone, which might be wrong."""
-        statuses = self.sim.statuses
-        return self.sim.speculation.mode == "adaptive" and all(
-            not each.tally.drafts and max((load.busy_share for load in each.loads), default=0) > FULL_SHARE
-            for each in statuses
-        )
+        """By the stages' own busy time, and not by the price alone, which might be wrong.
+
+        A lone stage waits for no trip. So one stream fills it, however idle it is between streams.
+        """
+
+        def had_no_room(ring: RingStatus) -> bool:
+            if self.sim.stages > 1:
+                return _is_full(ring) and not ring.tally.drafts
+            return (
+                ring.generation in self._once_full and ring.tally.drafts <= FEW_DRAFTS * ring.tally.committed
+            )
+
+        return self.sim.speculation.mode == "adaptive" and all(map(had_no_room, self.sim.statuses))
 
     def _provoke_rejects(self) -> None:
         sim = self.sim

@@ -12,24 +12,28 @@ from typing import NamedTuple
 from relay.processes import NODE_ENVIRONMENT
 from relay.worker.warm import warm
 from tools.random_model import LayerKinds
+from tools.simulator.liveness import LivenessRun, Service
 from tools.simulator.random_run import Coverage, play_seed
 
 
 class Clean(NamedTuple):
-    coverage: Coverage
+    coverage: Coverage | Service
     digest: int  # Of every frame read, change in etcd and token streamed, with their times.
 
 
-def try_seed(seed: int, kinds: LayerKinds = "attention") -> Clean | str:
+def try_seed(seed: int, kinds: LayerKinds = "attention", *, liveness: bool = False) -> Clean | str:
     """What the run saw, or else why it failed."""
     _settle()
     gc.disable()  # One collection at the end costs a quarter of what collections along the way would.
     try:
+        if liveness:
+            run = LivenessRun(seed, kinds=kinds)
+            return Clean(run.play(), run.sim.clock.digest)
         return Clean(*play_seed(seed, kinds, lambda _: None))
     except Exception as error:  # Any crash of the code under test is a finding.
         where = traceback.extract_tb(error.__traceback__)[-1].name
         replay = f"python -m tools simulate --seed {seed}" + f" --layers {kinds}" * (kinds != "attention")
-        return f"{type(error).__name__} in {where}: {error}\n  replay: {replay}"
+        return f"{type(error).__name__} in {where}: {error}\n  replay: {replay}{' --liveness' * liveness}"
     finally:
         gc.enable()
         gc.collect()
@@ -41,8 +45,10 @@ def _settle() -> None:
     gc.freeze()  # Or each collection would walk Numba's heap.
 
 
-def try_seeds(seeds: range, processes: int | None, kinds: LayerKinds = "attention") -> Iterator[Clean | str]:
+def try_seeds(
+    seeds: range, processes: int | None, kinds: LayerKinds = "attention", *, liveness: bool = False
+) -> Iterator[Clean | str]:
     warm()  # Or each process would compile the kernels for itself.
     os.environ.update(NODE_ENVIRONMENT)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        yield from pool.map(functools.partial(try_seed, kinds=kinds), seeds)
+        yield from pool.map(functools.partial(try_seed, kinds=kinds, liveness=liveness), seeds)

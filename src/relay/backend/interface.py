@@ -127,6 +127,13 @@ class Layers(Protocol):
     def max_sequences(self) -> int:
         """How many may be open, given the room for their recurrent states. The caller keeps to it."""
 
+    @property
+    def running_rows(self) -> float:
+        """The size of the pass that is under way, or of the last, with long contexts counting for more.
+
+        Any thread may read it.
+        """
+
     def sequences_in(self, capacity_pages: int) -> int:
         """The `max_sequences` of any stage of this model whose cache has this many pages."""
 

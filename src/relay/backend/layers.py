@@ -28,6 +28,7 @@ from relay.model.config import EMBEDDING, Config
 __all__ = ["LayerRange", "set_threads"]
 
 MAX_ROWS_AT_ONCE = 512  # This bounds a step's scratch memory. More would be no faster.
+_DOUBLING_SLOTS = 1024  # Attention over this many is taken to double a row's cost. It seldom does.
 
 
 class LayerRange:
@@ -66,6 +67,7 @@ class LayerRange:
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor, self._scratch = processor, new_scratch(self.weights, 1, self.width)
         self.rerun_rows = 0  # Those that were run again, for a recurrent state that had been lost.
+        self.running_rows = 0.0
         keep_scratch_between_steps()
         # The ends of the model need these, and must not wait for the disk in their first step.
         if has_ends and layers.start == 0:
@@ -147,6 +149,7 @@ class LayerRange:
         for start in range(0, self.count, stride):
             if start and isinstance(cache, HybridCache):
                 cache.resume(recurrence, rows)
+            self.running_rows = len(x) * (1 + float(rows.slots.max(initial=0)) / _DOUBLING_SLOTS)
             step = Step(cache.slots, recurrence, rows, x, projected, mixer_input)
             forward(self.weights, step, self._scratch, start, start + stride, threads())
             if x is not out:

@@ -104,7 +104,7 @@ class Isolation:
         return [record for record in present if self._cases[record].barred_until_s]
 
     def on_close(self, record: Record) -> None:
-        if self._failures(record):
+        if self._failures(record) and not record.is_complete:
             self._closed[_digest(record)] = self._cases[record]
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]

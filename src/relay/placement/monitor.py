@@ -34,6 +34,7 @@ class Monitor:
         self.contacts: dict[Peer, Contact] = {}
         self.by_first_stage: dict[Peer, Ring] = {}
         self._timing, self._now_s = timing, 0.0
+        self._is_loading: dict[Peer, bool] = {}  # Of every member.
 
     @property
     def links(self) -> dict[Peer, Plan | None]:
@@ -44,7 +45,13 @@ class Monitor:
     def twin_of(self, ring: Ring) -> Ring | None:
         return None if ring.plan.twin is None else self.rings.get(ring.plan.twin)
 
+    def is_loading(self, ring: Ring) -> bool:
+        """Whether it has yet to serve, all its workers are there, and one of them is loading its layers."""
+        loading = [self._is_loading.get(spec.worker) for spec in ring.plan.stages]
+        return not ring.status.answered and None not in loading and any(loading)
+
     def watch(self, view: View, now_s: float) -> None:
+        self._is_loading = {member.peer: member.loading for member in view.members.values()}
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
         workers = [member.peer for member in view.members.values() if member.role == "worker"]
         workers += [spec.worker for plan in plans for spec in plan.stages]

@@ -54,8 +54,7 @@ class Placer:
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
         record = Record(job, list(committed), now_s, now_s, math.inf if committed else self._most_slots)
-        alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
-        if not (rings := [ring for ring in alive if record.length < ring.slots]):
+        if not (rings := self._hopeful_rings(record)):
             reason = Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
@@ -81,6 +80,10 @@ class Placer:
         # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
         queue.add(record, rings[0], is_back=bool(committed))
         return record, effects + (self._start_queued(now_s) if may_pass else [])
+
+    def _hopeful_rings(self, record: Record) -> list[Ring]:
+        alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
+        return [ring for ring in alive if record.length < ring.slots]
 
     def cancel(self, record: Record, now_s: float) -> list[Effect]:
         """Its client has finished with it, or has given up."""
@@ -163,6 +166,10 @@ class Placer:
         for record in left:
             self._isolation.reopen(record, now_s)
         pair = ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
+        # A ring that has not answered since a stream last met a failure was lost to the same one.
+        present = [record for record in present if record.blamed_s < ring.answered_s]
+        for record in present:
+            record.blamed_s = now_s
         guilty = self._isolation.on_failure(pair, ring.plan.generation, present + left, now_s)
         for record in left:
             self._isolation.on_close(record)
@@ -254,14 +261,25 @@ class Placer:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         self.admission.tick(is_serving=bool(taking))
         effects += self._resume_lost(now_s) + self._start_queued(now_s)
+        return effects + self._end_stalls(taking, now_s) + self._end_longest_waits(now_s)
+
+    def _end_stalls(self, taking: list[Ring], now_s: float) -> list[Effect]:
+        effects: list[Effect] = []
         slots = max((ring.slots for ring in taking), default=0)
+        loading = (ring for ring in self._rings.values() if self.monitor.is_loading(ring))
+        loading_slots = max((ring.slots for ring in loading), default=0)
         for record in self._open_records():
             if not record.placements and record.length < slots:  # It is only waiting its turn.
                 effects += [] if record.is_accepted else [Wake(record)]
                 record.advanced_s, record.is_accepted = now_s, True
-            elif self._has_stalled(record, now_s):
+            elif not record.is_accepted and now_s - record.arrived_s > self.timing.reply_s:
+                record.is_accepted = bool(self._hopeful_rings(record))
+                effects += [Wake(record)] if record.is_accepted else self.fail(record, Reason.UNAVAILABLE)
+            elif slots <= record.length < loading_slots:  # The ring that it needs is on its way.
+                record.advanced_s = now_s
+            elif record.is_accepted and self._has_stalled(record, now_s):
                 effects += self.fail(record, self._why_stalled(record))
-        return effects + self._end_longest_waits(now_s)
+        return effects
 
     def _end_longest_waits(self, now_s: float) -> list[Effect]:
         """Waiting its turn is no stall, but it too has an end. Long prompts may take hours, and are added."""
@@ -274,7 +292,8 @@ class Placer:
             if deadline.reading_s is None:
                 deadline.reading_s = reading_s = self._reading_s() if reading_s is None else reading_s
             if now_s - deadline.from_s > limit_s + deadline.reading_s:
-                effects += self.fail(record, self._why_stalled(record) if record.tokens else Reason.FULL)
+                is_queued = self.ready and not (record.tokens or self._fits_nowhere(record))
+                effects += self.fail(record, Reason.FULL if is_queued else self._why_stalled(record))
         return effects
 
     def _reading_s(self) -> float:
@@ -288,13 +307,11 @@ class Placer:
         return max(map(on, self._rings.values()), default=0)
 
     def _why_stalled(self, record: Record) -> Reason:
-        if not record.is_accepted:
-            return Reason.UNAVAILABLE
         return Reason.CACHE_TOO_SMALL if self._fits_nowhere(record) else Reason.STALLED
 
     def _has_stalled(self, record: Record, now_s: float) -> bool:
         """A ring may be in good health, and still never answer one request."""
-        limit_s = self.timing.stall_s if record.is_accepted else self.timing.distrust_s
+        limit_s = self.timing.stall_s
         if (stalled_s := now_s - record.advanced_s) <= limit_s:
             return False
         window_s = max((each.ring.window_s for each in record.placements), default=0)
@@ -304,7 +321,8 @@ class Placer:
         effects: list[Effect] = []
         blocked, self._crowded, self._reserved = set(), set(), set()
         able = [ring for ring in self._rings.values() if ring.takes("recover")]
-        for record in list(self.placements.lost):
+        # Suspects go back one by one, so chats must not find a long prompt ahead of them.
+        for record in sorted(self.placements.lost, key=lambda each: each.lane == "long"):
             assert record.last
             if record.retry_s > now_s:
                 self._crowded.add(record.job.tenant)

@@ -75,6 +75,7 @@ class Record:
     retry_s: float = 0  # It is not placed again before this.
     crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
     deadline: Deadline = field(init=False)
+    blamed_s: float = -math.inf  # When it last met a ring's failure.
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 

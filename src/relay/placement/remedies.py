@@ -61,7 +61,11 @@ def refuge(record: Record, rings: Sequence[Ring], home: Ring | None) -> tuple[Ri
     """
     rings = [ring for ring in rings if ring.candidate().has_room(record.length)] or rings
     if holders := [ring for ring in rings if record.has_pages_on(ring)]:
-        return (holders[0], "short") if holders[0].can_owe_more("short") else None
+        held_in: Lane = "short" if record.tokens else record.lane  # A prompt may have been read only in part.
+        if holders[0].can_owe_more(held_in):
+            return holders[0], held_in
+        is_home_free = home and home in rings and not home.owed_s["short"]
+        return (home, "short") if home and is_home_free and record.lane == "short" else None
     # A twin that is behind in its copying still has most of them, and says so as it admits each stream.
     twin = next((ring for ring in rings if home and ring.number == home.plan.twin), None)
     if twin and twin.can_owe_more(record.lane):

@@ -62,7 +62,8 @@ class Ring:
         self.see(Seen.SLOW_ANSWER if self.stragglers.has_one else Seen.ANSWER)
 
     def on_status(self, status: RingStatus, twin: "Ring | None", now_s: float) -> None:
-        before, self.status = self.status, replace(status, loads=status.loads or self.status.loads)
+        before, loads = self.status, status.loads or self.status.loads
+        self.status = replace(status, ring=self.number, loads=loads)  # The plan says which ring it is.
         self.unreported = {each: rows for each, rows in self.unreported.items() if not each.is_admitted}
         if status.answered <= before.answered:
             return

@@ -24,6 +24,7 @@ class Timing:
     straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.
     first_contact_s: float = 1.5  # Extra time for a new peer, which must learn its stage and connect.
     confirm_s: float = 3.0  # Before anything that costs caches: giving up a ring, or replacing a straggler.
+    reply_s: float = 4.0  # A request is accepted or refused by then, since its client hears nothing before.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
     distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
     memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
@@ -34,6 +35,7 @@ class Timing:
         assert 2 * HEARTBEAT_S < self.ping_s < self.min_timeout_s < self.retry_s < self.straggle_s
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
+        assert self.confirm_s < self.reply_s  # By then a silent ring is known to be down.
         assert self.distrust_s < min(self.memory_s, self.drain_s)
 
     @property

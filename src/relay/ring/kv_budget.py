@@ -19,6 +19,7 @@ from relay.ring.stage_cache import pages_for
 
 # Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96
+_AMPLE_PAGES = AMPLE_SLOTS // PAGE_SLOTS
 _AMPLE_BELOW = 0.25  # Of the capacity.
 # A tenant is preempted only for one that would still hold clearly less. Otherwise the two would keep
 # preempting each other.
@@ -42,7 +43,7 @@ class KvBudget:
         return self.capacity_pages - self.granted_pages
 
     def pages_to_start(self, sequence: Sequence) -> int:
-        return self._pages_ahead(sequence, LEAN_SLOTS)
+        return self._pages_for(min(sequence.reach + LEAN_SLOTS, sequence.total))
 
     def protect(self, sequence: Sequence, now_s: float) -> None:
         self._protected[sequence] = now_s, math.inf
@@ -91,24 +92,25 @@ class KvBudget:
             held[tenant], lacking = theirs - freed, lacking - freed
         return victims
 
-    @property
-    def _ahead_slots(self) -> int:
-        is_roomy = self.granted_pages + AMPLE_SLOTS // PAGE_SLOTS < _AMPLE_BELOW * self.capacity_pages
-        return AMPLE_SLOTS if is_roomy else LEAN_SLOTS
+    def _wanted_slots(self, sequence: Sequence) -> int:
+        """Only a tree's branches go past its last token, and the last free pages are not for those."""
+        is_roomy = self.granted_pages + _AMPLE_PAGES < _AMPLE_BELOW * self.capacity_pages
+        most = sequence.limit_slots if self.free_pages >= _AMPLE_PAGES else sequence.total
+        return min(sequence.reach + (AMPLE_SLOTS if is_roomy else LEAN_SLOTS), most)
 
     def is_short(self, sequence: Sequence) -> bool:
         """Whether `grow` has anything to do, which for most tokens it has not."""
-        return self.slots_of(sequence) < min(sequence.reach + self._ahead_slots, sequence.limit_slots)
+        return self.slots_of(sequence) < self._wanted_slots(sequence)
 
     def grow(self, sequence: Sequence) -> bool:
         """Grant what its text needs, and slots for its drafts. False if someone must be preempted first."""
         pages = self._pages_of(sequence)
         most = pages + self.free_pages
         if most < pages_for(len(sequence.text)) or (
-            most < self._pages_ahead(sequence, LEAN_SLOTS) and self._is_outweighed(sequence.job.tenant)
+            most < self.pages_to_start(sequence) and self._is_outweighed(sequence.job.tenant)
         ):
             return False
-        if (more := min(self._pages_ahead(sequence, self._ahead_slots), most) - pages) > 0:
+        if (more := min(self._pages_for(self._wanted_slots(sequence)), most) - pages) > 0:
             self._grants.setdefault(sequence.job.tenant, {})[sequence] = pages + more
             self._running[sequence] = None
             self._held[sequence.job.tenant] += more
@@ -140,6 +142,5 @@ class KvBudget:
         grants = self._grants.get(sequence.job.tenant)
         return grants.get(sequence, 0) if grants else 0
 
-    def _pages_ahead(self, sequence: Sequence, slots: int) -> int:
-        wanted = pages_for(min(sequence.reach + slots, sequence.limit_slots))
-        return min(max(wanted, self._least_pages), self.capacity_pages)
+    def _pages_for(self, slots: int) -> int:
+        return min(max(pages_for(slots), self._least_pages), self.capacity_pages)

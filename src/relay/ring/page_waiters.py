@@ -59,10 +59,15 @@ class PageWaiters:
 
     def has_place_for(self, sequence: Sequence, now_s: float) -> bool:
         """Whether a request that cannot start is to wait here. Others wait at their gateways."""
-        if now_s - sequence.waiting_from_s < OVERDUE_S or len(self) >= MAX_SEQUENCES:
+        tenant, waited_s = sequence.job.tenant, now_s - sequence.waiting_from_s
+        if not waited_s or len(self) >= MAX_SEQUENCES:
             return False
-        own = (each for each in self._all if each.job.tenant == sequence.job.tenant)
-        return all(sequence.waiting_from_s < each.waiting_from_s for each in own)
+        own = [each for each in self._all if each.job.tenant == tenant]
+        if sequence.has_output:
+            if own and tenant not in self._preempted:
+                return True  # Or one of its tenant's that has not begun would go first.
+            own = list(self._preempted.get(tenant, ()))
+        return waited_s >= OVERDUE_S and all(sequence.waiting_from_s < each.waiting_from_s for each in own)
 
     def add(self, sequence: Sequence, *, has_run: bool) -> None:
         self._all[sequence] = None
@@ -100,8 +105,9 @@ class PageWaiters:
         before, self._claims, self._on_ring = self._claims, {}, None
         overdue = (each for each in self._all if now_s - each.waiting_from_s >= OVERDUE_S)
         for sequence in sorted(overdue, key=lambda each: each.waiting_from_s):
-            if (tenant := sequence.job.tenant) in self._claims:
-                continue
+            tenant = sequence.job.tenant
+            if tenant in self._claims or sequence not in self._preempted.get(tenant, (sequence,)):
+                continue  # A tenant's admitted streams go before its new ones.
             old = before.get(tenant)
             claim = self._claims[tenant] = old if old and old.sequence is sequence else Claim(sequence)
             is_on_ring = not self._on_ring and self._kv.held_by(tenant) < self._kv.pages_to_start(sequence)

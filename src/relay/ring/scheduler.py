@@ -142,7 +142,7 @@ class Scheduler:
             return Admission(submit.ticket, "full")
         self._by_ticket[gateway, submit.ticket] = sequence
         self._unadmitted.add(sequence)
-        self.waiters.add(sequence, has_run=bool(submit.committed))
+        self.waiters.add(sequence, has_run=sequence.has_output)
         return Admission(submit.ticket, "waiting")
 
     def _start(self, sequence: Sequence, victims: list[Sequence], now_s: float) -> None:

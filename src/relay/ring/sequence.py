@@ -62,7 +62,11 @@ class Sequence:
     @property
     def has_begun(self) -> bool:
         """Whether its client is mid-stream. Such a sequence is prefilled first, unless it can wait."""
-        return len(self.text) > len(self.job.prompt) and not self.can_wait
+        return self.has_output and not self.can_wait
+
+    @property
+    def has_output(self) -> bool:
+        return len(self.text) > len(self.job.prompt)
 
     @property
     def has_advanced(self) -> bool:

@@ -23,7 +23,7 @@ from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.engine import Engine
 from relay.worker.stage_runner import StageRunner
-from relay.worker.watchdog import Watchdog
+from relay.worker.watchdog import MAX_EXPECTED_ROWS, Watchdog
 
 # Copying pages pauses beyond this, far short of the point at which a link is dropped.
 MAX_UNSENT_PAGE_BYTES = 4 * 2**20
@@ -123,8 +123,9 @@ class Dispatcher:
 
     def heartbeat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
-        ours = self._assignments.assignment
-        self._watchdog.check(self.engine.task, ours.spec.cost if ours else Cost(0, 0), now_s)
+        ours, loaded = self._assignments.assignment, self._runner.loaded
+        cost, rows = ours.spec.cost if ours else Cost(0, 0), loaded.layers.running_rows if loaded else 0
+        self._watchdog.check(self.engine.task, cost.of(min(rows, MAX_EXPECTED_ROWS)), now_s)
         self.links.heartbeat(now_s)
         self.callers.heartbeat(now_s)
         self._throttle_pages()

@@ -18,7 +18,7 @@ def usable_bytes(memory_gb: float | None, root: Path = Path("/")) -> int:
 
 
 def _cgroup_limits(root: Path) -> Iterator[int]:
-    """Of our control group and of each above it, in either version. A container may see its own as the top."""
+    """Of our control group and each above it, in either version. A container may see its own as the top."""
     try:
         lines = (root / "proc/self/cgroup").read_text().splitlines()
     except OSError:

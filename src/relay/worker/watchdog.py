@@ -11,13 +11,12 @@ from typing import NamedTuple
 
 from relay.backend.nan_guard import NanGuard
 from relay.placement.timing import HeartbeatTimer
-from relay.ring.messages import Cost
 
 MIN_HANG_S = 10.0
-# A task has hung once it has taken both this many times a step's expected time, and this many times the
+# A task has hung once it has taken both this many times what its rows should take, and this many times the
 # longest step so far.
 EXPECTED_STEPS, LONGEST_STEPS = 10, 3
-EXPECTED_STEP_ROWS = 256
+MAX_EXPECTED_ROWS = 256
 LOADING_LIMIT_S = 1800.0
 MAX_GLITCHES, GLITCH_MEMORY_S = 3, 600.0
 
@@ -38,23 +37,24 @@ class Watchdog:
         self._nan_guard = nan_guard
         self._task: Activity | None = None
         self._held = HeartbeatTimer(0)  # It leaves out time in which the whole process was paused.
-        self._longest_s = 0.0
+        self._longest_s = self._expected_s = 0.0
         self._glitches_s: deque[float] = deque(maxlen=MAX_GLITCHES)
         self._glitches_seen = 0
 
-    def check(self, task: Activity | None, cost: Cost, now_s: float) -> None:
-        """Call at every heartbeat, with what a step of our stage should cost. Raises UnfitError."""
-        self._check_progress(task, cost, now_s)
+    def check(self, task: Activity | None, expected_s: float, now_s: float) -> None:
+        """Call at every heartbeat, with what the rows that are running should take. Raises UnfitError."""
+        self._check_progress(task, expected_s, now_s)
         self._check_arithmetic(now_s)
 
-    def _check_progress(self, task: Activity | None, cost: Cost, now_s: float) -> None:
+    def _check_progress(self, task: Activity | None, expected_s: float, now_s: float) -> None:
         if task is None or task != self._task:
             if self._task and not self._task.is_loading:
                 self._longest_s = max(self._longest_s, self._held.seconds)
-            self._task = task
+            self._task, self._expected_s = task, 0
             self._held.hear(now_s)
             return
-        steps_s = max(LONGEST_STEPS * self._longest_s, EXPECTED_STEPS * cost.of(EXPECTED_STEP_ROWS))
+        self._expected_s = max(self._expected_s, expected_s)  # A step may make several passes.
+        steps_s = max(LONGEST_STEPS * self._longest_s, EXPECTED_STEPS * self._expected_s)
         limit_s = LOADING_LIMIT_S if task.is_loading else max(MIN_HANG_S, steps_s)
         if self._held.tick(now_s) > limit_s:
             raise UnfitError(f"this worker's computing has hung for {limit_s:.0f} s, so it is stopping")
