@@ -31,6 +31,8 @@ writing back, and began a needless generation. It now asks only for what it hold
 gateway founds one only when most have taken its stamp. The rest may be running the earlier one, even with a quorum,
 since a new etcd has one voter. So a registrar lets nodes in only under a lease from the other gateways, and the founder
 waits that out. A member that finds a larger etcd under its own stamp closes at once, and rejoins as a learner.
+That was not enough: the others' leader can hang such a member, which then cannot say whom it lists. So one that has never
+had a quorum with another gateway also rejoins, after 8 s behind the others.
 
 A slow etcd is still given up after 15 s, since it cannot be told from a broken one, but that now costs no stream anything.
 The time doubles while new ones fail to start.

@@ -133,11 +133,14 @@ def test_two_gateways_of_three_get_a_quorum_though_one_died_as_a_learner():
     assert cluster.serving.keys() == {"a", "b"}
 
 
-@pytest.mark.parametrize("names", ["ab", "abc", "abcde"])
-def test_a_member_that_an_early_disk_made_its_own_quorum_rejoins_the_others(names):
+@pytest.mark.parametrize(
+    ("names", "is_hung"), [("ab", False), ("abc", False), ("abc", True), ("abcde", False)]
+)
+def test_a_member_that_an_early_disk_made_its_own_quorum_rejoins_the_others(names, is_hung):
+    """The others' leader may hang it, with messages for the member that they know at its address."""
     cluster = Cluster(names)
     cluster.kill("a")
-    cluster.gateways["a"] = Gateway(EtcdRules("a"), 1, Raft(1, {"a"}), is_running=True)
+    cluster.gateways["a"] = Gateway(EtcdRules("a"), 1, Raft(1, {"a"}), is_running=True, is_hung=is_hung)
 
     cluster.run_for(2, may_fork=True)
     cluster.run_for(15)
@@ -145,6 +148,14 @@ def test_a_member_that_an_early_disk_made_its_own_quorum_rejoins_the_others(name
     assert cluster.serving.keys() == set(names)
 
 
+def test_a_gateway_that_is_behind_neither_votes_nor_founds():
+    rules = EtcdRules("a")
+    for has_disk in (True, False):
+        assert rules.decide(Situation(["a"], {}, 1, None, has_disk, is_level=False), 0) == "stop"
+        assert rules.word(0).stamp != 1
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(200))
 def test_whatever_happens_there_is_one_etcd_at_most_and_a_majority_gets_one(seed):
     chance = Random(seed)

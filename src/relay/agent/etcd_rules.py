@@ -38,7 +38,7 @@ STUCK_S = 60.0  # For a member to reach the quorum that the others have.
 assert ELECTION_S < _LEASE_LEFT_S < LEASE_S < LOST_S < STUCK_S
 
 # How long our member may be in each condition before it is stopped, to rejoin. Word of a learner takes time.
-_ASTRAY_S = {"forked": ELECTION_S, "unlisted": LEASE_S, "behind": STUCK_S}
+_ASTRAY_S = {"forked": ELECTION_S, "apart": LEASE_S, "behind": STUCK_S}
 
 Step = Literal["wait", "stop", "propose", "found", "join", "resume"]
 
@@ -61,6 +61,7 @@ class EtcdRules:
         self._lasting = Stopwatch[tuple[str, int]]()  # Conditions, each with the stamp under which it holds.
         self._proposed: int | None = None  # A stamp of ours, whose etcd is yet to be founded.
         self._vain_foundings = 0
+        self._has_had_company = False  # Our member was let in by another, or has had a quorum with one.
 
     def is_open(self, now_s: float) -> bool:
         """Whether nodes may use our member."""
@@ -104,7 +105,9 @@ class EtcdRules:
         if self._is_lost:
             return "propose"
         if seen.running:
+            self._has_had_company |= len(seen.running.members) > 1
             return "wait"
+        self._has_had_company = bool(self.with_quorum)
         if self._proposed == seen.stamp:
             return self._found_when_safe()
         if self.with_quorum:
@@ -125,7 +128,7 @@ class EtcdRules:
             ("majority", has_majority),
             ("no quorum", has_majority and not (has_quorum or theirs)),
             ("behind", is_behind),
-            ("unlisted", is_behind and is_unlisted),
+            ("apart", is_behind and (is_unlisted or not self._has_had_company)),
             ("forked", self._is_lesser_fork),
         ]
 
