@@ -5,9 +5,12 @@ from statistics import fmean
 
 import pytest
 
+from relay.transport.datagrams.formats import Ack
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
-from tests.transport.path import Path
+from relay.transport.datagrams.sealing import Sealer
+from relay.transport.datagrams.sender import Sender
+from tests.transport.path import OFFER, Path
 
 BATCH_BYTES, STEP_S = 96_000, 0.015
 ROUND_TRIP_S = 0.12
@@ -173,3 +176,17 @@ def test_every_frame_comes_once_and_in_its_lanes_order_whatever_the_path_does(se
         path.run(0.1)
 
     assert [[frame for frame in path.far.frames if frame[0] == lane] for lane in Priority] == sent
+
+
+def test_a_path_is_given_up_if_it_stops_with_the_window_full_of_blocks_that_have_arrived() -> None:
+    """As when they came by the stream, or the rest of their packets is parity."""
+    sender, blocks = Sender(Sealer(OFFER.link_id, OFFER.dialer_secret), 0), 12
+    for number in range(blocks):
+        sender.add_block(number, bytes(100_000), 1400, 0)
+    while sender.has_shards_due:
+        sender.send_burst(0)
+
+    sender.on_ack(Ack(0, 0.06, 0, 1400, b"", next_block=blocks, missing=b"", probe_bytes=0), ROUND_TRIP_S)
+
+    assert sender.flying_bytes >= sender.congestion.window_bytes
+    assert sender.stalled_s < ROUND_TRIP_S + 0.5

@@ -61,7 +61,9 @@ class Sender:
     def stalled_s(self) -> float:
         """When the path is to be given up, unless the oldest block gets further."""
         timeout_s = max(_STALL_ROUND_TRIPS * self.congestion.round_trip_s, _MIN_STALL_S)
-        return self._progress_s + timeout_s if self._blocks else math.inf
+        # Parity of blocks that have arrived can fill the window, and then no new block starts the timer.
+        is_waiting = self._blocks or self.flying_bytes >= self.congestion.bulk_window_bytes
+        return self._progress_s + timeout_s if is_waiting else math.inf
 
     @property
     def tail_probe_s(self) -> float:
