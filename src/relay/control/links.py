@@ -124,6 +124,7 @@ class Links:
         if peer.name in self._host.removed():
             return connection.abort()
         connection.is_trusted = lambda: peer in self._trusted
+        connection.is_paced = lambda: not self._has_a_stage(peer)
         is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
         self._open[peer] = link
@@ -132,6 +133,10 @@ class Links:
         if plan := self._plans[peer]:
             connection.send(wire.encode(plan), Priority.URGENT)
         link.pad(self._host.now_s())
+
+    def _has_a_stage(self, peer: Peer) -> bool:
+        specs = plan.stages if (plan := self._plans.get(peer)) else ()
+        return peer in self._trusted or any(peer in (spec.worker, spec.twin) for spec in specs)
 
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
         self._open[peer].timer.hear(self._host.now_s())

@@ -7,6 +7,7 @@ import ipaddress
 import signal
 import socket
 import time
+from functools import partial
 
 import structlog
 import uvicorn
@@ -23,6 +24,7 @@ from relay.gateway.rings import GatewaySettings, Rings
 from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, listed
 from relay.processes import return_freed_memory
+from relay.transport.door import API_PORT, Door
 from relay.transport.tcp import allow_many_connections
 
 BACKLOG_CONNECTIONS = 4096
@@ -133,6 +135,20 @@ class _Server(uvicorn.Server):
             timeout_graceful_shutdown=LAST_WRITES_S,
         )
         super().__init__(config)
+        self._doors = contextlib.ExitStack()
+
+    async def startup(self, sockets: list[socket.socket] | None = None) -> None:
+        """Uvicorn would give strangers' handshakes all the time that they ask for."""
+        if not (sockets and self.config.ssl):
+            return await super().startup(sockets)
+        await super().startup([])
+        sockets[0].listen(BACKLOG_CONNECTIONS)
+        connect = partial(BoundedConnection, self.config, self.server_state, self.lifespan.state)
+        self._doors.callback(Door(sockets[0], self.config.ssl, connect, policy=API_PORT).close)
+
+    async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
+        self._doors.close()
+        await super().shutdown(sockets)
 
     async def replies_sent(self, limit_s: float) -> None:
         """Waits for those that are open now. A reply outlasts its streams if its client is slow."""

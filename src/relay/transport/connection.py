@@ -5,24 +5,29 @@ are lost, and nothing here sends them again. No callback ever runs for a peer wh
 
 If the dialer's first frame is an `Offer`, the connection is a `Link`: its frames go in datagrams wherever
 those get through. Otherwise they simply follow each other on the stream, and priorities mean nothing.
+
+A peer with no part in our work is *paced*: its stream waits, and its datagrams are dropped, while it has had
+its share of the loop's time. So it cannot hold up our heartbeats.
 """
 
 import asyncio
 import socket
 from abc import ABC, abstractmethod
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import TypedDict, Unpack, cast
 
 import structlog
 
 from relay.transport import tcp, udp
+from relay.transport.allowance import Allowance
 from relay.transport.backoff import Backoff
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import LinkStats
-from relay.transport.door import Door
+from relay.transport.door import WORKERS_PORT, Door
 from relay.transport.frames import MAX_FRAME_BYTES, FrameError, FrameReader, check_size, header
 from relay.transport.link_shell import LinkShell, Port, UdpPath
 from relay.transport.tls import Credentials, Holder, holder_of
@@ -34,6 +39,8 @@ MAX_QUEUED_BYTES = MAX_FRAME_BYTES  # Waiting for a dialer to connect.
 MAX_QUEUED_FRAMES = 16384
 MAX_UNTRUSTED_BYTES = 2 << 20  # Of unfinished frames, from a peer that has no business sending large ones.
 LINKS_PER_NODE = 8
+PACED_SHARE = 0.1  # Of the loop's time, for all of one node's links.
+PACED_SLICE_BYTES = 4 << 10
 CONNECT_TIMEOUT_S = 4.0
 CLOSE_TIMEOUT_S = 2.0
 MIN_BACKOFF_S = 0.02
@@ -49,11 +56,19 @@ class Connection(asyncio.Protocol):
     """One authenticated peer. `on_close` runs once, from the loop, whichever side ended it."""
 
     _transport: asyncio.Transport
+    _allowance: Allowance
 
     def __init__(
-        self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange, route: UdpPath | None
+        self,
+        on_open: OnChange,
+        on_frame: OnFrame,
+        on_close: OnChange,
+        route: UdpPath | None,
+        allowances: Mapping[str, Allowance],
     ) -> None:
-        self._route = route
+        """`allowances` are by name, and outlast connections."""
+        self._route, self._allowances = route, allowances
+        self._unread = b""  # It waits for the peer's allowance.
         self._shell: LinkShell | None = None
         self._may_be_offered = not (route and route.peer)
         self._on_open = on_open
@@ -64,6 +79,8 @@ class Connection(asyncio.Protocol):
         self.sent_bytes = 0
         # Whether the peer may send large frames, just now.
         self.is_trusted: Callable[[], bool] = lambda: True
+        # Neither may refer to this connection, or its buffers would wait for the garbage collector.
+        self.is_paced: Callable[[], bool] = lambda: False
 
     @property
     def unsent_bytes(self) -> int:
@@ -128,6 +145,7 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         tcp.tune(transport.get_extra_info("socket"))
+        self._allowance = self._allowances[self.holder.name]
         self.is_open = True
         if not self._may_be_offered:
             offer = Offer.draw()
@@ -136,9 +154,37 @@ class Connection(asyncio.Protocol):
         self._on_open(self)
 
     def _become_link(self, offer: Offer) -> None:
-        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self.refuse)
+        self._shell = LinkShell(offer, self._route, self._transport, self._deliver, self.refuse, self._pace)
+
+    def _pace(self) -> Allowance | None:
+        return self._allowance if self.is_paced() else None
 
     def data_received(self, data: bytes) -> None:
+        if self._unread:
+            self._unread += data
+        elif self.is_paced():
+            self._unread += data
+            self._read_paced()
+        else:
+            self._read(data)
+
+    def _read_paced(self, *, was_paused: bool = False) -> None:
+        """At most one slice in a pass of the loop. What it holds may show that the peer need not be paced."""
+        if self.is_open and self.is_paced() and not self._allowance.wait_s:
+            data, self._unread = self._unread[:PACED_SLICE_BYTES], self._unread[PACED_SLICE_BYTES:]
+            with self._allowance.charging():
+                self._read(data)
+        if self.is_open and self._unread and not self.is_paced():
+            data, self._unread = self._unread, b""
+            self._read(data)
+        if self.is_open and self._unread:
+            self._transport.pause_reading()
+            later = partial(self._read_paced, was_paused=True)
+            asyncio.get_running_loop().call_later(self._allowance.wait_s, later)
+        elif self.is_open and was_paused:
+            self._transport.resume_reading()
+
+    def _read(self, data: bytes) -> None:
         try:
             frames = self._reader.feed(data)
             if frames and self._may_be_offered and self.is_open:
@@ -216,16 +262,23 @@ async def listen(
     *,
     trusting: bool = True,
 ) -> Listener:
-    """Unless `trusting`, no caller is trusted until its connection's `is_trusted` has been set."""
+    """Unless `trusting`, no caller is trusted, and each is paced, until its connection is told otherwise."""
+
+    allowances = _allowances()
 
     def connect() -> Connection:
-        connection = Connection(lambda _: None, on_frame, on_close, listener.route)
-        connection.is_trusted = lambda: trusting
+        connection = Connection(lambda _: None, on_frame, on_close, listener.route, allowances)
+        connection.is_trusted, connection.is_paced = lambda: trusting, lambda: not trusting
         return connection
 
     sock, context = tcp.listen_on(host, port), credentials.server_context()
-    listener: Listener = Listener(sock, Door(sock, context, connect, LINKS_PER_NODE, credentials.removed))
+    door = Door(sock, context, connect, LINKS_PER_NODE, credentials.removed, WORKERS_PORT)
+    listener: Listener = Listener(sock, door)
     return listener
+
+
+def _allowances() -> Mapping[str, Allowance]:
+    return defaultdict(partial(Allowance, PACED_SHARE))
 
 
 def _route_beside(stream: tcp.Dialed) -> UdpPath | None:
@@ -338,7 +391,7 @@ class Dialer(Redialer):
         **callbacks: Unpack[Callbacks],
     ) -> None:
         self.address, self._proxy, self.wants_datagrams = address, proxy, datagrams
-        self._context = credentials.client_context()
+        self._context, self._allowances = credentials.client_context(), _allowances()
         super().__init__(**callbacks)
 
     async def _connect(self) -> None:
@@ -348,7 +401,7 @@ class Dialer(Redialer):
                 stream = await tcp.connect(self.address, self._proxy)
                 route = _route_beside(stream) if self.wants_datagrams else None
                 await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self._opened, self._on_frame, self._ended, route),
+                    lambda: Connection(self._opened, self._on_frame, self._ended, route, self._allowances),
                     sock=stream.socket,
                     ssl=self._context,
                     server_hostname="",

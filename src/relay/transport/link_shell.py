@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from relay.transport import udp
+from relay.transport.allowance import BURST_S, Allowance
 from relay.transport.datagrams.formats import Offer
 from relay.transport.datagrams.lanes import Priority
 from relay.transport.datagrams.link import Link
@@ -16,6 +17,7 @@ from relay.transport.datagrams.sealing import ID_BYTES
 from relay.transport.frames import FrameError, header
 
 _STREAM_ROOM_BYTES = 64 << 10
+_MAX_PACED_CHUNKS = 2048  # That one late block may release: the heartbeats of a minute's cut.
 _TIMER_GRAIN_S = 0.001  # uvloop's. It would run a shorter timer at once, again and again.
 
 
@@ -49,8 +51,10 @@ class LinkShell:
         stream: asyncio.Transport,
         on_frames: Callable[[list[bytes]], None],
         on_error: Callable[[FrameError], None],
+        allowance: Callable[[], Allowance | None],
     ) -> None:
-        """Without a route, the stream carries everything."""
+        """Without a route, the stream carries everything. `allowance` is the peer's, while it is paced."""
+        self._allowance = allowance
         self._port = route.port if route and offer.link_id not in route.port.links else None
         self._peer = route.peer if route else None
         self._id, self._is_dialer = offer.link_id, self._peer is not None
@@ -77,19 +81,35 @@ class LinkShell:
     def on_records(self, records: list[bytes]) -> None:
         """Raises FrameError."""
         for record in records:
-            self._on_frames(self.link.on_record(record, time.monotonic()))
+            max_chunks = _MAX_PACED_CHUNKS if self._allowance() else math.inf
+            self._on_frames(self.link.on_record(record, time.monotonic(), max_chunks))
         self._flush()
 
     def on_packets(self, packets: list[bytes], sender: udp.Address) -> None:
+        """One packet can complete a block whose parity is slow to decode, so a paced peer's go singly."""
+        if (allowance := self._allowance()) is None:
+            self._take(packets, sender, math.inf)
+            return self._flush()
+        if allowance.wait_s:
+            return None
+        until_s = time.monotonic() + BURST_S
+        for packet in packets:
+            with allowance.charging():
+                self._take([packet], sender, _MAX_PACED_CHUNKS)
+            if allowance.wait_s or self._is_closed or time.monotonic() > until_s:
+                break
+        with allowance.charging():
+            return self._flush()
+
+    def _take(self, packets: list[bytes], sender: udp.Address, max_chunks: float) -> None:
         heard = self.link.packets_heard
         try:
-            frames = self.link.on_packets(packets, time.monotonic())
+            frames = self.link.on_packets(packets, time.monotonic(), max_chunks)
         except FrameError as error:
             return self._on_error(error)
         if self.link.packets_heard > heard and not self._is_dialer:
             self._peer = sender
         self._on_frames(frames)
-        self._flush()
 
     def send_the_rest(self) -> None:
         self._write(self.link.last_records(time.monotonic()))

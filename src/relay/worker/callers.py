@@ -3,13 +3,14 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import cast
 
 from relay.control import wire
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.control.links import HEARTBEAT, is_dead
-from relay.control.plan import Member
+from relay.control.plan import Member, Peer
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, ProtocolError, Submit
 from relay.store.copies import Pages
@@ -41,12 +42,13 @@ class Callers:
         host: Host,
         me: Member,
         may_send: Callable[[wire.Hello, type], bool],
+        is_our_spare: Callable[[Peer], bool],
         on_message: Callable[[wire.Hello, int, wire.Message], None],
         on_lost: Callable[[int], None],
     ) -> None:
         """Each connection is known by a number, which the callbacks are given."""
         self._host, self._me, self._on_message, self._on_lost = host, me, on_message, on_lost
-        self._may_send = may_send
+        self._may_send, self._is_our_spare = may_send, is_our_spare
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
@@ -80,9 +82,13 @@ class Callers:
         if hello.to != self._me.peer:
             connection.abort()  # Usual after a restart, until the plan changes.
             return
-        connection.is_trusted = lambda: any(self._may_send(hello, kind) for kind in (Submit, Batch, Pages))
+        connection.is_trusted = partial(self._is_trusted, hello)
+        connection.is_paced = lambda: not self._is_trusted(hello) or self._is_our_spare(hello.peer)
         caller = Caller(next(self._numbers), connection, hello, HeartbeatTimer(self._host.now_s()))
         self._by_connection[connection] = self._by_number[caller.number] = caller
+
+    def _is_trusted(self, hello: wire.Hello) -> bool:
+        return any(self._may_send(hello, kind) for kind in (Submit, Batch, Pages))
 
     def on_close(self, connection: Connection) -> None:
         if caller := self._by_connection.pop(connection, None):

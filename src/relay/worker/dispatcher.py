@@ -48,7 +48,9 @@ class Dispatcher:
         """`on_assigned` hears of a new place or new layers, once the links and the engine have been told."""
         self._now_s, self._me, self._config = host.now_s, me, config
         self._assignments, self._runner, self._on_assigned = assignments, runner, on_assigned
-        self.callers: Callers = Callers(host, me, self._may_send, self._on_message, self._on_caller_lost)
+        self.callers: Callers = Callers(
+            host, me, self._may_send, self._is_our_spare, self._on_message, self._on_caller_lost
+        )
         self.engine = make_engine(runner, self.perform, self.callers.reject)
         self.links = Links(host, me, self._on_callee_heartbeat)
         self._ask_disk = start_disk(self.engine.on_disk)
@@ -93,6 +95,9 @@ class Dispatcher:
         if kind in (Plan, wire.Ping, wire.Heartbeat):
             return True
         raise ProtocolError(f"a worker takes no {kind.__name__}")
+
+    def _is_our_spare(self, peer: Peer) -> bool:
+        return (ours := self._assignments.assignment) is not None and peer == ours.spec.spare
 
     def _take_peers_plan(self, plan: Plan, now_s: float) -> None:
         """A peer may bring a plan sooner than etcd does."""

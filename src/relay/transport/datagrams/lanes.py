@@ -54,6 +54,7 @@ class FrameQueue:
 
 class Inbox:
     def __init__(self) -> None:
+        self.chunks = 0  # Read so far.
         self._begun = [bytearray() for _ in Priority]
 
     @property
@@ -69,6 +70,7 @@ class Inbox:
             priority, is_last, length = _CHUNK.unpack_from(block, start)
             if priority >= len(Priority) or (start := body + length) > len(block):
                 raise FrameError("a block holds a chunk that does not fit it")
+            self.chunks += 1
             begun = self._begun[priority]
             check_size(len(begun) + length)
             if is_last:

@@ -93,7 +93,7 @@ class Link:
     def send(self, frame: bytes, priority: Priority) -> None:
         self._outbox.put(frame, priority)
 
-    def on_record(self, data: bytes, now_s: float) -> list[bytes]:
+    def on_record(self, data: bytes, now_s: float, max_chunks: float = math.inf) -> list[bytes]:
         """Returns the frames that it completes. Raises FrameError."""
         match formats.decode_record(data):
             case Block(number, block):
@@ -103,9 +103,9 @@ class Link:
                 if newest := self._kept.get(next_block - 1):
                     self._stream_round_trip_s = now_s - newest.cut_s
                 self._release(next_block)
-        return self._receiver.take_frames()
+        return self._receiver.take_frames(max_chunks)
 
-    def on_packets(self, packets: list[bytes], now_s: float) -> list[bytes]:
+    def on_packets(self, packets: list[bytes], now_s: float, max_chunks: float = math.inf) -> list[bytes]:
         """Returns the frames that they complete. Raises FrameError, but only for what the true peer sent."""
         for packet in packets:
             if (opened := self._opener.open(packet)) is None:
@@ -121,7 +121,7 @@ class Link:
                 self._on_ack(formats.decode_ack(plaintext), now_s)
                 continue
             self._acknowledger.on_packet(number, len(packet), now_s)
-        return self._receiver.take_frames()
+        return self._receiver.take_frames(max_chunks)
 
     def _on_ack(self, ack: formats.Ack, now_s: float) -> None:
         self._release(ack.next_block)

@@ -75,10 +75,12 @@ class Receiver:
             raise FrameError(f"block {number} is too far ahead of {self.next_block}")
         return number >= self.next_block and number not in self._whole
 
-    def take_frames(self) -> list[bytes]:
+    def take_frames(self, max_chunks: float) -> list[bytes]:
         """Raises FrameError."""
-        frames = []
+        frames, first_chunk = [], self._inbox.chunks
         while self.next_block in self._whole:
             frames += self._inbox.feed(self._whole.pop(self.next_block))
             self.next_block += 1
+            if self._inbox.chunks - first_chunk > max_chunks:
+                raise FrameError("it sends too many frames at once for its role")
         return frames
