@@ -74,6 +74,23 @@ def test_an_old_plan_stops_no_ring_though_no_gateway_remembers_a_later_one(rings
     assert all(plan.generation > latest for plan in sim.plans.values())
 
 
+def test_a_dead_life_on_the_disk_of_an_earlier_etcd_does_not_keep_a_nodes_name():
+    sim = Simulation()
+    go_back(sim, sim.etcd.copy_disk(), restarting=[*sim.workers])
+    sim.run_for(15)
+    earlier = sim.etcd.copy_disk()
+    go_back(sim, EMPTY_DISK, restarting=[*sim.workers])
+    sim.run_for(15)
+
+    go_back(sim, earlier)
+
+    sim.run_for(20)
+    assert all(
+        sim.etcd.view.members[name].peer == w.membership.member.peer for name, w in sim.workers.items()
+    )
+    assert_serves_and_mends(sim)
+
+
 def test_a_gateway_that_was_away_does_not_bring_back_a_dead_ring():
     sim = Simulation(gateway_count=2)
     pause_until_replaced(sim, 2)
