@@ -3,7 +3,9 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.control.joining.roster import Gateway, KeysFile, Roster
+from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
+from relay.control.joining.keyring import Key, Keyring
+from relay.control.joining.roster import Gateway, Roster
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)
 rosters = st.builds(
@@ -13,7 +15,7 @@ rosters = st.builds(
     st.frozensets(words),
     st.frozensets(words),
     stamps,
-    st.builds(KeysFile, stamps, words),
+    st.builds(Keyring, stamps, words, st.dictionaries(words, st.builds(Key, stamps, stamps, words, words))),
 )
 
 
@@ -40,3 +42,14 @@ def test_a_machine_asks_its_own_site_first_and_never_two_gateways_of_one_site_am
 
     assert all(len({name[0] for name in each}) == 3 and each[0][0] == "b" for each in firsts)
     assert {name for each in firsts for name in each} == set(names)
+
+
+def test_a_gateway_that_reaches_itself_by_another_address_is_no_company() -> None:
+    roster = Roster(gateways={"a": Gateway(1, "host:7401", "")})
+    catching_up = CatchUp("a", is_new=False, needs_company=True)
+
+    for _ in range(PATIENCE_ROUNDS):
+        catching_up.on_gateway(catching_up.standing(roster), roster)
+        catching_up.on_round(roster)
+
+    assert catching_up.problem(roster) == UNACCOMPANIED

@@ -93,6 +93,10 @@ def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_tha
         machines.wait_until(lambda: status_of("/v1/models", "fresh") == 200)
         assert status_of("/v1/models", key) == 401
         machine.folder.api_keys.unlink()
+        machines.wait_until(machine.folder.api_keys.exists)
+        assert machine.folder.api_keys.read_text() == "fresh bob\n"
+        assert [status_of("/v1/models", each) for each in ("fresh", key)] == [200, 401]
+        machine.folder.api_keys.write_text("# Nobody.\n")
         machines.wait_until(lambda: status_of("/v1/models", "fresh") == 401)
 
 

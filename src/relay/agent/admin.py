@@ -4,15 +4,20 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import reduce
 
+from relay.agent import gossip
 from relay.agent.state_folder import StateFolder
+from relay.control.joining.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import Gossip
-from relay.control.joining.roster import Roster, machine_of
+from relay.control.joining.roster import Roster, machine_of, rumour_of
 from relay.control.joining.token import Token, make_token, pin_of
 from relay.errors import UserError
 from relay.options import TOKEN_HOURS
 from relay.transport.certificates import Authority
+
+MAX_ROUNDS = 2 * PATIENCE_ROUNDS  # Long enough for a gateway that has just started to have listened.
 
 
 def new_token(
@@ -20,25 +25,25 @@ def new_token(
 ) -> Token:
     """It names this machine first, which is likelier than the rest to be up, and `via` last."""
     gateways = folder.roster.current_gateways
-    addresses = [
-        gateways[name].address for name in sorted(gateways, key=lambda name: name != _own_name(folder))
-    ]
+    names = sorted(gateways, key=lambda name: name != _own_name(folder))
+    addresses = {name: gateways[name].address for name in names}
     authority, secret = (
         Authority.at(folder.registrar_authority).pem,
         Authority.at(folder.node_authority).secret,
     )
-    return make_token([*addresses, *via], authority, secret, time.time() + 3600 * hours, gateway=gateway)
+    return make_token(addresses, via, authority, secret, time.time() + 3600 * hours, gateway=gateway)
 
 
 def revoke(folder: StateFolder, token: Token) -> None:
     if token.pin != pin_of(Authority.at(folder.registrar_authority).pem):
         raise UserError(f"that token is for another cluster than the one in {folder.path}")
-    _record(folder, Roster(revoked=frozenset({token.permission.id.hex()})))
+    token.check_signature(Authority.at(folder.node_authority).secret)
+    _record(folder, rumour_of(token.gateways).merge(Roster(revoked=frozenset({token.permission.id.hex()}))))
 
 
 def remove(folder: StateFolder, node: str) -> None:
     name, roster = machine_of(node), folder.roster
-    if name not in roster.machines:
+    if name not in roster.machines and name not in roster.gateways:
         known = ", ".join(sorted(roster.machines.keys() - roster.removed))
         raise UserError(f"no machine is called {node}; there are {known}")
     if name == _own_name(folder):
@@ -51,29 +56,56 @@ def _own_name(folder: StateFolder) -> str | None:
 
 
 def _record(folder: StateFolder, change: Roster) -> None:
-    """Returns once most of the gateways have it on disk. The rest hear it from them."""
+    """Returns once most of the gateways have it on disk. The rest hear it from them.
+
+    This disk may be an old copy, so which gateways there are is for those that answer to say.
+    """
     roster = folder.roster.merge(change)
-    others = [each.address for name, each in roster.current_gateways.items() if name != _own_name(folder)]
-    addresses = [folder.gateway.gateways()[0], *others]
-
-    def tell(address: str) -> str | None:
-        try:
-            registrars.ask(address, "gossip", Gossip, Gossip(roster))
-        except NoAnswerError as error:
-            return str(error)
-        return None
-
-    with (
-        closing(Registrars(folder.gateway)) as registrars,
-        ThreadPoolExecutor() as threads,
-    ):
-        failures = [failure for failure in threads.map(tell, addresses) if failure]
-    if len(failures) == len(addresses):
+    with closing(Registrars(folder.gateway)) as registrars:
+        for _ in range(MAX_ROUNDS):
+            told = roster.current_gateways
+            replies, failures = _tell(registrars, _addresses(folder, roster), change)
+            roster = reduce(Roster.merge, (reply.roster for reply in replies), roster)
+            if not replies or (_has_listened(replies) and told == roster.current_gateways):
+                break
+            time.sleep(gossip.EVERY_S)
+    if not replies:
         raise UserError(
             f"no gateway answers ({'; '.join(failures)}), so nothing has changed; start one, and try again"
         )
-    if 2 * len(failures) >= len(addresses):
+    saved, gateways = _holders(replies, roster), roster.current_gateways
+    if 2 * len(saved) <= len(gateways):
+        failures += [f"{reply.standing.name} cannot save it" for reply in replies if not reply.is_saved]
         raise UserError(
-            f"done, but only {len(addresses) - len(failures)} of {len(addresses)} gateways have it "
+            f"done, but only {len(saved)} of {len(gateways)} gateways have it "
             f"({'; '.join(failures)}); start the others, or remove them too"
         )
+    if not _has_listened(replies):
+        raise UserError(f"done here, but {UNACCOMPANIED}")
+
+
+def _has_listened(replies: Sequence[Gossip]) -> bool:
+    return any(reply.standing.has_listened for reply in replies)
+
+
+def _holders(replies: Sequence[Gossip], roster: Roster) -> set[str]:
+    return {reply.standing.name for reply in replies if reply.is_saved} & roster.current_gateways.keys()
+
+
+def _addresses(folder: StateFolder, roster: Roster) -> list[str]:
+    others = [each.address for name, each in roster.current_gateways.items() if name != _own_name(folder)]
+    return [folder.gateway.gateways()[0], *others]
+
+
+def _tell(registrars: Registrars, addresses: Sequence[str], change: Roster) -> tuple[list[Gossip], list[str]]:
+    """The replies, and why there are no more."""
+
+    def tell(address: str) -> Gossip | str:
+        try:
+            return registrars.ask(address, "gossip", Gossip, Gossip(change))
+        except NoAnswerError as error:
+            return str(error)
+
+    with ThreadPoolExecutor() as threads:
+        results = list(threads.map(tell, addresses))
+    return [r for r in results if isinstance(r, Gossip)], [r for r in results if isinstance(r, str)]

@@ -16,6 +16,7 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
 from relay.agent.polling import RETRY_S, NewsPoller
 from relay.agent.status_printer import StatusPrinter
+from relay.agent.witness import Witness
 from relay.errors import UserError, first_of
 from relay.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.terminal import Terminal
@@ -91,7 +92,7 @@ class Agent:
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
-            chores = await self.services.begin(stack) if self.services else []
+            chores = await self.services.begin(stack) if self.services else [Witness(self.machine.folder).run]
             self._invite()
             on_listening()
             chores += [self._poller.run, self._keep_nodes, self._drain_when_asked]
@@ -128,7 +129,7 @@ class Agent:
 
     async def _keep_gateway(self, services: GatewayServices, command: list[str]) -> None:
         await services.catch_up_on_keys()
-        await self._gateway.keep(command, self._printer.on_gateway_event)
+        await self._gateway.keep([*command, *services.gateway_flags], self._printer.on_gateway_event)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()

@@ -15,6 +15,7 @@ from relay.agent.network import own_site
 from relay.agent.state_folder import Identity, StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.keys_file import KeysFile, Kind
 from relay.control.joining.messages import JoinRequest, JoinResponse
 from relay.control.joining.roster import GATEWAY_SUFFIX, Roster
 from relay.control.joining.token import Token, pin_of
@@ -67,7 +68,7 @@ def enrol(
     for name, content in response.secrets.items():
         write_whole(inside(folder.secrets, name), content)
     if response.roster:
-        write_whole(folder.api_keys, response.roster.api_keys.text.encode())
+        folder.save_keys_file(Kind.STATE, KeysFile(known=response.roster.api_keys))
         folder.save_roster(response.roster)
     identity = Identity(response.name, token.pin, gateway)
     folder.save_identity(identity)
@@ -77,7 +78,9 @@ def enrol(
 def renew(credentials: Credentials) -> None:
     """Renew the certificate by proving that we hold its key, so this works even after it has expired."""
     request = certificates.signing_request(certificates.read_key(credentials.key))
-    join_request = JoinRequest(request, protocol=PROTOCOL_VERSION)
+    join_request = JoinRequest(
+        request, protocol=PROTOCOL_VERSION, certificate=credentials.certificate.read_bytes()
+    )
     with closing(Registrars(trusting(credentials.registrar_authority.read_bytes()))) as registrars:
         response = registrars.ask_any(credentials.gateways(), "enrol", JoinResponse, join_request)
     write_whole(credentials.certificate, response.certificate)

@@ -11,7 +11,6 @@ from relay.agent.child import Child
 from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_rules import STUCK_S, EtcdRules, Situation, Step
 from relay.agent.etcd_tunnel import inner_url
-from relay.agent.gossip import EVERY_S as GOSSIP_EVERY_S
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
@@ -23,8 +22,6 @@ from relay.control.stopwatch import Stopwatch
 from relay.disk import remove_digests
 
 TICK_S = 0.25
-# A gateway that believes itself alone may have an old disk. Any others call twice in this time.
-LISTEN_FIRST_S = 3 * GOSSIP_EVERY_S
 
 
 class EtcdMember:
@@ -61,9 +58,8 @@ class EtcdMember:
         if not (self._running and self._rules.is_open(time.monotonic())):
             raise EtcdError("this gateway's member of etcd is not running, or is cut off from most gateways")
 
-    async def run(self, *, is_new: bool) -> None:
+    async def run(self) -> None:
         """For ever."""
-        await asyncio.sleep(0 if is_new else LISTEN_FIRST_S)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._tend_members())
             while True:
@@ -94,7 +90,8 @@ class EtcdMember:
             name: answering[each.address].etcd for name, each in gateways.items() if each.address in answering
         }
         has_disk = any(self._disk.glob("member/wal/*.wal"))
-        seen = Situation(sorted({*gateways, self._name}), theirs, roster.etcd_stamp, self._running, has_disk)
+        names, is_level = sorted({*gateways, self._name}), self._gossiper.is_level
+        seen = Situation(names, theirs, roster.etcd_stamp, self._running, has_disk, is_level)
         step = self._rules.decide(seen, now_s)
         self._gossiper.etcd = self._rules.word(now_s)
         return step

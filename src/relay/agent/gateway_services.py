@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
 from functools import partial
-from pathlib import Path
 
 from relay.agent import gossip
 from relay.agent.child import Child
@@ -15,29 +14,28 @@ from relay.agent.etcd_connection import EtcdConnection
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.gossip import Gossiper
+from relay.agent.key_sharing import WatchedKeys
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.readiness import Readiness
 from relay.agent.registrar import Registrar
-from relay.agent.state_folder import StateFolder
 from relay.control.etcd.server import ENVIRONMENT
+from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import Registrars
-from relay.control.joining.messages import News
+from relay.control.joining.keys_file import Kind
+from relay.control.joining.messages import Access, News
 from relay.control.joining.replica import Replica
-from relay.control.joining.roster import Gateway, KeysFile, Roster, next_stamp
-from relay.disk import Watched
+from relay.control.joining.roster import Gateway, Roster, next_stamp
+from relay.options import flags
 from relay.processes import LOOPBACK, Ports, ProcessGroup
 from relay.terminal import Terminal
 from relay.transport.tcp import split_address
 
 TWO_GATEWAYS = "With two gateways, mending a ring needs both. With a third, any one may be lost."
-KEYS_MAY_BE_OLD = (
-    "The API stays closed until another gateway answers, since the keys on this disk may be old. "
-    "Start one; or, if all are gone for good, run `relay remove NODE` here for each."
-)
+KEYS_MAY_BE_OLD = "The API stays closed until this gateway has caught up, since its keys may be old."
 
 Chore = Callable[[], Coroutine[None, None, None]]
-SETTLE_S = 0.5
+LEVEL_LOOK_S = 0.05
 
 
 class GatewayServices:
@@ -54,8 +52,18 @@ class GatewayServices:
         self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name
         self._registrars = Registrars(self._folder.gateway, gossip.TIMEOUT_S)
-        self.gossiper = Gossiper(self._folder, self._name, self._registrars, model_files, self._on_roster)
+        catching_up = CatchUp(self._name, is_new=machine.is_new, needs_company=self._needs_company())
+        self.gossiper = Gossiper(
+            self._folder, self._name, catching_up, self._registrars, model_files, self._on_roster
+        )
+        paths = {api.keys: api.options.api_keys or self._folder.api_keys, Kind.STATE: self._folder.api_keys}
+        self._keys = {
+            kind: WatchedKeys(path, kind, self._folder, self.gossiper, terminal.say)
+            for kind, path in paths.items()
+        }
+        self.gateway_flags: list[str] = []  # Known once the registrar has its port.
         self._last_refusal = "", ""
+        self._announced: Gateway | None = None
         self._ports = Ports()
         self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
@@ -73,9 +81,11 @@ class GatewayServices:
         roster = self.gossiper.roster
         stamps = [(each.spec_stamp, address) for address, each in self.gossiper.answering.items()]
         stamp, address = max([(self.replica.spec.stamp, roster.gateways[self._name].address), *stamps])
-        return News(
-            roster.addresses_for(machine), roster.removed_nodes, stamp, address, self._readiness.problem
-        )
+        problem = self.gossiper.problem or self._readiness.problem
+        return News(roster.addresses_for(machine), roster.removed_nodes, stamp, address, problem)
+
+    def access(self) -> Access:
+        return Access(self._keys[self._api.keys].tenants, self.gossiper.problem)
 
     def on_refusal(self, caller: str, reason: str) -> None:
         if (caller, reason) != self._last_refusal:  # Or any stranger could fill the log.
@@ -86,8 +96,10 @@ class GatewayServices:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
-        is_new = self._name not in self.gossiper.roster.gateways
         registrar_port = self._announce()
+        self.gateway_flags = flags(agent=listeners.from_here(registrar_port))
+        for keys in self._keys.values():
+            keys.begin()
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         connection = EtcdConnection(self._outside_etcd or [self.etcd_url], self._etcd_context())
         stack.push_async_callback(connection.close)
@@ -104,18 +116,30 @@ class GatewayServices:
         return [
             self.gossiper.run,
             partial(self._readiness.watch, connection),
-            partial(share_keys, self._api.keys_to_share or folder.api_keys, folder, self.gossiper),
+            *(keys.run for keys in self._keys.values()),
             folder.registrar.keep_fresh,
-            *([partial(member.run, is_new=is_new)] if member else []),
+            *([member.run] if member else []),
         ]
 
     async def catch_up_on_keys(self) -> None:
-        """Wait for another gateway's API keys, since an old disk may hold a key that has been deleted."""
-        takes_shared_keys = self._api.options.api_keys == self._folder.api_keys
-        if takes_shared_keys and self.gossiper.others and not self.gossiper.has_compared.is_set():
+        """An old disk may hold a key that has been deleted."""
+        if self._api.options.api_keys and not self.gossiper.is_level:
             self._terminal.say(KEYS_MAY_BE_OLD)
-            await self.gossiper.has_compared.wait()
+            while not self.gossiper.is_level:  # noqa: ASYNC110
+                await asyncio.sleep(LEVEL_LOOK_S)
             self._terminal.say("Opening the API")
+
+    def _needs_company(self) -> bool:
+        """Whether a gateway whose disk names no other must wait for a call, however long that takes.
+
+        It could serve nothing meanwhile. If it has moved, gateways that it has forgotten cannot call it; and
+        a client, unlike a machine, brings no word of what was deleted.
+        """
+        machine, gateways = self._machine, self._folder.roster.current_gateways
+        if machine.is_new or not machine.expects_others or gateways.keys() - {self._name}:
+            return False
+        hosts = [split_address(each.address)[0] for each in gateways.values()]
+        return hosts != [machine.listeners.advertise] or bool(self._api.options.api_keys)
 
     def _announce(self) -> int:
         """Put this gateway on the roster. Returns the registrar's port: last time's, if that is free."""
@@ -125,16 +149,24 @@ class GatewayServices:
         registrar_port, peer_port = (
             machine.listeners.claim(machine.worker_port + 1, last=port) for port in last
         )
-        stamp = next_stamp(max((each.stamp for each in gateways.values()), default=0), time.time())
-        ours = Gateway(stamp, machine.address(registrar_port), f"https://{machine.address(peer_port)}")
-        self.gossiper.merge(Roster(gateways={self._name: ours}))
+        self._claim(machine.address(registrar_port), f"https://{machine.address(peer_port)}")
         return registrar_port
+
+    def _claim(self, address: str, peer_url: str) -> None:
+        last = max((each.stamp for each in self.gossiper.roster.gateways.values()), default=0)
+        self._announced = Gateway(next_stamp(last, time.time()), address, peer_url)
+        self.gossiper.merge(Roster(gateways={self._name: self._announced}))
 
     def _etcd_context(self) -> ssl.SSLContext:
         credentials = self._folder.outside_etcd if self._outside_etcd else self._folder.registrar
         return credentials.client_context() if credentials.key.exists() else ssl.create_default_context()
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
+        if self._announced and roster.gateways[self._name] > self._announced:
+            self._claim(
+                self._announced.address, self._announced.peer_url
+            )  # An earlier life's clock was ahead.
+            roster = self.gossiper.roster
         _, port = split_address(roster.gateways[self._name].address)
         others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
         addresses = [self._machine.listeners.from_here(port), *others]
@@ -146,17 +178,6 @@ class GatewayServices:
             self._terminal.say(f"{name} has been removed")
         if len(roster.current_gateways) == 2 != len(before.current_gateways):
             self._terminal.say(TWO_GATEWAYS)
-
-
-async def share_keys(path: Path, folder: StateFolder, gossiper: Gossiper) -> None:
-    """Watch the API keys in `path`, and gossip each edit to the other gateways. Never returns."""
-    keys, shared = Watched(path, str), gossiper.roster.api_keys.text
-    while True:
-        seen = keys()
-        await asyncio.sleep(SETTLE_S)
-        if keys() == seen != shared:  # Twice the same, so not an edit that is half written.
-            shared, last = seen, gossiper.roster.api_keys
-            if seen != last.text:
-                change = Roster(api_keys=KeysFile(next_stamp(last.stamp, time.time()), seen))
-                # Writing it back to where it came from could undo the operator's next edit.
-                gossiper.merge(change, keys_are_on_disk=path == folder.api_keys)
+        if roster.removed != before.removed and not self.gossiper.others and not self.gossiper.is_level:
+            # This disk is an old copy, so the only copy of etcd's still has those machines in their rings.
+            self.gossiper.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time())))

@@ -1,4 +1,4 @@
-"""A gateway's copy of the roster, and what it hears from the other gateways as they exchange theirs."""
+"""A gateway's copy of the roster, and what it hears from the other machines as they exchange theirs."""
 
 import asyncio
 import math
@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
+from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import EtcdState, Gossip
 from relay.control.joining.roster import Roster
-from relay.disk import write_whole
 
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
@@ -29,6 +29,7 @@ class Gossiper:
         self,
         folder: StateFolder,
         name: str,
+        catching_up: CatchUp,
         registrars: Registrars,
         model_files: ModelFiles,
         on_change: Callable[[Roster, Roster], None],
@@ -37,9 +38,9 @@ class Gossiper:
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
         self.etcd = EtcdState()
-        # A disk may be an old copy, which lacks a revocation. A roster just handed to us is no such thing.
-        self._is_caught_up = name not in self.roster.gateways
-        self.has_compared = asyncio.Event()  # With one other gateway since we started, or there is none.
+        self._catching_up = catching_up
+        # Where gateways that have all moved may be: this machine's token says so.
+        self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
         self._model_files = model_files
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
@@ -49,7 +50,17 @@ class Gossiper:
         """What to tell a gateway that last said this. A large roster is too long to repeat twice a second."""
         roster = Roster() if theirs and theirs.roster_digest == self._digest else self.roster
         spec_stamp = self._model_files.replica.spec.stamp
-        return Gossip(roster, self.etcd, spec_stamp, self._is_caught_up, self._digest)
+        standing = self._catching_up.standing(self.roster)
+        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, self._saved is self.roster)
+
+    @property
+    def problem(self) -> str | None:
+        """Why this gateway may neither answer nor vote. None once it is level with its cluster."""
+        return self._catching_up.problem(self.roster)
+
+    @property
+    def is_level(self) -> bool:
+        return self.problem is None
 
     @property
     def others(self) -> list[str]:
@@ -63,16 +74,40 @@ class Gossiper:
             at: heard.gossip for at, heard in self._heard.items() if at in others and heard.at_s > since_s
         }
 
-    def merge(self, roster: Roster, *, keys_are_on_disk: bool = False) -> None:
+    def merge(self, roster: Roster) -> None:
         """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
         if (merged := self.roster.merge(roster)) != self.roster:
             self.roster, self._digest = merged, merged.digest()
-        if merged != (before := self._saved):
-            if merged.api_keys != before.api_keys and not keys_are_on_disk:
-                write_whole(self._folder.api_keys, merged.api_keys.text.encode())
-            self._folder.save_roster(merged)
-            self._saved = merged
-            self._on_change(before, merged)
+        if self.roster is not (before := self._saved):
+            self._folder.save_roster(self.roster)
+            self._saved = self.roster
+            self._on_change(before, self.roster)
+
+    def record(self, change: Roster) -> None:
+        """For a change that begins here. If it cannot be saved, this raises OSError and it is not made."""
+        self._folder.save_roster(self.roster.merge(change))
+        self.merge(change)
+
+    def hear(self, theirs: Gossip) -> None:
+        """From a gateway, or an operator's command. A full disk does not stop us knowing."""
+        is_whole = bool(theirs.roster.gateways) or theirs.roster_digest == self._digest
+        with suppress(OSError):
+            self.merge(theirs.roster)
+        if is_whole:
+            self._catching_up.on_gateway(theirs.standing, self.roster)
+
+    async def hear_say(self, roster: Roster, worker: str | None = None) -> None:
+        """From a token, or a certificate; or from a `worker`, if this is all that it knows."""
+        if roster.gateways.keys() - self.roster.gateways.keys():
+            await self.spread()  # If it is only that one has just joined, we need not close for a moment.
+        before = self.roster
+        if roster != Roster():  # Every worker calls twice a second, and seldom has news.
+            with suppress(OSError):
+                self.merge(roster)
+            self._catching_up.on_hearsay(before, self.roster)
+        self._catching_up.on_company()
+        if worker:
+            self._catching_up.on_worker(worker)
 
     async def spread(self) -> None:
         """Tell those that are answering now, rather than at their next turn."""
@@ -84,18 +119,11 @@ class Gossiper:
                 self._spread_s = began_s
 
     async def catch_up(self) -> bool:
-        """Whether we now know of every removal and revocation that was confirmed, which took a majority.
-
-        That takes a word from every other gateway, or from a majority that have not been restarted since
-        they last had one.
-        """
+        """Whether we are level, and also know of every removal and revocation that is confirmed by now."""
         began_s = time.monotonic()
         await self.spread()
-        fresh = [
-            heard.gossip for at, heard in self._heard.items() if at in self.others and heard.at_s >= began_s
-        ]
-        sure = self._is_caught_up + sum(each.is_caught_up for each in fresh)
-        return len(fresh) == len(self.others) or 2 * sure > 1 + len(self.others)
+        fresh = [heard.gossip.standing for heard in self._heard.values() if heard.at_s >= began_s]
+        return self._catching_up.may_admit(self.roster, fresh)
 
     async def run(self) -> None:
         """For ever, or until another gateway refuses us. One that is dead holds up none of the rest."""
@@ -104,18 +132,22 @@ class Gossiper:
             while True:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
                     self.merge(Roster())
-                self._is_caught_up |= self._heard.keys() >= set(self.others)
-                if not self.others:
-                    self.has_compared.set()
-                for address in self.others:
+                self._catching_up.on_round(self.roster)
+                for address in self._to_call():
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))
                 await asyncio.sleep(EVERY_S)
+
+    def _to_call(self) -> list[str]:
+        self._leads -= {*self._heard, *(each.address for each in self.roster.gateways.values())}
+        is_anyone_missing = not self.is_level or len(self.answering) < len(self.others)
+        return [*self.others, *(self._leads if is_anyone_missing else ())]
 
     async def _exchange(self, address: str) -> None:
         with suppress(NoAnswerError, OSError):
             ours = self.gossip_for(self._heard[address].gossip if address in self._heard else None)
             theirs = await asyncio.to_thread(self._registrars.ask, address, "gossip", Gossip, ours)
-            self.merge(theirs.roster)
+            with suppress(OSError):
+                self.merge(theirs.roster)
+            self._catching_up.on_gateway(theirs.standing, self.roster)
             self._heard[address] = Heard(theirs, time.monotonic())
-            self.has_compared.set()

@@ -13,7 +13,7 @@ from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
 from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.messages import JoinRequest, JoinResponse
-from relay.control.joining.roster import Roster, site_of
+from relay.control.joining.roster import Roster, rumour_of, site_of
 from relay.control.joining.token import parse_token
 from relay.errors import UserError
 from relay.transport import certificates, tcp
@@ -58,9 +58,11 @@ class JoinHandler:
             )
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
+        await self._gossiper.hear_say(self._proof_in(join_request, key))
         if not await self._gossiper.catch_up():
             raise NotYetError(
-                "too few gateways are up to know who has been shut out; "
+                self._gossiper.problem
+                or "too few gateways are up to know who has been shut out; "
                 "start the others, or `relay remove` those that are gone for good"
             )
         if join_request.token is not None:
@@ -69,7 +71,7 @@ class JoinHandler:
         roster = self._gossiper.roster
         if (name := roster.name_of(digest)) is None:
             if join_request.token is None:
-                raise NotYetError("this machine is not on the roster here")
+                raise UserError("another machine has this one's name; join again with an empty --state-dir")
             name = self._enter(
                 digest, join_request.site or _vacant_site(sites, roster) or join_request.hostname
             )
@@ -79,6 +81,19 @@ class JoinHandler:
         certificate = self._authority.sign(key, name, "worker", certificate_life())
         response = JoinResponse(name, certificate, self._authority.pem, roster.addresses_for(name))
         return self._with_secrets(response) if join_request.gateway and join_request.token else response
+
+    def _proof_in(self, join_request: JoinRequest, key: certificates.PublicKey) -> Roster:
+        """What the cluster once signed, and this gateway's disk may have forgotten."""
+        if join_request.token is not None:
+            token = parse_token(join_request.token)
+            token.check_signature(self._authority.secret)
+            return rumour_of(token.gateways)
+        digest = certificates.key_digest(key)
+        if name := self._authority.name_in(join_request.certificate, key):
+            return Roster(machines={name: digest})
+        if self._gossiper.roster.name_of(digest) is None:  # A stranger is no company.
+            raise NotYetError("this machine is not on the roster here")
+        return Roster()
 
     def _check_token(self, text: str, *, gateway: bool) -> None:
         token = parse_token(text)
@@ -92,7 +107,7 @@ class JoinHandler:
         name = name_for(site, digest, self._authority.secret)
         if name in self._gossiper.roster.machines:
             raise UserError(f"by rare chance the name {name} is taken; run the same command again")
-        self._gossiper.merge(Roster(machines={name: digest}))
+        self._gossiper.record(Roster(machines={name: digest}))
         return name
 
     def _with_secrets(self, response: JoinResponse) -> JoinResponse:

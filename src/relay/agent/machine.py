@@ -1,10 +1,10 @@
 """One machine's place in a cluster, and the command lines of the nodes that it runs."""
 
 from dataclasses import dataclass
-from pathlib import Path
 
 from relay.agent.network import Listeners
 from relay.agent.state_folder import Identity, StateFolder
+from relay.control.joining.keys_file import Kind
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.options import ApiOptions, ComputeOptions, arguments, flags
@@ -17,7 +17,7 @@ from relay.transport.tls import Credentials
 class HttpApi:
     options: ApiOptions
     port: int
-    keys_to_share: Path | None = None  # With the other gateways, in place of those in the state folder.
+    keys: Kind = Kind.STATE  # What `options.api_keys` is, if it is set.
 
     def url(self, host_for_everywhere: str) -> str:
         return self.options.url(self.port, host_for_everywhere)
@@ -31,6 +31,8 @@ class Machine:
     worker_port: int
     compute: ComputeOptions | None  # None if it runs no worker.
     api: HttpApi | None  # A gateway's machine has one.
+    is_new: bool = False  # It has been admitted since this command began.
+    expects_others: bool = False  # It is of no use without some other machine.
 
     @property
     def nodes_credentials(self) -> list[Credentials]:

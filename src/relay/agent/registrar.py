@@ -1,8 +1,11 @@
 """The HTTPS server on a gateway's machine by which other machines join, fetch the model and reach etcd.
 
 A caller is identified by its certificate. Only the routes that lead to a certificate are open without one.
+Until the gateway is level with its cluster, it answers only the routes by which it catches up.
 """
 
+import asyncio
+import hashlib
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -21,19 +24,30 @@ from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.client import REFUSED
-from relay.control.joining.messages import EtcdRejoin, Gossip, JoinRequest, News
+from relay.control.joining.messages import (
+    ACCESS_HELD_S,
+    Access,
+    EtcdRejoin,
+    Gossip,
+    JoinRequest,
+    News,
+    Sealed,
+)
 from relay.control.joining.replica import Replica
-from relay.control.joining.roster import machine_of
+from relay.control.joining.roster import Roster, machine_of
+from relay.control.joining.sealing import seal, unseal
 from relay.errors import UserError
-from relay.transport.certificates import Authority
+from relay.transport.certificates import Authority, key_digest_in
 from relay.transport.door import Door
 from relay.transport.tcp import listen_on
 from relay.transport.tls import Holder, holder_of
 
 MAX_BODY_BYTES = 4 * 2**20
+MAX_GOSSIP_BYTES = 2**30  # Gateways are trusted, and no roster may be too large for a revocation to spread.
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
+ACCESS_LOOK_S = 0.05
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -44,6 +58,7 @@ class RegistrarOwner(Protocol):
     @property
     def replica(self) -> Replica: ...
     def news(self, machine: str) -> News: ...
+    def access(self) -> Access: ...
     def on_refusal(self, caller: str, reason: str) -> None: ...
 
 
@@ -60,6 +75,8 @@ class Registrar:
         self._allowances = etcd_guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.at(folder.registrar_authority)
+        self._seal_secret = Authority.at(folder.node_authority).secret
+        self._sealed = Roster(), Sealed()  # The last roster that a worker asked for.
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
@@ -71,6 +88,8 @@ class Registrar:
         app.router.add_get("/files/{name:.+}", self._file)
         app.router.add_post("/v3/{call:.+}", self._etcd)
         app.router.add_post("/gossip", self._gossip)
+        app.router.add_post("/witness", self._witness)
+        app.router.add_get("/access", self._access)
         app.router.add_post("/readmit", self._readmit)
         runner = web.AppRunner(
             app,
@@ -89,10 +108,14 @@ class Registrar:
             await runner.cleanup()
 
     def _caller(self, request: web.Request, *, gateway: bool = False) -> Holder:
-        link = request.get_extra_info("ssl_object")
-        if not (certificate := link and link.getpeercert(binary_form=True)):
-            raise UserError("this takes a node's certificate")
-        holder = holder_of(certificate)
+        """Raises NotYetError while this gateway is behind, since the caller may have been removed."""
+        holder = self._identify(request, gateway=gateway)
+        if problem := self._gossiper.problem:
+            raise NotYetError(problem)
+        return holder
+
+    def _identify(self, request: web.Request, *, gateway: bool = False) -> Holder:
+        holder = holder_of(_certificate(request))
         if machine_of(holder.name) in self._gossiper.roster.removed:
             raise UserError(removal_notice(machine_of(holder.name)))
         if gateway and holder.role != "gateway":
@@ -112,7 +135,43 @@ class Registrar:
             raise
 
     async def _news(self, request: web.Request) -> web.Response:
-        return _json(self._host.news(self._caller(request).name))
+        name = self._identify(request).name
+        if name != self._gossiper.name:  # Our own agent asks so as to tell the operator what is wrong.
+            self._caller(request)
+        return _json(self._host.news(name))
+
+    async def _access(self, request: web.Request) -> web.Response:
+        """Held until it differs from what the caller has."""
+        if machine_of(self._identify(request, gateway=True).name) != self._gossiper.name:
+            raise UserError("this is for this machine's own gateway")
+        deadline_s = time.monotonic() + ACCESS_HELD_S
+        access = self._host.access()
+        if request.headers.get("If-None-Match") == _version(access):
+            while self._host.access() == access:
+                if time.monotonic() > deadline_s:
+                    return web.Response(status=304)
+                await asyncio.sleep(ACCESS_LOOK_S)
+            access = self._host.access()
+        return web.Response(body=msgspec.json.encode(access), headers={"ETag": _version(access)})
+
+    async def _witness(self, request: web.Request) -> web.Response:
+        """A worker shows its sealed roster, and takes ours in its place once we have merged that."""
+        name = machine_of(self._identify(request).name)
+        shown = msgspec.json.decode(await request.read(), type=Sealed)
+        if shown.digest and not shown.content and shown.digest != self._seal().digest:
+            return _json(Sealed(self._seal().digest))
+        known = unseal(shown, self._seal_secret)
+        if name not in self._gossiper.roster.machines:
+            known = known.merge(Roster(machines={name: key_digest_in(_certificate(request))}))
+        await self._gossiper.hear_say(known, name)
+        self._identify(request)  # It may have brought word of its own removal.
+        ours = self._seal()
+        return _json(Sealed(ours.digest) if ours.digest == shown.digest else ours)
+
+    def _seal(self) -> Sealed:
+        if self._sealed[0] is not (roster := self._gossiper.roster):
+            self._sealed = roster, seal(roster, self._seal_secret)
+        return self._sealed[1]
 
     async def _spec(self, request: web.Request) -> web.Response:
         self._caller(request)
@@ -138,7 +197,7 @@ class Registrar:
             return web.Response(body=await self._connection.call(call, body))
         response = web.StreamResponse()
         async with await self._connection.open(call, body, timeout_s=None) as events:
-            with suppress(aiohttp.ClientError, OSError, UserError):
+            with suppress(aiohttp.ClientError, OSError, UserError, NotYetError):
                 await response.prepare(request)
                 async for chunk in events.content.iter_any():
                     self._caller(request)  # It may have been removed since.
@@ -146,9 +205,9 @@ class Registrar:
         return response
 
     async def _gossip(self, request: web.Request) -> web.Response:
-        self._caller(request, gateway=True)
-        theirs = msgspec.json.decode(await request.read(), type=Gossip)
-        self._gossiper.merge(theirs.roster)
+        self._identify(request, gateway=True)
+        body = await request.clone(client_max_size=MAX_GOSSIP_BYTES).read()
+        self._gossiper.hear(theirs := msgspec.json.decode(body, type=Gossip))
         return _json(self._gossiper.gossip_for(theirs))
 
     async def _readmit(self, request: web.Request) -> web.Response:
@@ -170,6 +229,17 @@ async def _explain_failures(request: web.Request, handler: Handler) -> web.Strea
         )
     except (NotYetError, EtcdError, OSError) as error:
         return web.Response(status=503, text=str(error))
+
+
+def _certificate(request: web.Request) -> bytes:
+    link = request.get_extra_info("ssl_object")
+    if not (certificate := link and link.getpeercert(binary_form=True)):
+        raise UserError("this takes a node's certificate")
+    return cast(bytes, certificate)
+
+
+def _version(access: Access) -> str:
+    return hashlib.sha256(msgspec.json.encode(access)).hexdigest()
 
 
 def _json(message: object) -> web.Response:

@@ -19,7 +19,9 @@ from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_files
 from relay.agent.network import Listeners, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
+from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.keys_file import Kind
 from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
@@ -61,6 +63,7 @@ def serve(
         if last and last.needs_restart_for(replica.spec):  # What etcd holds could only mislead them.
             roster = folder.roster
             folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
+        is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
         if etcd_credentials:
@@ -69,10 +72,11 @@ def serve(
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
-        own_api = HttpApi(ensure_keys(api, folder.api_keys, terminal.say), layout.port, api.api_keys)
+        own_api = _own_api(api, layout.port, Kind.SERVE, folder, terminal)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         folder.save_port(node.node_port, worker_port)
-        machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
+        expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
+        machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
         invite = partial(_invite, folder, wanted, terminal)
         yield Agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, group, invite)
 
@@ -96,6 +100,7 @@ def join(
         kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
+        before = folder.identity
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal)
@@ -104,9 +109,18 @@ def join(
         own_api = None
         if identity.is_gateway:
             port = port or listeners.claim(spec.layout.port, api.host)
-            own_api = HttpApi(ensure_keys(api, folder.api_keys, terminal.say), port)
-        machine = Machine(folder, identity, listeners, worker_port, compute, own_api)
+            own_api = _own_api(api, port, Kind.JOIN, folder, terminal)
+        is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
+        machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
         yield Agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal, group)
+
+
+def _own_api(api: ApiOptions, port: int, kind: Kind, folder: StateFolder, terminal: Terminal) -> HttpApi:
+    """`kind` is that of the operator's own file, if they gave one."""
+    known = folder.roster.api_keys.merge(folder.keys_file(Kind.STATE).known)
+    options = ensure_keys(api, folder.api_keys, terminal.say, has_any=bool(known.shared))
+    is_own = options.api_keys and options.api_keys.resolve() != folder.api_keys.resolve()
+    return HttpApi(options, port, kind if is_own else Kind.STATE)
 
 
 def _get_admitted(
@@ -188,4 +202,5 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
             if identity.is_gateway and folder.replica.exists():
                 return Replica.load(folder.replica).spec
             terminal.wait(f"Waiting for a gateway to answer ({error})")
+            Witness(folder).tell_all()  # One that has just started may be waiting for us in turn.
             time.sleep(polling.EVERY_S)

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from relay.control.joining.keys_file import KeysFile, Kind
 from relay.control.joining.roster import Roster, site_of
 from relay.disk import LOCK, FolderInUseError, claimed, state_home, write_whole
 from relay.errors import UserError
@@ -32,6 +33,7 @@ class StateFolder:
         self.files = path / "files"
         self.kv_cache = path / "kv-cache"
         self.logs = path / "logs"
+        self.sealed_roster = path / "roster.sealed"  # On the machines of workers alone.
         # The rest is on gateways' machines only.
         self.gateway = Credentials(path / "tls" / "gateway")
         self.registrar = Credentials(path / "tls" / "registrar")  # Its member of etcd uses these too.
@@ -53,7 +55,10 @@ class StateFolder:
 
     def forget_cluster(self) -> None:
         """Whatever the machine has computed stays."""
-        ours = "identity.json", "roster.json", "replica.json", "api-keys", "port-from-*", "secrets/*/ca*.pem"
+        ours = (
+            *("identity.json", "roster.json", "roster.sealed", "replica.json", "port-from-*"),
+            *("api-keys", "keys-taken-*.json", "secrets/*/ca*.pem"),
+        )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()
 
@@ -67,8 +72,26 @@ class StateFolder:
 
     @property
     def roster(self) -> Roster:
-        file = self.path / "roster.json"
-        return msgspec.json.decode(file.read_bytes(), type=Roster) if file.exists() else Roster()
+        """One that is missing or damaged is merely the oldest of copies."""
+        try:
+            return msgspec.json.decode((self.path / "roster.json").read_bytes(), type=Roster)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return Roster()
+
+    def keys_file(self, kind: Kind) -> KeysFile:
+        """As it was last taken. Relay 0.3 kept the state folder's text in the roster."""
+        try:
+            return msgspec.json.decode(self._keys_taken(kind).read_bytes(), type=KeysFile)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            keys = self.roster.api_keys
+            is_from_before = kind == Kind.STATE and not keys.records
+            return KeysFile(keys.old_text if is_from_before else "", known=keys)
+
+    def save_keys_file(self, kind: Kind, taken: KeysFile) -> None:
+        write_whole(self._keys_taken(kind), msgspec.json.encode(taken))
+
+    def _keys_taken(self, kind: Kind) -> Path:
+        return self.path / f"keys-taken-{kind.name.lower()}.json"
 
     def save_roster(self, roster: Roster) -> None:
         write_whole(

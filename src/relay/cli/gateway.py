@@ -22,6 +22,9 @@ def gateway(
     proxy: node.Proxy = None,
     model: options.Model = None,
     replica: node.Replica = None,
+    agent: Annotated[
+        str | None, Option(help="The registrar of its agent, which says whom it may answer.")
+    ] = None,
     stages: Annotated[int, Option(min=1, help="Stages in a ring.")] = 4,
     rings: options.MostRings = None,
     sites: Annotated[str, Option(help="The preferred order of sites, separated by commas.")] = "",
@@ -34,6 +37,7 @@ def gateway(
     from relay import logs
     from relay.control.host import RealHost
     from relay.control.joining.replica import open_replica
+    from relay.gateway.access import AgentsWord
     from relay.gateway.api.served_model import ServedModel
     from relay.gateway.keys import ApiKeys
     from relay.gateway.rings import GatewaySettings
@@ -42,7 +46,9 @@ def gateway(
     from relay.transport.tls import Credentials
 
     logs.configure(name)
-    keys = ApiKeys(api.api_keys, port) if api.api_keys else None
+    credentials = Credentials.load(tls_dir, name)
+    word = AgentsWord(agent, credentials) if agent else None
+    keys = ApiKeys(word.tenants if word else api.api_keys, port) if api.api_keys else None
     address, order = advertise or api.url(port, socket.gethostname()), tuple(options.listed(sites))
     settings = GatewaySettings(name, site, address, stages, rings, order, serving, emulated)
     with open_listener(
@@ -57,5 +63,5 @@ def gateway(
             serving.max_model_len,
             serving.override_generation_config,
         )
-        host = RealHost(Credentials.load(tls_dir, name), [], proxy, datagrams=not serving.tcp_only)
-        uvloop.run(serve(listener, host, settings, checkpoint, served, keys, api, drain_s))
+        host = RealHost(credentials, [], proxy, datagrams=not serving.tcp_only)
+        uvloop.run(serve(listener, host, settings, checkpoint, served, keys, word, api, drain_s))

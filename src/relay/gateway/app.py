@@ -12,6 +12,7 @@ from pydantic.json_schema import models_json_schema
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
+from relay.gateway.access import AgentsWord, CatchUpGate
 from relay.gateway.api.admission import AdmissionControl
 from relay.gateway.api.fairness import TurnGate
 from relay.gateway.api.preprocessor import Preprocessor
@@ -31,6 +32,7 @@ def build_app(
     preprocessor: Preprocessor,
     cluster: Rings,
     keys: ApiKeys | None,
+    word: AgentsWord | None,
     allowed_origins: Sequence[str],
     *,
     any_host: bool,
@@ -63,6 +65,8 @@ def build_app(
         app.add_middleware(BrowserGate, allowed_origins, any_host=any_host)
     else:
         app.add_middleware(KeyGate, keys)
+    if word:
+        app.add_middleware(CatchUpGate, word)
     if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.
         app.add_middleware(
             CORSMiddleware,

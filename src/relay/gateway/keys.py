@@ -1,12 +1,11 @@
 """API keys, and the gate that asks for one. A key names its tenant, and the tenant `operator` may see more.
 
-The file is read again whenever it changes, and one that has gone or is empty lets nobody in.
+Under an agent, the keys are what the agent says. A gateway that is run by hand reads a file of them.
 """
 
-import hashlib
 import hmac
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -17,6 +16,8 @@ from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from relay.control.joining.keyring import OPERATOR, by_digest, digest_of, lines_for, parse, tenant_of
+from relay.control.joining.keys_file import KeysFile, Kind
 from relay.disk import Watched, state_home, write_whole
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
@@ -24,25 +25,22 @@ from relay.gateway.live_page import live_page
 from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback, is_own
 
-UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
-OPERATOR = "operator"
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
 
 Options = TypeVar("Options", bound=ApiOptions)
 
 
 class ApiKeys:
-    def __init__(self, path: Path, port: int) -> None:
-        read_keys(path)
-        # By each key's digest, so that the time a look-up takes says nothing of the key.
-        self._tenants = Watched(path, lambda text: {_digest(key): name for key, name in _parse(text).items()})
-        self._own = {_digest(key): OPERATOR} if (key := own_key(port)) else {}
+    def __init__(self, source: Path | Callable[[], Mapping[str, str]], port: int) -> None:
+        """A function gives the tenants by their keys' digests."""
+        self._tenants = _watch(source) if isinstance(source, Path) else source
+        self._own = {digest_of(key): OPERATOR} if (key := own_key(port)) else {}
 
     def tenant(self, headers: Headers) -> str | None:
         """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
         scheme, _, bearer = headers.get("authorization", "").partition(" ")
         given = (bearer if scheme.lower() == "bearer" else "", headers.get("x-api-key", ""))
-        digests = [_digest(key.strip()) for key in given]
+        digests = [digest_of(key.strip()) for key in given]
         return next(
             filter(None, (self._tenants().get(each) or self._own.get(each) for each in digests)), None
         )
@@ -89,21 +87,20 @@ def own_headers(url: str) -> dict[str, str]:
     return {"Authorization": f"Bearer {key}"} if key else {}
 
 
-def ensure_keys(api: Options, path: Path, tell: Callable[[str], None]) -> Options:
-    """An API beyond loopback must have keys. Given none, it gets those at `path`, made if need be."""
+def ensure_keys(api: Options, path: Path, tell: Callable[[str], None], *, has_any: bool = False) -> Options:
+    """An API beyond loopback must have keys. Given none, it gets those at `path`.
+
+    Unless that or the cluster `has_any`, two are made. Only then are they told, since output is often logged.
+    """
     if api.api_keys or api.allow_unauthenticated or is_loopback(api.host):
         return api
-    if not path.exists() or not _parse(path.read_text()):
-        write_whole(
-            path, "".join(f"relay-{secrets.token_hex(16)} {who}\n" for who in ("default", OPERATOR)).encode()
-        )
-    first = {tenant == OPERATOR: key for key, tenant in reversed(read_keys(path).items())}
-    for is_operator, label in (
-        (False, "API key"),
-        (True, "Operator's key, for the live page and `relay status`"),
-    ):
-        if is_operator in first:
-            tell(f"{label}: {first[is_operator]}")
+    text = path.read_text(errors="replace").replace("\0", "") if path.exists() else ""
+    if not has_any and not parse(text):
+        clients, operators = (f"relay-{secrets.token_hex(16)}" for _ in range(2))
+        comments = "".join(f"{line}\n" for line in text.splitlines())
+        write_whole(path, (comments + lines_for({clients: "default", operators: OPERATOR})).encode())
+        tell(f"API key: {clients}")
+        tell(f"Operator's key, for the live page and `relay status`: {operators}")
     tell(f"Add or remove keys in {path}, with no restart")
     return replace(api, api_keys=path)
 
@@ -111,20 +108,25 @@ def ensure_keys(api: Options, path: Path, tell: Callable[[str], None]) -> Option
 def read_keys(path: Path) -> dict[str, str]:
     """Each key's tenant. Raises UserError."""
     try:
-        keys = _parse(path.read_text())
+        keys = parse(path.read_text())
     except (OSError, UnicodeDecodeError) as error:
         raise UserError(f"Cannot read the API keys in {path} ({error}). Check --api-keys.") from None
     if not keys:
         raise UserError(f"{path} holds no API key. Write one on each line, as KEY or KEY TENANT.")
-    return keys
+    return {key: tenant_of(key, tenant) for key, tenant in keys.items()}
 
 
-def _parse(text: str) -> dict[str, str]:
-    """A line is `KEY TENANT`, or a key alone, which is then a tenant of its own."""
-    lines = [line for line in map(str.strip, text.splitlines()) if line and not line.startswith("#")]
-    entries = (line.split(maxsplit=1) for line in lines)
-    return {key: name[0] if name else _digest(key)[:UNNAMED_TENANT_CHARS] for key, *name in entries}
+def _watch(path: Path) -> Callable[[], Mapping[str, str]]:
+    """Only the keys that are in the file now, and never the half of one."""
+    read_keys(path)
+    taken = KeysFile()
 
+    def take(text: str) -> dict[str, str]:
+        nonlocal taken
+        if text:
+            taken = taken.edit(text, 0, Kind.JOIN).taken
+        return by_digest(taken.still_in(text))
 
-def _digest(key: str) -> str:
-    return hashlib.sha256(key.encode()).hexdigest()
+    watched = Watched(path, take)
+    watched()
+    return watched

@@ -15,6 +15,7 @@ from fastapi import FastAPI
 
 from relay.control.host import RealHost
 from relay.errors import UserError
+from relay.gateway.access import AgentsWord
 from relay.gateway.api.routes import open_preprocessor
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.app import build_app
@@ -84,6 +85,7 @@ async def serve(
     checkpoint: Checkpoint,
     model: ServedModel,
     keys: ApiKeys | None,
+    word: AgentsWord | None,
     api: ApiOptions,
     drain_s: float,
 ) -> None:
@@ -96,8 +98,11 @@ async def serve(
     rings = Rings.of(host, settings, checkpoint, model.fingerprint)
     async with rings.joined(), asyncio.TaskGroup() as tasks:
         renewing = tasks.create_task(host.credentials.keep_fresh())
+        following = tasks.create_task(word.follow()) if word else None
+        if word:
+            await word.has_opened.wait()
         origins = listed(api.allowed_origins)
-        server = _Server(build_app(model, preprocessor, rings, keys, origins, any_host=any_host), api)
+        server = _Server(build_app(model, preprocessor, rings, keys, word, origins, any_host=any_host), api)
 
         async def stop(limit_s: float) -> None:
             log.info("draining", limit_s=limit_s)
@@ -114,7 +119,8 @@ async def serve(
         gc.set_threshold(*GC_THRESHOLDS)
         log.info("listening", url=settings.address)
         await server.serve([listener.dup() for _ in range(ACCEPTS_A_PASS)])
-        renewing.cancel()
+        for task in filter(None, (renewing, following)):
+            task.cancel()
     log.info("stopped")
 
 

@@ -13,12 +13,13 @@ from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from relay.disk import write_whole
-from relay.transport.tls import Credentials, CredentialsError, Role
+from relay.transport.tls import Credentials, CredentialsError, Role, holder_of
 
 AUTHORITY_LIFE = timedelta(days=36500)  # Nothing renews it, so it must not end.
 VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)  # So that no clock, ours or a peer's, finds it too early.
@@ -76,6 +77,16 @@ class Authority:
             .public_bytes(_PEM)
         )
 
+    def name_in(self, pem: bytes, key: PublicKey) -> str | None:
+        """Of the worker to which this authority issued that certificate for that key, however long ago."""
+        try:
+            certificate = x509.load_pem_x509_certificate(pem)
+            certificate.verify_directly_issued_by(self.certificate)
+        except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+            return None
+        holder = holder_of(certificate.public_bytes(serialization.Encoding.DER))
+        return holder.name if holder.role == "worker" and certificate.public_key() == key else None
+
     def issue(
         self, credentials: Credentials, name: str, role: Role, life: timedelta, hosts: Sequence[str] = ()
     ) -> Credentials:
@@ -105,6 +116,12 @@ def key_in_request(pem: bytes) -> PublicKey:
 def key_digest(key: PublicKey) -> str:
     der = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
     return hashlib.sha256(der).hexdigest()
+
+
+def key_digest_in(certificate_der: bytes) -> str:
+    key = x509.load_der_x509_certificate(certificate_der).public_key()
+    assert isinstance(key, PublicKey), "an authority signs no other kind"
+    return key_digest(key)
 
 
 def is_due(credentials: Credentials, life: timedelta) -> bool:

@@ -5,10 +5,13 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from relay.control.joining.catching_up import Standing
 from relay.control.joining.manifest import File
 from relay.control.joining.roster import Roster
 from relay.disk import NAME_PATTERN
 from relay.options import SITE_PATTERN
+
+ACCESS_HELD_S = 5.0  # The longest that a registrar keeps a gateway waiting for a change of `Access`.
 
 FileName = Annotated[str, Meta(pattern=NAME_PATTERN)]
 
@@ -23,6 +26,7 @@ class JoinRequest(Struct, frozen=True):
     hostname: Annotated[str, Meta(pattern=SITE_PATTERN)] = "site"  # The site, if there is no better.
     address: str = ""  # Where it is listening, to be called back.
     protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
+    certificate: bytes = b""  # Its last, even if that has expired, for a gateway that has forgotten it.
 
 
 class JoinResponse(Struct, frozen=True):
@@ -86,8 +90,23 @@ class Gossip(Struct, frozen=True):
     roster: Roster  # An empty one, if the other is known to have the same.
     etcd: EtcdState = EtcdState()
     spec_stamp: int = 0
-    is_caught_up: bool = False  # It has heard from every other gateway since it started.
+    standing: Standing = Standing()
     roster_digest: bytes = b""  # Of the sender's whole roster.
+    is_saved: bool = True  # That roster is on the sender's disk.
+
+
+class Sealed(Struct, frozen=True):
+    """A roster that only gateways can open."""
+
+    digest: bytes = b""  # Empty if a worker has none.
+    content: bytes = b""  # Left out until the digests are seen to differ.
+
+
+class Access(Struct, frozen=True):
+    """What an agent tells its own gateway."""
+
+    tenants: dict[str, str]  # By the digests of their API keys.
+    problem: str | None  # Why it may answer nobody.
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -1,8 +1,8 @@
-"""Who belongs to a cluster. Every gateway keeps a copy on disk, and they merge their copies.
+"""Who belongs to a cluster. Every gateway keeps a copy on disk, and every worker a sealed one.
 
 It is not in etcd, because it is what etcd is rebuilt from, and the only record that cannot be recomputed.
-It is a CRDT: merging never loses a removal or a revocation, in whatever order copies meet. So an old disk
-cannot let a machine back in, and one surviving gateway is enough.
+It is a CRDT: merging never loses a removal, a revocation or a key's deletion, in whatever order copies meet.
+So an old disk cannot let a machine back in, and one surviving copy is enough.
 """
 
 import hashlib
@@ -12,6 +12,8 @@ from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
+
+from relay.control.joining.keyring import Keyring
 
 GATEWAY_SUFFIX = "-gateway"
 
@@ -24,18 +26,13 @@ class Gateway(Struct, frozen=True, order=True):
     peer_url: str  # Of its member of etcd.
 
 
-class KeysFile(Struct, frozen=True, order=True):
-    stamp: int = 0
-    text: str = ""
-
-
 class Roster(Struct, frozen=True):
     machines: dict[str, str] = {}  # The digest of each one's public key, by name.
     gateways: dict[str, Gateway] = {}  # By their machines' names. See `current_gateways`.
     removed: frozenset[str] = frozenset()  # Machines. A name is never used again.
     revoked: frozenset[str] = frozenset()  # Tokens' ids.
     etcd_stamp: int = 0  # Of the last time that etcd was started afresh.
-    api_keys: KeysFile = KeysFile()
+    api_keys: Keyring = Keyring()
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -44,7 +41,7 @@ class Roster(Struct, frozen=True):
             removed=self.removed | other.removed,
             revoked=self.revoked | other.revoked,
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
-            api_keys=max(self.api_keys, other.api_keys),
+            api_keys=self.api_keys.merge(other.api_keys),
         )
 
     def digest(self) -> bytes:
@@ -75,6 +72,11 @@ class Roster(Struct, frozen=True):
     def removed_nodes(self) -> list[str]:
         """The names in the certificates that are no longer good."""
         return sorted(name + suffix for name in self.removed for suffix in ("", GATEWAY_SUFFIX))
+
+
+def rumour_of(gateways: Mapping[str, str]) -> Roster:
+    """That there are gateways of these names and addresses. Any record of their own outranks it."""
+    return Roster(gateways={name: Gateway(0, at, f"https://{at}") for name, at in gateways.items()})
 
 
 def machine_of(node: str) -> str:

@@ -1,14 +1,15 @@
 """The token that admits a machine: where the cluster is, how to recognise it, and a signed permission.
 
 A token is signed with a secret that only gateways hold, so any of them can check one that another made,
-and nothing is stored when one is made. Only a revocation is.
+and nothing is stored when one is made. Only a revocation is. It names the gateways that there were, so one
+that does not know them all can tell that it is behind.
 """
 
 import base64
 import hashlib
 import hmac
 import secrets
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from datetime import UTC, datetime
 
 import msgspec
@@ -19,6 +20,7 @@ from relay.errors import UserError
 PREFIX = "relay1_"
 DIGEST_BYTES = 16
 ID_BYTES = 6
+ADVICE = "run `relay token` on a gateway's machine for a new one"
 
 
 class Permission(Struct, frozen=True, array_like=True):
@@ -27,33 +29,48 @@ class Permission(Struct, frozen=True, array_like=True):
     gateway: bool  # An operator's token: its holder may have the signing authority.
 
 
-class Token(Struct, frozen=True, array_like=True):
+class Token(Struct, frozen=True, array_like=True, omit_defaults=True):
     addresses: tuple[str, ...]  # Of the gateways when it was made.
     pin: bytes  # Of the authority that they prove themselves by.
     permission: Permission
     signature: bytes
+    names: tuple[str, ...] = ()  # Of the gateways at the first addresses. Relay 0.3 gave none.
 
     def __str__(self) -> str:
         # Base 32 has no dash, so a double click selects the whole token.
         return PREFIX + base64.b32encode(msgspec.msgpack.encode(self)).decode().rstrip("=").lower()
 
+    @property
+    def gateways(self) -> dict[str, str]:
+        return dict(zip(self.names, self.addresses, strict=False))
+
+    def check_signature(self, secret: bytes) -> None:
+        """Raises UserError."""
+        if not hmac.compare_digest(self.signature, _sign(self.permission, self.gateways, secret)):
+            raise UserError(f"this token was not made by this cluster, or was altered; {ADVICE}")
+
     def check(self, secret: bytes, revoked: Container[str], now_s: float) -> None:
         """Raises UserError, with what its holder should do."""
-        advice = "run `relay token` on a gateway's machine for a new one"
-        if not hmac.compare_digest(self.signature, _sign(self.permission, secret)):
-            raise UserError(f"this token was not made by this cluster, or was altered; {advice}")
+        self.check_signature(secret)
         if self.permission.id.hex() in revoked:
-            raise UserError(f"this token has been revoked; {advice}")
+            raise UserError(f"this token has been revoked; {ADVICE}")
         if now_s > self.permission.expires_s:
             ended = datetime.fromtimestamp(self.permission.expires_s, UTC)
-            raise UserError(f"this token expired at {ended:%Y-%m-%d %H:%M:%S} UTC; {advice}")
+            raise UserError(f"this token expired at {ended:%Y-%m-%d %H:%M:%S} UTC; {ADVICE}")
 
 
 def make_token(
-    addresses: Sequence[str], authority: bytes, secret: bytes, expires_s: float, *, gateway: bool
+    gateways: Mapping[str, str],
+    via: Sequence[str],
+    authority: bytes,
+    secret: bytes,
+    expires_s: float,
+    *,
+    gateway: bool,
 ) -> Token:
     permission = Permission(secrets.token_bytes(ID_BYTES), int(expires_s), gateway)
-    return Token(tuple(addresses), pin_of(authority), permission, _sign(permission, secret))
+    signature = _sign(permission, gateways, secret)
+    return Token((*gateways.values(), *via), pin_of(authority), permission, signature, tuple(gateways))
 
 
 def parse_token(text: str) -> Token:
@@ -72,5 +89,6 @@ def pin_of(authority: bytes) -> bytes:
     return hashlib.sha256(authority).digest()[:DIGEST_BYTES]
 
 
-def _sign(permission: Permission, secret: bytes) -> bytes:
-    return hmac.digest(secret, b"token" + msgspec.msgpack.encode(permission), "sha256")[:DIGEST_BYTES]
+def _sign(permission: Permission, gateways: Mapping[str, str], secret: bytes) -> bytes:
+    signed = msgspec.msgpack.encode(permission) + (msgspec.msgpack.encode(gateways) if gateways else b"")
+    return hmac.digest(secret, b"token" + signed, "sha256")[:DIGEST_BYTES]

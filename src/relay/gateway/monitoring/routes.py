@@ -9,8 +9,8 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import HTMLResponse, JSONResponse
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, CollectorRegistry, generate_latest
 
+from relay.control.joining.keyring import OPERATOR
 from relay.gateway.errors import ApiError, not_serving
-from relay.gateway.keys import OPERATOR
 from relay.gateway.live_page import live_page
 from relay.gateway.monitoring.status import describe, list_nodes
 from relay.gateway.rings import Rings

@@ -1,0 +1,38 @@
+# L2: An early copy of `serve`'s disk acted alone
+
+State: mended. One rule says when a gateway is level, and the API, the registrar and etcd's member all wait for it.
+
+## How it showed
+
+On a disk from before the other gateways joined, `serve` admitted a revoked token, handed over the authority's key, and confirmed
+revocations that no other gateway heard of. The only gateway forgot a removal, and could neither renew nor remove later machines.
+A gateway that had missed a removal gave the removed machine the model.
+
+## Cause
+
+A roster that named no other gateway counted as caught up. Only `/enrol` waited at all, and the API waited for any one gateway.
+
+## Fix
+
+`control/joining/catching_up.py` is the rule. Having heard a gateway is passed on from memory to memory, and never saved. Besides:
+
+- Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/witness.py`).
+- A token names the gateways of its time, under its signature. A certificate, even an expired one, proves its holder's admission.
+- `relay remove` and `relay token --revoke` count a majority of the gateways that the replies name, not that their own disk does.
+- The only gateway starts etcd afresh when it learns that its disk lacked a removal.
+
+The four cases that `docs/deploy.md` admitted are gone. What remains needs every machine that knows to be out of reach:
+
+- An old disk whose witnesses are off, and unknown to it, sees exactly what a sound disk sees. No rule can tell the two apart.
+- A silent worker is waited for only 5 s, or losing any spare would stop the next restart.
+- A running gateway cannot tell being cut off from the others' loss, after which it must serve, and help a neighbour to restart.
+
+## Test
+
+`tests/agent/test_old_disks.py`, with real machines, and the seeded histories of `test_histories.py`.
+
+## Cost
+
+After every gateway has restarted, none serves until all are back or the missing are removed. A majority used to be enough. A
+restart with no gateway left running takes 1.5 s of listening, or 5 s if a machine is silent. Each worker makes two more small calls a
+second. Tokens are longer by their gateways' names. The protocol is 9: `/witness` and `/access` are new, and gossip has changed.

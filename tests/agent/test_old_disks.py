@@ -1,0 +1,161 @@
+"""Real gateways on old, damaged and full disks forget nothing that another machine remembers."""
+
+import resource
+import shutil
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import httpx
+import psutil
+import pytest
+
+from relay.control.joining.roster import Roster
+from relay.transport.tls import Credentials
+from tests.agent.test_gateways import power_off, status_for
+from tools.machines import Machine, Machines
+
+pytestmark = pytest.mark.long
+
+OPEN = "--host=0.0.0.0", "--no-worker"
+
+
+@pytest.fixture
+def machines(tmp_path: Path) -> Iterator[Machines]:
+    with closing(Machines(tmp_path)) as machines:
+        yield machines
+
+
+def copy_of(machine: Machine) -> Path:
+    ignore = shutil.ignore_patterns(".*", "*.tmp", "etcd", "*.log")
+    return shutil.copytree(machine.folder.path, machine.folder.path.with_suffix(".old"), ignore=ignore)
+
+
+def restore(machines: Machines, machine: Machine, copy: Path) -> None:
+    shutil.rmtree(machine.folder.path)
+    copy.rename(machine.folder.path)
+    machines.reboot(machine)
+
+
+def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
+    url = f"https://{gateway.folder.gateway.gateways()[0]}/{path}"
+    try:
+        return httpx.get(url, verify=caller.registrar_context(), trust_env=False).status_code
+    except httpx.TransportError:
+        return None
+
+
+def test_a_lost_file_deletes_no_key_and_a_full_disk_keeps_none(machines: Machines) -> None:
+    first = machines.serve("toy", *OPEN)
+    second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
+    first.folder.api_keys.write_text(text := "kept alice\nleaked bob\n")
+    machines.wait_until(lambda: status_for(first, "leaked") == status_for(second, "leaked") == 200)
+
+    power_off(machines, second)
+    second.folder.api_keys.unlink()
+    machines.reboot(second)
+    machines.wait_until(lambda: status_for(second, "kept"))
+    assert second.folder.api_keys.read_text() == first.folder.api_keys.read_text() == text
+
+    first.folder.api_keys.write_text(text + "new carol\nrelay-")
+    machines.wait_until(lambda: status_for(second, "new") == 200)
+    assert status_for(first, "relay-") == status_for(second, "relay-") == 401
+
+    with first.folder.api_keys.open("w") as slowly:
+        print("leaked bob", file=slowly, flush=True)
+        machines.wait_until(lambda: first.has_said("still open") or status_for(first, "kept") == 401)
+        print("kept alice", file=slowly)
+    machines.wait_until(lambda: status_for(second, "new") == 401)
+    assert status_for(second, "kept") == 200
+
+    psutil.Process(second.process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
+    first.folder.api_keys.write_text("kept alice\n")
+    machines.wait_until(lambda: status_for(second, "leaked") == 401)
+    assert status_for(second, "kept") == 200
+
+
+def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machines: Machines) -> None:
+    first = machines.serve("toy", *OPEN)
+    token = first.token()
+    first.folder.api_keys.write_text("leaked eve\n")
+    removed = machines.join("removed", token)
+    machines.wait_until(lambda: removed.folder.identity and status_for(first, "leaked") == 200)
+    copy = copy_of(first)
+    witness = machines.join("witness", token)
+    machines.wait_until(lambda: witness.folder.identity)
+    first.folder.api_keys.write_text("new alice\n")
+    machines.wait_until(lambda: status_for(first, "new") == 200)
+    assert first.operate("token", f"--revoke={token}").returncode == 0
+    assert first.operate("remove", removed.name).returncode == 0
+    assert "has been removed" in removed.refusal()
+    machines.wait_until(
+        lambda: witness.name in first.nodes() and removed.name in witness.folder.worker.removed()
+    )
+    machines.wait_until(lambda: has_heard(witness, first))
+
+    power_off(machines, first)
+    restore(machines, first, copy)
+    machines.wait_until(lambda: status_for(first, "leaked"))
+
+    assert [status_for(first, key) for key in ("leaked", "new")] == [401, 200]
+    assert ask(first, removed.folder.worker, "spec") == 403
+    assert "has been revoked" in machines.join("thief", token).refusal()
+    assert first.operate("remove", witness.name).returncode == 0
+
+
+def has_heard(worker: Machine, gateway: Machine) -> bool:
+    """Whether it has saved a copy since the gateway's roster last changed."""
+    copies = [path.stat().st_mtime_ns for path in worker.folder.path.glob("roster.sealed")]
+    return all(each >= (gateway.folder.path / "roster.json").stat().st_mtime_ns for each in copies)
+
+
+def test_a_disk_that_names_no_other_gateway_admits_nobody_with_a_later_token(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    invitation = first.token("--gateway")
+    copy = copy_of(first)
+    second = machines.join("second", invitation, "--gateway", "--no-worker")
+    machines.wait_until(lambda: len(first.folder.roster.gateways) == 2)
+    leaked = first.token("--gateway")
+    assert first.operate("token", f"--revoke={leaked}").returncode == 0
+    power_off(machines, second)
+    power_off(machines, first)
+
+    restore(machines, first, copy)
+    thief = machines.join("thief", leaked, "--gateway", "--no-worker")
+    machines.wait_until(lambda: thief.has_said("too few gateways are up") or thief.folder.identity)
+
+    assert thief.folder.identity is None
+    assert ask(first, second.folder.worker, "spec") == 503
+    thief.power_off()
+    machines.reboot(second)
+    machines.wait_until(lambda: ask(first, second.folder.worker, "spec") == 200)
+    machines.reboot(thief)
+    assert "has been revoked" in thief.refusal()
+
+
+def test_gateways_that_have_all_moved_meet_by_way_of_a_token(machines: Machines) -> None:
+    first = machines.serve("toy", *OPEN)
+    second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
+    machines.wait_until(lambda: status_for(second, "none"))
+    power_off(machines, second)
+    power_off(machines, first)
+
+    first = machines.serve("toy", *OPEN, "--advertise=127.0.0.2")
+    machines.wait_until(lambda: "127.0.0.2" in first.folder.roster.gateways[first.name].address)
+    second = machines.join("second", first.token(), "--gateway", *OPEN, "--advertise=127.0.0.3")
+
+    machines.wait_until(lambda: status_for(first, "none") and status_for(second, "none"), 120)
+
+
+def test_no_roster_is_too_large_for_a_revocation(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    token = first.token("--gateway")
+    second = machines.join("second", token, "--gateway", "--no-worker")
+    machines.wait_until(lambda: len(first.folder.roster.gateways) == 2)
+    power_off(machines, first)
+    crowd = Roster(machines={f"{'y' * 40}-{number:05x}": "0" * 64 for number in range(40_000)})
+    first.folder.save_roster(first.folder.roster.merge(crowd))
+    machines.reboot(first)
+    machines.wait_until(lambda: len(second.folder.roster.machines) > 40_000, 120)
+
+    assert first.operate("token", f"--revoke={token}").returncode == 0
