@@ -147,6 +147,22 @@ def test_gateways_that_have_all_moved_meet_by_way_of_a_token(machines: Machines)
     machines.wait_until(lambda: status_for(first, "none") and status_for(second, "none"), 120)
 
 
+def test_a_stranger_cannot_fill_the_terminal_nor_a_restart_log_a_token(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    second = machines.join("second", first.token())
+    machines.wait_until(lambda: second.folder.identity)
+    machines.reboot(first)
+    machines.wait_until(lambda: ask(first, second.folder.worker, "spec") == 200)
+
+    with httpx.Client(verify=second.folder.worker.registrar_context(), trust_env=False) as http:
+        url = f"{first.folder.gateway.registrar_urls()[0]}/enrol"
+        for protocol in range(1000, 1100):
+            assert http.post(url, json={"request": "", "protocol": protocol}).status_code == 403
+
+    assert 0 < first.log.read_text().count("Refused a machine") < 50
+    assert not first.has_said("relay1_")
+
+
 def test_no_roster_is_too_large_for_a_revocation(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
     token = first.token("--gateway")

@@ -18,9 +18,9 @@ from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.client import Client
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import LOOPBACK, RELAY, Ports, wait_until
+from relay.processes import LOOPBACK, RELAY, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster import demo, probes
-from relay.testbed.cluster.local import LocalCluster, local_cluster
+from relay.testbed.cluster.local import START_TIMEOUT_S, LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
 from relay.testbed.traffic.gateways import Gateways
@@ -244,6 +244,22 @@ def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_demands_it() -> 
             for headers in ({}, {"x-api-key": key})
         )
         assert [reply.status_code for reply in replies] == [401, 200]
+
+
+def test_with_keys_and_no_home_it_sees_its_cluster_serve(tmp_path: Path) -> None:
+    (keys := tmp_path / "keys").write_text("a-key alice\n")
+    flags = ["--port=0", "--profile=lan", "--stages=1", "--spares=0", f"--state-dir={tmp_path / 'state'}"]
+    with closing(ProcessGroup()) as group:
+        home = {"XDG_STATE_HOME": str(keys / "home")}  # Nobody can make a folder inside a file.
+        up = group.spawn([*RELAY, "up", *flags, f"--api-keys={keys}"], log := tmp_path / "up.log", home)
+
+        wait_until(lambda: "Serving at" in log.read_text() or up.poll() is not None, START_TIMEOUT_S)
+
+        assert "Serving at" in log.read_text()
+
+
+def test_no_log_holds_a_token(cluster: LocalCluster) -> None:
+    assert not [log for log in (cluster.state_dir / "logs").iterdir() if b"relay1_" in log.read_bytes()]
 
 
 def test_a_taken_port_gets_one_line_of_advice() -> None:

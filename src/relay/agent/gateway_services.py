@@ -36,6 +36,8 @@ KEYS_MAY_BE_OLD = "The API stays closed until this gateway has caught up, since 
 
 Chore = Callable[[], Coroutine[None, None, None]]
 LEVEL_LOOK_S = 0.05
+REFUSALS_TOLD_A_MINUTE = 20
+MAX_REASON_CHARS = 400
 
 
 class GatewayServices:
@@ -62,7 +64,7 @@ class GatewayServices:
             for kind, path in paths.items()
         }
         self.gateway_flags: list[str] = []  # Known once the registrar has its port.
-        self._last_refusal = "", ""
+        self._refusals: dict[str, float] = {}  # When each was told.
         self._announced: Gateway | None = None
         self._ports = Ports()
         self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
@@ -88,9 +90,12 @@ class GatewayServices:
         return Access(self._keys[self._api.keys].tenants, self.gossiper.problem)
 
     def on_refusal(self, caller: str, reason: str) -> None:
-        if (caller, reason) != self._last_refusal:  # Or any stranger could fill the log.
-            self._last_refusal = caller, reason
-            self._terminal.say(f"Refused a machine at {caller}: {reason}")
+        """Any stranger can be refused, and can choose some of the reason's words."""
+        now_s, told = time.monotonic(), f"Refused a machine at {caller}: {reason[:MAX_REASON_CHARS]}"
+        self._refusals = {line: at_s for line, at_s in self._refusals.items() if at_s > now_s - 60}
+        if told not in self._refusals and len(self._refusals) < REFUSALS_TOLD_A_MINUTE:
+            self._refusals[told] = now_s
+            self._terminal.say("".join(filter(str.isprintable, told)))
 
     async def begin(self, stack: AsyncExitStack) -> list[Chore]:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""

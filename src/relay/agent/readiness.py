@@ -31,13 +31,14 @@ class Readiness:
         self.problem: str | None = STARTING
         self._url, self._gossiper, self._etcd, self._outside_etcd = url, gossiper, etcd, outside_etcd
         self._tell, self._context = tell, 0
+        self._operator = own_headers(url)  # Before the gateway starts, which may have to inherit it.
 
     async def watch(self, connection: EtcdConnection) -> None:
         """For ever."""
-        began_s, operator = time.monotonic(), own_headers(self._url)
+        began_s = time.monotonic()
         # The API's certificate names the host that its clients use, which we may not.
         async with httpx.AsyncClient(
-            headers=operator, verify=False, timeout=TIMEOUT_S, trust_env=False
+            headers=self._operator, verify=False, timeout=TIMEOUT_S, trust_env=False
         ) as http:
             while True:
                 problem = await self._ask_gateway(http)

@@ -48,6 +48,8 @@ def serve(
     etcd_credentials: Credentials | None,
     terminal: Terminal,
     group: ProcessGroup,
+    *,
+    invites: bool = True,
 ) -> Iterator[Agent]:
     with ExitStack() as stack:
         wanted = layout.stages * (layout.rings or 1) * (2 if serving.standby else 1) - (1 if compute else 0)
@@ -77,7 +79,7 @@ def serve(
         folder.save_port(node.node_port, worker_port)
         expects_others = wanted > 0 or len(folder.worker.gateways()) > 1
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, expects_others)
-        invite = partial(_invite, folder, wanted, terminal)
+        invite = partial(_invite, folder, wanted if invites else 0, terminal)
         yield Agent(machine, ModelFiles(folder, replica, is_origin=True), terminal, group, invite)
 
 
@@ -181,7 +183,11 @@ def _suggest_addresses(found: str, terminal: Terminal) -> None:
 
 
 def _invite(folder: StateFolder, wanted: int, terminal: Terminal) -> None:
-    if wanted:
+    """Output is often logged, so it has a token only for as long as the cluster lacks machines."""
+    roster = folder.roster
+    if 0 < wanted < len(roster.machines.keys() - roster.removed):
+        terminal.say("To add a machine, run `relay token` here")
+    elif wanted:
         others = "the other machine" if wanted == 1 else f"each of the {wanted} other machines"
         terminal.say(
             f"Run this on {others}, and on any spares, within a day:\n\n    relay join {new_token(folder)}\n"

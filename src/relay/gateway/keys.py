@@ -4,7 +4,9 @@ Under an agent, the keys are what the agent says. A gateway that is run by hand 
 """
 
 import hmac
+import os
 import secrets
+import threading
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -26,6 +28,8 @@ from relay.options import ApiOptions
 from relay.transport.tcp import is_loopback, is_own
 
 OPERATORS_PATHS = ("/status", "/metrics", "/fault/kill")
+SECRET_VARIABLE = "_RELAY_OPERATOR_SECRET"
+_CHOOSING_SECRET = threading.Lock()  # The agents of `relay up` are threads.
 
 Options = TypeVar("Options", bound=ApiOptions)
 
@@ -34,7 +38,7 @@ class ApiKeys:
     def __init__(self, source: Path | Callable[[], Mapping[str, str]], port: int) -> None:
         """A function gives the tenants by their keys' digests."""
         self._tenants = _watch(source) if isinstance(source, Path) else source
-        self._own = {digest_of(key): OPERATOR} if (key := own_key(port)) else {}
+        self._own = {digest_of(own_key(port)): OPERATOR}
 
     def tenant(self, headers: Headers) -> str | None:
         """OpenAI's clients send a bearer token, and Anthropic's a header of their own."""
@@ -70,14 +74,21 @@ class KeyGate:
         await refusal(scope, receive, send)
 
 
-def own_key(port: int) -> str | None:
+def own_key(port: int) -> str:
     """An operator's key for this user's gateway on this port, so that `relay status` needs none here."""
-    path = state_home() / "operator-secret"
-    with suppress(OSError):  # A service may have no home to keep it in.
-        if not path.exists():
-            write_whole(path, secrets.token_bytes(32), keep_existing=True)
-        return hmac.new(path.read_bytes(), str(port).encode(), "sha256").hexdigest()
-    return None
+    return hmac.new(_own_secret(), str(port).encode(), "sha256").hexdigest()
+
+
+def _own_secret() -> bytes:
+    """With no home to keep it in, it is only for this process and those that it starts from now on."""
+    if SECRET_VARIABLE not in os.environ:
+        path = state_home() / "operator-secret"
+        with suppress(OSError):
+            if not path.exists():
+                write_whole(path, secrets.token_bytes(32), keep_existing=True)
+            return path.read_bytes()
+    with _CHOOSING_SECRET:
+        return os.environ.setdefault(SECRET_VARIABLE, secrets.token_hex(32)).encode()
 
 
 def own_headers(url: str) -> dict[str, str]:

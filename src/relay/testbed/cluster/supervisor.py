@@ -117,7 +117,7 @@ class Supervisor:
         )  # Of one disk.
         shared = replace(_part(self.options, ServingOptions), kv_disk_gb=share_gb)
         serve = partial(startup.serve, checkpoint, layout, shared, api)
-        self._run(first, partial(serve, etcd_credentials=None)).result()
+        self._run(first, partial(serve, etcd_credentials=None, invites=False)).result()
         join = partial(startup.join, new_token(origin, gateway=True), Replica.load(origin.replica))
         joining = [
             self._run(role, partial(join, role.is_gateway, next(ports) if role.is_gateway else None, api))
