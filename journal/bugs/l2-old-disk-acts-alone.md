@@ -19,6 +19,7 @@ A roster that named no other gateway counted as caught up. Only `/enrol` waited 
 - Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/witness.py`).
 - A token names the gateways of its time, under its signature. A certificate, even an expired one, proves its holder's admission.
 - `relay remove` and `relay token --revoke` count a majority of the gateways that the replies name, not that their own disk does.
+- The only gateway admits no newcomer until one of its workers has called, since an admission cannot be taken back.
 - The only gateway starts etcd afresh when it learns that its disk lacked a removal.
 
 The four cases that `docs/deploy.md` admitted are gone. What remains needs every machine that knows to be out of reach:
@@ -33,6 +34,7 @@ The four cases that `docs/deploy.md` admitted are gone. What remains needs every
 
 ## Cost
 
-After every gateway has restarted, none serves until all are back or the missing are removed. A majority used to be enough. A
+After every gateway has restarted, none serves until all are back or the missing are removed. A majority used to be enough. If
+the only gateway restarts after all its workers are lost, they must be removed before others can join. A
 restart with no gateway left running takes 1.5 s of listening, or 5 s if a machine is silent. Each worker makes two more small calls a
 second. Tokens are longer by their gateways' names. The protocol is 9: `/witness` and `/access` are new, and gossip has changed.

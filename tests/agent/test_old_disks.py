@@ -7,10 +7,14 @@ from contextlib import closing
 from pathlib import Path
 
 import httpx
+import msgspec
 import psutil
 import pytest
 
+from relay.control.joining.messages import Sealed
 from relay.control.joining.roster import Roster
+from relay.control.joining.sealing import unseal
+from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
 from tests.agent.test_gateways import power_off, status_for
 from tools.machines import Machine, Machines
@@ -104,9 +108,10 @@ def test_a_worker_reminds_the_only_gateway_of_all_that_its_old_disk_lacks(machin
 
 
 def has_heard(worker: Machine, gateway: Machine) -> bool:
-    """Whether it has saved a copy since the gateway's roster last changed."""
-    copies = [path.stat().st_mtime_ns for path in worker.folder.path.glob("roster.sealed")]
-    return all(each >= (gateway.folder.path / "roster.json").stat().st_mtime_ns for each in copies)
+    secret = Authority.at(gateway.folder.node_authority).secret
+    path = worker.folder.sealed_roster
+    sealed = msgspec.msgpack.decode(path.read_bytes(), type=Sealed) if path.exists() else Sealed()
+    return unseal(sealed, secret) == gateway.folder.roster
 
 
 def test_a_disk_that_names_no_other_gateway_admits_nobody_with_a_later_token(machines: Machines) -> None:
@@ -129,6 +134,28 @@ def test_a_disk_that_names_no_other_gateway_admits_nobody_with_a_later_token(mac
     thief.power_off()
     machines.reboot(second)
     machines.wait_until(lambda: ask(first, second.folder.worker, "spec") == 200)
+    machines.reboot(thief)
+    assert "has been revoked" in thief.refusal()
+
+
+def test_the_only_gateway_admits_nobody_until_a_worker_has_called(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    witness = machines.join("witness", token := first.token())
+    machines.wait_until(lambda: witness.folder.identity and witness.name in first.nodes())
+    copy = copy_of(first)
+    assert first.operate("token", f"--revoke={token}").returncode == 0
+    machines.wait_until(lambda: has_heard(witness, first))
+    power_off(machines, witness)
+    power_off(machines, first)
+
+    restore(machines, first, copy)
+    thief = machines.join("thief", token)
+    machines.wait_until(lambda: thief.has_said("no worker has told") or thief.folder.identity)
+
+    assert thief.folder.identity is None
+    thief.power_off()
+    machines.reboot(witness)
+    machines.wait_until(lambda: witness.has_said("This machine is"))
     machines.reboot(thief)
     assert "has been revoked" in thief.refusal()
 

@@ -59,6 +59,10 @@ class Gossiper:
         return self._catching_up.problem(self.roster)
 
     @property
+    def awaited_workers(self) -> list[str]:
+        return self._catching_up.awaited_workers(self.roster)
+
+    @property
     def is_level(self) -> bool:
         return self.problem is None
 

@@ -67,6 +67,11 @@ class JoinHandler:
             )
         if join_request.token is not None:
             self._check_token(join_request.token, gateway=join_request.gateway)
+            if silent := self._gossiper.awaited_workers:
+                raise NotYetError(
+                    "no worker has told this gateway what its disk may lack; "
+                    f"start one, such as {silent[0]}, or `relay remove` those that are gone for good"
+                )
             await _call_back(join_request.address)
         roster = self._gossiper.roster
         if (name := roster.name_of(digest)) is None:

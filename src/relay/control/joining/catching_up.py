@@ -41,10 +41,13 @@ class CatchUp:
         self._name, self._needs_company = name, needs_company
         self._heard, self._met = {name}, {name}  # At any remove, and at first hand.
         self._rounds = 0
-        self._has_listened = self._was_sure = is_new
+        self._has_listened = self._was_sure = self._awaits_nobody = is_new
 
     def on_round(self, roster: Roster) -> None:
         self._rounds += 1
+        self._awaits_nobody = self._awaits_nobody or not roster.machines.keys() - roster.removed - {
+            self._name
+        }
         if not self._has_listened and not self._needs_company and self._rounds >= LISTEN_ROUNDS:
             is_anyone_silent = bool(roster.machines.keys() - roster.removed - self._heard)
             self._has_listened = not is_anyone_silent or self._rounds >= PATIENCE_ROUNDS
@@ -80,6 +83,12 @@ class CatchUp:
         if not self._has_listened:
             return UNACCOMPANIED if self._needs_company else LISTENING
         return None
+
+    def awaited_workers(self, roster: Roster) -> list[str]:
+        """A gateway admits no newcomer on the word of its own disk alone, if one of these could add to it."""
+        if self._awaits_nobody or len(self._heard) > 1:
+            return []
+        return sorted(roster.machines.keys() - roster.removed - roster.gateways.keys())
 
     def standing(self, roster: Roster) -> Standing:
         heard = self._heard & roster.gateways.keys() if self._has_listened else self._heard
