@@ -1,8 +1,11 @@
 """How much of a ring the store may use, and what it does to a real folder."""
 
+import itertools
 import math
 import os
 import stat
+import sys
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import pytest
@@ -11,7 +14,7 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
 from relay.store.copies import KeyChain
-from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update
+from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update, Updated
 from relay.store.loads import PATIENCE_S, Loading, Loads
 from relay.store.outlets import LINK, PARCEL_BYTES
 from relay.store.page_store import PageStore
@@ -98,7 +101,7 @@ def loads_behind_a_long_one() -> tuple[Loads, Loading, list[str]]:
     """Its reads fill the disk's queue, and none has ended."""
     layers = LayerRange(toy_checkpoint(), range(8), PAGES * PAGE_SLOTS)
     stored, ended = Stored(FileIndex(2**40), b""), []
-    stored.files.on_answer(Listed([(name, 1, 0) for name in stored.names([*KEYS, b"a", b"b"])], 0), 0)
+    stored.files.on_answer(Listed.of([(name, 1, 0) for name in stored.names([*KEYS, b"a", b"b"])], 0), 0)
     loads = Loads(layers, stored)
     loads.row_s = DEAR_ROW_S
     long = loads.begin(KEYS, 0, lambda: ended.append("long"))
@@ -152,3 +155,58 @@ def test_only_what_relay_made_is_deleted_or_written_to(tmp_path):
 
     assert set(tmp_path.iterdir()) == {theirs, link} and theirs.read_bytes() == b"theirs"
     assert index.due_s == math.inf
+
+
+class HugeFolder:
+    """Has what listing a `Folder` needs. Its files are in no order of age."""
+
+    COUNT = 50_000
+
+    def __init__(self, least_age_s: float) -> None:
+        self._least_age_s = least_age_s
+
+    def list(self) -> Iterator[tuple[str, int, float]]:
+        ranks = (number * 7919 % self.COUNT for number in range(self.COUNT))
+        return ((str(rank), 4096, self._least_age_s + (self.COUNT - rank) / 100) for rank in ranks)
+
+    def room_bytes(self) -> int:
+        return 2**40
+
+
+def calls_made_by(work: Callable[[], object]) -> int:
+    calls = itertools.count()
+    sys.setprofile(lambda *_: next(calls))
+    try:
+        work()
+    finally:
+        sys.setprofile(None)
+    return next(calls)
+
+
+def test_the_computing_thread_takes_over_a_huge_listing_without_going_through_it():
+    index, listed = FileIndex(2**40), answer(HugeFolder(0), None)
+
+    assert calls_made_by(lambda: (index.on_answer(listed, 5), index.update([], 5))) < 100
+    assert index.held_bytes == 4096 * HugeFolder.COUNT and "0" in index
+
+
+@pytest.mark.parametrize(("limit_bytes", "age_s"), [(0, 0), (2**40, 10**6)], ids=["too large", "expired"])
+def test_a_huge_store_is_cleared_a_part_at_a_time_and_the_oldest_first(limit_bytes, age_s):
+    index, deleted = FileIndex(limit_bytes), []
+    index.on_answer(answer(HugeFolder(age_s), None), 5)
+
+    while updates := index.update([], 5):
+        assert len(updates[0].deleted) <= HugeFolder.COUNT / 10
+        deleted += updates[0].deleted
+        index.on_answer(Updated([], 2**40), 5)
+
+    assert deleted == [str(rank) for rank in range(HugeFolder.COUNT)]
+
+
+def test_nothing_is_written_to_a_store_that_is_still_over_its_limit():
+    index = FileIndex(2**20)
+    index.on_answer(answer(HugeFolder(0), None), 5)
+
+    [update] = index.update([(Address.of(b"", b"key"), memoryview(b"page"))], 5)
+
+    assert index.is_clearing and not update.written

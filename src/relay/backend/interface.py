@@ -67,6 +67,9 @@ class Logprobs(Struct, frozen=True, array_like=True):
     state: bytes = b""  # The final hidden state, encoded as in `relay.backend.feedback`.
 
 
+Tenants = NDArray[np.int64] | None  # A number for the tenant of each row. None if all are of one.
+
+
 class Draw(NamedTuple):
     """One token to sample."""
 

@@ -211,6 +211,9 @@ class PagedCache:
         fresh_page = self.pool.resident
         if (page := self.pool.take()) == fresh_page:
             prefault_after(page, [*self._travelling, self.slots.lags, self.slots.parent_offsets])
+        elif not self.poison:
+            # A drafter writes only some of its words, and the rest would leave with another tenant's page.
+            self.slots.drafter_keys[page] = self.slots.drafter_values[page] = 0
         return page
 
     def _hold(self, sequence: int) -> None:

@@ -1,9 +1,12 @@
 """A drafter's readout: its best tokens under each request's own noise, from a shortlist of the vocabulary.
 
 The whole output matrix would cost more than the drafter's layers. An EAGLE-3 head ships with a shortlist. For
-other drafters it is the commonest tokens, and any others that the ring's text has lately held, so it follows
-a change of language. A distilled drafter has counted the commonest. Otherwise they are the first, which a BPE
-tokenizer learned first.
+other drafters it is the commonest tokens, and any others that the tenant's text has lately held, so it
+follows a change of language. A distilled drafter has counted the commonest. Otherwise they are the first,
+which a BPE tokenizer learned first.
+
+What must always hold: a token that one tenant brought is listed for that tenant alone. Otherwise another
+could tell from its own drafts which rare tokens had been sent.
 """
 
 from collections.abc import Sequence
@@ -13,7 +16,7 @@ from numpy.typing import NDArray
 
 from relay.backend.footprint import COMMON_TOKENS, RECENT_TOKENS
 from relay.backend.formats import BLOCK, FORMATS, PANEL, Bytes, pack, widen
-from relay.backend.interface import Draw, Floats, Ints
+from relay.backend.interface import Draw, Floats, Ints, Tenants
 from relay.backend.kernels import gumbel
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
@@ -39,8 +42,10 @@ class Shortlist:
         self._kind = "Q8_0" if kind not in FORMATS and is_large else kind
         self._matrix = Matrix.pack(self._kind, self._rounded(rows if is_fixed else rows[ids]))
         self._ids = np.pad(ids, (0, -len(ids) % PANEL))
-        self._places = np.full(vocabulary, len(ids), np.int32)  # Past the end, if a token is not listed.
+        self._places = np.full(vocabulary, len(ids), np.int32)  # Past the end, unless listed for everyone.
         self._places[ids] = np.arange(len(ids))
+        self._own_places: dict[tuple[int, int], int] = {}  # Of the admitted, by tenant and token.
+        self._owners = np.zeros(self._recent, np.int64)  # Their tenants, from the list's last place back.
 
     @staticmethod
     def of(owner: Checkpoint, vocabulary: int, commonest: Ints | None = None) -> "Shortlist":
@@ -54,44 +59,71 @@ class Shortlist:
     def _rounded(self, rows: Bytes) -> Bytes:
         return rows if self._kind == self._stored_kind else widen(self._stored_kind, rows)
 
-    def lists(self, tokens: Ints) -> NDArray[np.bool_]:
-        return self._places[tokens] < self._count
+    def lists(self, tokens: Ints, tenants: Tenants = None) -> NDArray[np.bool_]:
+        return self._places_of(tokens, _numbers(tenants, len(tokens))) < self._count
 
-    def admit(self, tokens: Ints) -> None:
-        """List these tokens, in place of those that were admitted longest ago."""
-        if not len(new := tokens[(tokens < self._known) & ~self.lists(tokens)]):
+    def _places_of(self, tokens: Ints, tenants: NDArray[np.int64]) -> Ints:
+        places = self._places[tokens]
+        for row in np.flatnonzero(places == self._count).tolist() if self._own_places else ():
+            places[row] = self._own_places.get((int(tenants[row]), int(tokens[row])), self._count)
+        return places
+
+    def admit(self, tokens: Ints, tenants: Tenants = None) -> None:
+        """List each token for its tenant, in place of those that were admitted longest ago."""
+        if not (is_new := (tokens < self._known) & ~self.lists(tokens, tenants)).any():
             return
-        new = np.unique(new)[: self._recent]
-        places = self._count - 1 - (self._admitted + np.arange(len(new))) % self._recent
-        self._admitted += len(new)
-        self._places[self._ids[places]] = self._count
-        self._ids[places], self._places[new] = new, places
+        pairs = zip(_numbers(tenants, len(tokens))[is_new].tolist(), tokens[is_new].tolist(), strict=True)
+        places = np.array([self._list(*pair) for pair in sorted(set(pairs))[: self._recent]])
         for panel in np.unique(places // PANEL).tolist():
             stored = self._rows[self._ids[panel * PANEL :][:PANEL]]
             self._matrix.packed[panel] = pack(self._kind, self._rounded(stored))
 
+    def _list(self, tenant: int, token: int) -> int:
+        """Returns its place."""
+        turn = self._admitted % self._recent
+        place = self._count - 1 - turn
+        if self._admitted < self._recent:
+            self._places[self._ids[place]] = self._count
+        else:
+            del self._own_places[int(self._owners[turn]), int(self._ids[place])]
+        self._ids[place], self._owners[turn], self._own_places[tenant, token] = token, tenant, place
+        self._admitted += 1
+        return place
+
     def top_k(
-        self, states: Floats, hinted: Ints, boosts: Floats, draws: Sequence[Draw], count: int
+        self,
+        states: Floats,
+        hinted: Ints,
+        boosts: Floats,
+        draws: Sequence[Draw],
+        count: int,
+        tenants: Tenants = None,
     ) -> tuple[Ints, Floats]:
         """The best tokens for each normed state, and their probabilities. A `hinted` one gains its boost."""
         tokens, probabilities = (
             np.empty((len(draws), count), np.int32),
             np.empty((len(draws), count), np.float32),
         )
-        most_rows = max(1, BATCH_LOGITS // self._count)
+        most_rows, numbers = max(1, BATCH_LOGITS // self._count), _numbers(tenants, len(draws))
+        hinted_places, owners = self._places_of(hinted, numbers), self._owners[: self._admitted][::-1]
         for some in (slice(start, start + most_rows) for start in range(0, len(draws), most_rows)):
             logits = np.empty((len(draws[some]), padded(self._count)), np.float32)
             self._matrix.multiply(states[some], logits)
-            rows = np.flatnonzero(self.lists(hinted[some]))
-            logits[rows, self._places[hinted[some][rows]]] += boosts[some][rows]
-            for row, draw in enumerate(draws[some]):
-                self._adjust(logits[row, : self._count], draw)
+            logits[:, self._count - len(owners) : self._count][owners != numbers[some, None]] = -np.inf
+            rows = np.flatnonzero(hinted_places[some] < self._count)
+            logits[rows, hinted_places[some][rows]] += boosts[some][rows]
+            for row, (draw, tenant) in enumerate(zip(draws[some], numbers[some].tolist(), strict=True)):
+                self._adjust(logits[row, : self._count], draw, tenant)
             how = settings(draws[some])
             gumbel.rank(logits, self._count, self._ids, how, tokens[some], probabilities[some], threads())
         return tokens, probabilities
 
-    def _adjust(self, logits: Floats, draw: Draw) -> None:
+    def _adjust(self, logits: Floats, draw: Draw, tenant: int) -> None:
         for token, bias in draw.sampling.logit_bias:
-            logits[self._places[token] :][:1] += bias
+            logits[self._own_places.get((tenant, token), self._places[token]) :][:1] += bias
         if (allowed := allowed_tokens(draw, len(self._places))) is not None:
             logits[~allowed[self._ids[: self._count]]] = -np.inf
+
+
+def _numbers(tenants: Tenants, rows: int) -> NDArray[np.int64]:
+    return np.zeros(rows, np.int64) if tenants is None else tenants

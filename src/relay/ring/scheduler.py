@@ -296,8 +296,10 @@ class Scheduler:
         trip_rows = self.budget.trip_s / self.budget.row_s / max(self.budget.streams, 1)
         a_token = queries.reading_share * trip_rows * self.slowest_layers
         return [
-            Path(each.text, own, a_token * min(each.total - len(each.text), self._answer_tokens))
-            for each, own in zip(sequences, self._forest.drafts_down_to(queries), strict=True)
+            Path(each.text, own, a_token * min(each.total - len(each.text), self._answer_tokens), tenant)
+            for each, own, tenant in zip(
+                sequences, self._forest.drafts_down_to(queries), queries.tenants, strict=True
+            )
         ]
 
     def _plan_drafts(

@@ -9,7 +9,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from relay.backend.interface import Draw, Floats, Ints, Rows
+from relay.backend.interface import Draw, Floats, Ints, Rows, Tenants
 
 CANDIDATES = 4
 
@@ -20,6 +20,7 @@ class Path(NamedTuple):
     text: Sequence[int]  # The committed tokens. It is the same list, growing, for all the sequence's life.
     drafts: Sequence[int]
     reading_budget: float = math.inf  # What reading the text may cost, in the units of `draft_share`.
+    tenant: int = 0  # As in `Hints.tenants`.
 
 
 class Hints(NamedTuple):
@@ -29,6 +30,7 @@ class Hints(NamedTuple):
     lengths: Ints  # Of that match. Zero where nothing matches; the token then means nothing.
     # Returns each row's `Path`. It is a function because building them is slow, and few drafters need them.
     get_paths: Callable[[], Sequence[Path]] = lambda: ()
+    tenants: Tenants = None  # Nothing that a drafter keeps of one's text may show in another's drafts.
 
 
 class Candidates(NamedTuple):

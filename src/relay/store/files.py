@@ -7,12 +7,14 @@ torn, damaged, or put under another's name fails its check. Nothing need ever be
 What must always hold: the files, with those being written, take no more than the limit.
 """
 
+import heapq
 import math
 import re
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
+from itertools import islice
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -21,6 +23,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 EXPIRY_S = 24 * 3600.0  # Since a page was last used.
 NAME = re.compile(r"[0-9a-f]{32}\.page")
 NONCE_BYTES, _TAG_BYTES, _BLOCK_BYTES = 12, 16, 4096
+# A disk may hold millions of files, and no step runs while this many are sorted or chosen for deletion.
+MAX_FILES_AT_ONCE = 4096
 
 
 class Address(NamedTuple):
@@ -47,6 +51,13 @@ def file_bytes(page_bytes: int) -> int:
     return NONCE_BYTES + page_bytes + _TAG_BYTES
 
 
+def _disk_bytes(size_bytes: int) -> int:
+    return max(-(-size_bytes // _BLOCK_BYTES), 1) * _BLOCK_BYTES
+
+
+Files = OrderedDict[str, tuple[int, float]]  # Size on disk and last use, oldest first.
+
+
 class Update(NamedTuple):
     """A request to the disk, to be done in this order, and synced. Only one is under way at a time."""
 
@@ -64,10 +75,22 @@ class Read:
 
 
 class Listed(NamedTuple):
-    """The disk's first word, unasked: each file's name, size in bytes and age in seconds."""
+    """The disk's first word, unasked. Its own thread makes the whole index, which then only changes hands."""
 
-    files: Sequence[tuple[str, int, float]]
+    files: Files  # Times are counted from the listing.
+    held_bytes: int
     room_bytes: int  # What more it could take. Negative if others need some of it back.
+
+    @classmethod
+    def of(cls, found: Iterable[tuple[str, int, float]], room_bytes: int) -> "Listed":
+        """From each file's name, size in bytes and age in seconds."""
+        unsorted, runs = iter(found), []
+        while run := sorted(islice(unsorted, MAX_FILES_AT_ONCE), key=lambda file: -file[2]):
+            runs.append(run)
+        files = Files()
+        for name, size_bytes, age_s in heapq.merge(*runs, key=lambda file: -file[2]):
+            files[name] = _disk_bytes(size_bytes), -max(age_s, 0)
+        return cls(files, sum(size_bytes for size_bytes, _ in files.values()), room_bytes)
 
 
 class Updated(NamedTuple):
@@ -90,7 +113,8 @@ class FileIndex:
     def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes, self._most_bytes, self.held_bytes = limit_bytes, 0, 0
         self.is_busy = True  # Until it has been listed, and then while an update is under way.
-        self._files: OrderedDict[str, tuple[int, float]] = OrderedDict()  # Size and last use, oldest first.
+        self.is_clearing = False  # The last update left more to delete.
+        self._files, self._listed_s = Files(), 0.0
         self._deleted: dict[str, None] = {}
         self._touched: dict[str, None] = {}
 
@@ -102,12 +126,16 @@ class FileIndex:
         """When it next needs an update, even if nothing is to be written."""
         if self._deleted or self._touched or self.held_bytes > self._most_bytes:
             return -math.inf
-        return next(iter(self._files.values()))[1] + EXPIRY_S if self._files else math.inf
+        return self._first_expiry_s
+
+    @property
+    def _first_expiry_s(self) -> float:
+        return self._listed_s + next(iter(self._files.values()))[1] + EXPIRY_S if self._files else math.inf
 
     def on_answer(self, answer: Listed | Updated, now_s: float) -> None:
         if isinstance(answer, Listed):
-            for name, size_bytes, age_s in sorted(answer.files, key=lambda file: -file[2]):
-                self._add(name, size_bytes, now_s - max(age_s, 0))
+            assert not self._files
+            self._files, self.held_bytes, self._listed_s = answer.files, answer.held_bytes, now_s
         else:
             self.delete(answer.unwritten)
         self._most_bytes = max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0)
@@ -130,20 +158,25 @@ class FileIndex:
         assert not self.is_busy
         for address, page in pages:
             self._add(address.name, file_bytes(len(page)), now_s)
-        while self._files:
-            name, (_, used_s) = next(iter(self._files.items()))
-            if self.held_bytes <= self._most_bytes and now_s < used_s + EXPIRY_S:
+        for _ in range(len(pages) + MAX_FILES_AT_ONCE):
+            if not self._must_delete(now_s):
                 break
-            self.delete([name])
+            self.delete([next(iter(self._files))])
+        self.is_clearing = self._must_delete(now_s)
+        if self.held_bytes > self._most_bytes:  # There is no room for them yet.
+            self.delete(address.name for address, _ in pages)
         written = [(address, page) for address, page in pages if address.name in self._files]
         update = Update(list(self._deleted), written, list(self._touched))
         self._deleted, self._touched, self.is_busy = {}, {}, any(update)
         return [update] if self.is_busy else []
 
+    def _must_delete(self, now_s: float) -> bool:
+        return self.held_bytes > self._most_bytes or now_s >= self._first_expiry_s
+
     def _add(self, name: str, size_bytes: int, used_s: float) -> None:
-        size_bytes = max(-(-size_bytes // _BLOCK_BYTES), 1) * _BLOCK_BYTES
+        size_bytes = _disk_bytes(size_bytes)
         self.held_bytes += size_bytes - self._files.pop(name, (0, 0))[0]
-        self._files[name] = size_bytes, used_s
+        self._files[name] = size_bytes, used_s - self._listed_s
 
 
 class Stored(NamedTuple):

@@ -1,7 +1,8 @@
 """Loads what a stage needs: its layers, and on the first stage the drafter."""
 
 import time
-from typing import NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import structlog
@@ -12,7 +13,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
 from relay.backend.tiles.compiler import NATIVE
 from relay.backend.weights import unpacked_extents
-from relay.model.checkpoint import Checkpoint, CheckpointError, Config
+from relay.model.checkpoint import Checkpoint, Config
 from relay.model.draft_model import DraftModel, usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
@@ -29,6 +30,8 @@ _MIN_TIMINGS, _TIMING_S = 5, 0.3
 # Multiply-adds a second on one thread, by the best instructions that it has: journal/quantized-kernels.md.
 _THREAD_RATES, _PORTABLE_RATE = {"avx512vnni": 120e9, "avx2": 50e9}, 12e9
 _LAYER_OVERHEAD_S = 0.001  # Threads do not shorten this, so they do not matter to a tiny model.
+
+Built = TypeVar("Built", bound=Drafter)
 
 log = structlog.get_logger()
 
@@ -55,8 +58,7 @@ def load(
     if speculates and not serving.drafter:
         draft = usable_draft_model(serving.draft_model, checkpoint, log.warning, checks_tokens=drafts)
     for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
-    needed = config.shapes_of(layers, ends=for_drafter and file is not None)
-    checkpoint.supply(sorted(unpacked_extents(checkpoint, needed)))
+    checkpoint.supply(sorted(unpacked_extents(checkpoint, config.shapes_of(layers))))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
     loaded = LayerRange(
         checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, taps=taps, poison=poison
@@ -66,13 +68,11 @@ def load(
 
 def make_drafter(draft: DraftModel | None, layers: LayerRange, file: DrafterFile | None) -> Drafter | None:
     """Choose a first stage's drafter. A new kind of drafter is one more branch here."""
-    if not draft:
-        return DistilledDrafter(file, layers) if file else RetrievalDrafter(layers)
-    try:
-        return TrainedDrafter(draft, layers.checkpoint, layers.capacity_pages)
-    except CheckpointError as error:  # A drafter decides no token, so the stage does without.
-        log.warning(f"passing over the draft model: {error}")
-        return None
+    if draft:
+        served, pages = layers.checkpoint, layers.capacity_pages
+        return _unless_it_fails(lambda: TrainedDrafter(draft, served, pages), "draft model")
+    distilled = file and _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
+    return distilled or RetrievalDrafter(layers)
 
 
 def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | None:
@@ -82,8 +82,20 @@ def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | Non
     """
     layers, drafter = loaded
     if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
-        return DistilledDrafter(file, layers)
+        return _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
     return None
+
+
+def _unless_it_fails(build: Callable[[], Built], kind: str) -> Built | None:
+    """A drafter decides no token, so the stage does without one, whatever was wrong with it.
+
+    Building it reads a stranger's files and takes memory, and a joiner may have to fetch the output matrix.
+    """
+    try:
+        return build()
+    except Exception as error:
+        log.warning(f"passing over the {kind}: {str(error) or repr(error)}")
+        return None
 
 
 def rate_one_layer(config: Config, threads: int) -> float:

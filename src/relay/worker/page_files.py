@@ -73,7 +73,7 @@ def answer(folder: Folder, request: DiskRequest | None) -> DiskAnswer:
                 pages[index] = address.decrypt(folder.read(address.name, file_bytes(request.page_bytes) + 1))
         return Found(request, pages)
     if request is None:
-        return Listed(list(folder.list()), folder.room_bytes())
+        return Listed.of(folder.list(), folder.room_bytes())
     for name in request.deleted:
         with suppress(OSError):
             folder.delete(name)

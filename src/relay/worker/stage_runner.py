@@ -164,7 +164,8 @@ class StageRunner:
             self.files.on_answer(answer, now_s)
         elif self.store:
             self.store.loads.on_found(answer, now_s)
-        return [*self.files.update([], now_s)] if isinstance(answer, Listed) else []
+        is_due = isinstance(answer, Listed) or (self.files.is_clearing and not self.files.is_busy)
+        return [*self.files.update([], now_s)] if is_due else []
 
     def disconnect(self, source: GatewayId) -> None:
         if self._first_stage:

@@ -99,14 +99,14 @@ class TrainedDrafter(Drafter):
     def _read_out(
         self, states: Floats, hinted: Ints, lengths: Ints, paths: Sequence[Path], draws: Sequence[Draw]
     ) -> tuple[Ints, Floats]:
-        shortlist = self._network.shortlist
+        shortlist, tenants = self._network.shortlist, np.array([path.tenant for path in paths], np.int64)
         self.boost.learn()
-        shortlist.admit(hinted)
-        is_listed = shortlist.lists(hinted)
+        shortlist.admit(hinted, tenants)
+        is_listed = shortlist.lists(hinted, tenants)
         strengths = np.log2(1 + lengths * is_listed, dtype=np.float32)
         boosts = np.float32(self.boost.logits) * strengths
         tokens, probabilities = shortlist.top_k(
-            self._network.for_readout(states), hinted, boosts, draws, CANDIDATES
+            self._network.for_readout(states), hinted, boosts, draws, CANDIDATES, tenants
         )
         firsts = (tokens[:, 0] == hinted).tolist()
         for path, *hint in zip(paths, hinted.tolist(), strengths.tolist(), firsts, strict=True):

@@ -49,6 +49,7 @@ class _Branches:
     children: dict[tuple[int, int], int] = field(default_factory=dict)  # By parent slot and token.
     states: dict[int, Floats] = field(default_factory=dict)  # By slot: of the last in place, and of the tree.
     last_pass: int = 0
+    tenant: int = 0
 
     @property
     def tail(self) -> Sequence[int]:
@@ -110,7 +111,8 @@ class PathCache:
         ready = {each for each in asked if self._catch_up(each, depths[each])}
         ends = {}
         for index, path in enumerate(paths):
-            branches = self._sequences.get(id(path.text))
+            if branches := self._sequences.get(id(path.text)):
+                branches.tenant = path.tenant
             if branches in ready and (slot := self._extend(branches, path.drafts)) is not None:
                 ends[index] = branches, slot
         for _, wave in groupby(sorted(self._rows.values()), key=lambda row: row.wave):
@@ -193,7 +195,7 @@ class PathCache:
             row.branches.states[row.parent] if row.true_state is None else row.true_state
             for row in (rows if self._network.is_head else ())
         ]
-        self._network.shortlist.admit(tokens)
+        self._network.shortlist.admit(tokens, np.array([row.branches.tenant for row in rows], np.int64))
         states = self._network.run(
             Rows(handles, slots, slots - parents), tokens, np.array(before, np.float32)
         )

@@ -14,7 +14,13 @@ from relay.speculation.prompt_lookup.ngram import LONGEST_MATCH
 from relay.speculation.tree.nodes import Trees, can_grow, doubt, node_at
 from relay.speculation.tree.selection import Terms, gain_after, slot_weight
 
-QUERY = np.dtype([("sequence", "i8"), *((name, "i4") for name in ("slot", "position", "hint", "matched"))])
+QUERY = np.dtype(
+    [
+        ("sequence", "i8"),
+        ("tenant", "i8"),
+        *((name, "i4") for name in ("slot", "position", "hint", "matched")),
+    ]
+)
 Records = Any  # An array of `QUERY`.
 
 
@@ -32,12 +38,20 @@ class Queries(NamedTuple):
         return list(self.records["sequence"].tolist())
 
     @property
+    def tenants(self) -> list[int]:
+        return list(self.records["tenant"].tolist())
+
+    @property
     def slots(self) -> Ints:
         return np.array(self.records["slot"])
 
     @property
     def hints(self) -> Hints:
-        return Hints(np.array(self.records["hint"]), np.array(self.records["matched"]))
+        return Hints(
+            np.array(self.records["hint"]),
+            np.array(self.records["matched"]),
+            tenants=np.array(self.records["tenant"]),
+        )
 
 
 @kernel
@@ -59,6 +73,7 @@ def choose_queries(
             if gain > 0 and if_certain >= least_gain:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position
+                query.tenant = state.tenant
                 query.hint, query.matched = node.hint, min(node.matched, LONGEST_MATCH)
                 count, whole_gain = count + 1, whole_gain + gain
     return count, whole_gain, offered

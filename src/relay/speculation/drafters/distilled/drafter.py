@@ -37,9 +37,14 @@ class DistilledDrafter(Drafter):
         self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: Sequence[Draw]
     ) -> Candidates:
         expected, boosts = self.predict(rows, tokens, states, hints)
-        self._shortlist.admit(hints.tokens[hints.lengths > 0])
+        matched = hints.lengths > 0
+        self._shortlist.admit(
+            hints.tokens[matched], None if hints.tenants is None else hints.tenants[matched]
+        )
         return Candidates(
-            *self._shortlist.top_k(expected * self._gains, hints.tokens, boosts, draws, CANDIDATES)
+            *self._shortlist.top_k(
+                expected * self._gains, hints.tokens, boosts, draws, CANDIDATES, hints.tenants
+            )
         )
 
     def predict(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints) -> tuple[Floats, Floats]:
