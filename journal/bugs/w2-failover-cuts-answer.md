@@ -27,5 +27,5 @@ run in which `length` comes short of the cache that was shown as the answer bega
 
 ## Cost
 
-A new error code. A stream that cannot go on waits `--stall-s` before it hears so. A resumed stream that fills a cache which
+A new error code. A stream that cannot go on waits 25 s before it hears so. (At first it waited all of `--stall-s`, and clients timed out.) A resumed stream that fills a cache which
 never shrank has every token, but an error in place of `length`.

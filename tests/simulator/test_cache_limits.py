@@ -78,7 +78,7 @@ def test_a_stream_that_a_smaller_spare_cannot_hold_gets_an_error_and_its_tenant_
     sim.run_for(5)
     later = sim.submit(PROMPT, max_tokens=5)
     sim.run_until(later.ended, limit_s=5)
-    sim.finish(limit_s=sim.stall_s)
+    sim.finish(limit_s=25)
 
     assert_ended_with_an_error(sim, stream, len(stream.tokens))
     assert_exact(sim, later, 5)

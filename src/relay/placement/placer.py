@@ -311,8 +311,10 @@ class Placer:
 
     def _has_stalled(self, record: Record, now_s: float) -> bool:
         """A ring may be in good health, and still never answer one request."""
-        limit_s = self.timing.stall_s
-        if (stalled_s := now_s - record.advanced_s) <= limit_s:
+        limit_s, stalled_s = self.timing.stall_s, now_s - record.advanced_s
+        if stalled_s > self.timing.regrow_s and self._fits_nowhere(record):
+            return True
+        if stalled_s <= limit_s:
             return False
         window_s = max((each.ring.window_s for each in record.placements), default=0)
         return stalled_s > min(window_s, MAX_STRETCH * limit_s)
