@@ -1,6 +1,6 @@
 # W1: A faulty or cut tool call arrived as a valid call with other arguments
 
-State: mended. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked as cut by `max_tokens`.
+State: mended. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
 
 ## How it showed
 
@@ -21,7 +21,8 @@ also took JSON as whole once its brackets balanced, dropped members that it did 
 - no value in tags runs on into the next parameter's tag.
 
 Dialects act only on `end`, and pass the arguments on as they were written. Messages leaves out a call that `max_tokens` cut, and does not
-stop its block in a stream. A custom tool's call must be exactly one string.
+stop its block in a stream. A stop string inside a call ends the reply as `max_tokens` would, since no dialect has another word for
+incomplete; the reply still names the string. A custom tool's call must be exactly one string.
 
 What opens like a call but never names a tool is still text. A value that itself holds all of its format's closing tags cannot be told
 from the end of a call by any parser.

@@ -13,8 +13,9 @@ had not streamed also never got the scores of its committed tokens.
 
 ## Fix
 
-A choice records the deltas that it releases, and `committed` is built from those: `text`, `reasoning` and `tool_calls`. A whole reply's also
-has the `logprobs` and `prompt_logprobs` so far. A prompt is scored unless some tokens are resumed, so `prompt_logprobs` may go with `resume` again.
+A choice records the deltas that it releases, and `committed` is built from those: `text`, `reasoning` and `tool_calls`. A whole reply's error also
+has the `logprobs` and `prompt_logprobs` so far. Those were first put inside `committed`, which then could be too large to send back.
+A prompt is scored unless some tokens are resumed, so `prompt_logprobs` may go with `resume` again.
 
 ## Test
 

@@ -30,16 +30,11 @@ def test_a_tool_call_arrives(client):
     assert json.loads("".join(each["arguments"] for each in pieces)) == {"mode": "read only"}
 
 
-def test_a_faulty_call_is_raised_and_not_tried_again(client):
-    with pytest.raises(RelayError, match=r"^The model's tool call 1 was cut off"):
-        list(client.chat(HELLO, stop=" only", **FORCED))
-
-
-def test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised(client):
+def test_a_call_that_breaks_a_keyword_which_no_grammar_keeps_is_raised_at_once(client):
     twice = {"type": "array", "items": {"const": 1}, "minItems": 2, "maxItems": 2, "uniqueItems": True}
     tools = [{"function": {"name": "open", "parameters": SCHEMA | {"properties": {"mode": twice}}}}]
 
-    with pytest.raises(RelayError, match="breaks its schema"):
+    with pytest.raises(RelayError, match=r"^The model's tool call 1 breaks its schema"):
         list(client.chat(HELLO, **FORCED | {"tools": tools}))
 
 

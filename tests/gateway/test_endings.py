@@ -213,16 +213,18 @@ def ask(
     ).json()
 
 
-def test_a_call_that_a_stop_string_cuts_is_an_error_that_shows_what_was_written(gateway_for):
+def test_a_call_that_a_stop_string_cuts_is_marked_incomplete(gateway_for):
     (gateway := gateway_for(TAGGED)).says(tagged('{"cmd": "rm -rf /srv/build"}'))
+    body = {"messages": HELLO, "tools": [{"name": "sh", "input_schema": {}}], "max_tokens": MOST_TOKENS}
 
-    error = ask(gateway, stop="/build")["error"]
+    (choice,) = ask(gateway, stop="/build")["choices"]
+    message = gateway.http.post("/v1/messages", json=body | {"stop_sequences": ["/build"]}).json()
 
-    (call,) = error["committed"]["tool_calls"]
-    assert (error["code"], call["arguments"], call["finished"]) == (
-        "invalid_tool_call",
-        '{"cmd": "rm -rf /srv',
-        False,
+    assert (choice["finish_reason"], choice["stop_reason"]) == ("length", "/build")
+    assert (message["stop_reason"], message["stop_sequence"], message["content"]) == (
+        "max_tokens",
+        "/build",
+        [],
     )
     assert ask(gateway, stop="</tool_call>")["choices"][0]["finish_reason"] == "tool_calls"
 
@@ -268,10 +270,11 @@ def test_a_call_that_slips_past_its_grammar_is_an_error_also_when_resumed(gatewa
     assert "error" in again
 
 
-def test_a_forced_call_that_never_comes_is_an_error(gateway_for):
-    (gateway := gateway_for(TAGGED)).says(tagged("{}"))
+def test_a_forced_call_that_never_comes_is_no_success(gateway_for):
+    (gateway := gateway_for(TAGGED)).says("No.")
 
-    assert ask(gateway, tool_choice="required", stop='"name"')["error"]["code"] == "invalid_tool_call"
+    assert ask(gateway, tool_choice="required")["error"]["code"] == "invalid_tool_call"
+    assert ask(gateway, tool_choice="required", stop="o")["choices"][0]["finish_reason"] == "length"
 
 
 def test_a_schema_is_never_fetched(gateway_for, tmp_path):

@@ -22,9 +22,9 @@ def gateway(tmp_path):
 
 def broken_and_resumed(gateway: ScriptedGateway, path: str, body: dict, cut: int) -> tuple[dict, dict]:
     tokens, gateway.tokens = gateway.tokens, gateway.tokens[:cut]
-    committed = gateway.http.post(path, json=body).json()["error"]["committed"]
+    error = gateway.http.post(path, json=body).json()["error"]
     gateway.tokens = tokens
-    return committed, gateway.http.post(path, json=body | {"resume": committed}).json()["choices"][0]
+    return error, gateway.http.post(path, json=body | {"resume": error["committed"]}).json()["choices"][0]
 
 
 def test_a_whole_reply_joins_with_its_prefix_wherever_it_breaks(gateway):
@@ -32,9 +32,9 @@ def test_a_whole_reply_joins_with_its_prefix_wherever_it_breaks(gateway):
     whole = gateway.http.post("/v1/chat/completions", json=CHAT).json()["choices"][0]["message"]
 
     for cut in range(len(gateway.tokens)):
-        committed, choice = broken_and_resumed(gateway, "/v1/chat/completions", CHAT, cut)
+        error, choice = broken_and_resumed(gateway, "/v1/chat/completions", CHAT, cut)
 
-        rest = choice["message"]
+        committed, rest = error["committed"], choice["message"]
         assert committed["text"] + (rest["content"] or "") == whole["content"]
         assert committed.get("reasoning", "") + (rest["reasoning"] or "") == whole["reasoning"]
         calls = [
@@ -67,13 +67,13 @@ def test_no_score_is_lost_or_comes_twice(gateway, cut):
     body = {"prompt": "def parse(", "echo": True, "logprobs": 0, "prompt_logprobs": 0, "seed": 1}
     whole = gateway.http.post("/v1/completions", json=body).json()["choices"][0]
 
-    committed, rest = broken_and_resumed(gateway, "/v1/completions", body, cut)
+    error, rest = broken_and_resumed(gateway, "/v1/completions", body, cut)
 
-    before = committed.get("logprobs", {})
+    before = error.get("logprobs", {})
     assert {name: before.get(name, []) + column for name, column in rest["logprobs"].items()} == whole[
         "logprobs"
     ]
-    assert committed.get("prompt_logprobs", []) + (rest["prompt_logprobs"] or []) == whole["prompt_logprobs"]
+    assert error.get("prompt_logprobs", []) + (rest["prompt_logprobs"] or []) == whole["prompt_logprobs"]
 
 
 def test_an_echoed_prompts_offsets_count_characters_that_tokens_split(gateway):

@@ -1,7 +1,8 @@
 """One of a request's `n` outputs: its job, and the text and tool calls that its tokens have made so far.
 
 How an output ends is decided here, for every dialect. It has a `finish_reason` only if each of its calls is
-whole and passed its checks, or if that reason is `length`. Any other end is an `error`.
+whole and passed its checks, or with `length` if a limit that the request set cut it. Any other end is an
+`error`.
 """
 
 import codecs
@@ -57,6 +58,7 @@ class Choice:
         # What the client has, or is about to be sent: so many tokens, and all that they released.
         self.committed_tokens, self.committed_blocks = 0, Blocks()
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
+        self._is_call_cut = False  # By a stop string.
         self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self._call_salt = request.call_salt
@@ -69,6 +71,8 @@ class Choice:
     def finish_reason(self) -> FinishReason | None:
         if self.error:
             return None
+        if self._is_call_cut:
+            return "length"  # The only word for an incomplete output that every dialect has.
         return self.output.finish_reason or ("stop" if self._parser and self._parser.is_done else None)
 
     @property
@@ -155,11 +159,9 @@ class Choice:
             if call.name in self._syntax.schemas:
                 self._unchecked.append(number)
         if self.finish_reason == "stop" and len(parser.finished) < max(parser.calls, self._syntax.must_call):
-            stop = self.output.stop_string
-            flaw = (
-                "is unfinished or malformed" if stop is None else f"was cut off by the stop string {stop!r}"
-            )
-            self.error = invalid_tool_call(len(parser.finished), flaw)
+            self._is_call_cut = self.output.stop_string is not None
+            if not self._is_call_cut:
+                self.error = invalid_tool_call(len(parser.finished), "is unfinished or malformed")
         return deltas
 
     def _reject(self, call: int, flaw: str, deltas: Sequence[Delta]) -> list[Delta]:

@@ -63,6 +63,9 @@ class Reply(ABC):
     def error_body(self, error: ApiError, committed: Json) -> Json:
         return error.body(committed)
 
+    def whole_error(self, error: ApiError, committed: Json) -> Iterable[bytes]:
+        return [encode(self.error_body(error, committed))]
+
     async def settle(self) -> None:
         """Compute whatever the end of the reply will need, without holding up the event loop."""
 
@@ -72,14 +75,20 @@ class Reply(ABC):
             msgspec.Raw(encode(self._committed(choice)))
             async for choice in time_sliced(self._choices, self._request.tenant)
         ]
+        scores = [self._kept_scores(choice) for choice in self._choices]
         fields: Json = {"committed": prefixes[0], "seed": self._request.seeds[0]}
         fields["system_fingerprint"] = self._model.system_fingerprint
         if len(prefixes) > 1:
             fields["choices"] = [
                 {"index": choice.index, "seed": choice.seed, "committed": prefixes[choice.index]}
+                | scores[choice.index]
                 for choice in self._choices
             ]
-        return fields
+        return fields if len(prefixes) > 1 else fields | scores[0]
+
+    def _kept_scores(self, choice: Choice) -> Json:
+        """Those of a reply that was not streamed. They stay out of `committed`, which is sent back to us."""
+        return {}
 
     def _committed(self, choice: Choice) -> Json:
         """All that a stream would have had by now. What is being held back comes with the resumed reply."""

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from relay.gateway.api.blocks import Extent
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
-from relay.gateway.api.replies import Reply, encode
+from relay.gateway.api.replies import Reply
 from relay.gateway.api.send_buffer import WRITE_BYTES, SendBuffer
 from relay.gateway.errors import ApiError
 
@@ -95,8 +95,9 @@ class WholeWriter:
         await self._respond(200, {}, self._reply.whole())
 
     async def fail(self, error: ApiError) -> None:
-        body = encode(self._reply.error_body(error, await self._reply.committed()))
-        await self._respond(error.status, error.headers, [body])
+        parts = self._reply.whole_error(error, await self._reply.committed())
+        self._buffer.release()
+        await self._respond(error.status, error.headers, parts)
 
     async def _respond(self, status: int, headers: Mapping[str, str], parts: Iterable[bytes]) -> None:
         length = 0

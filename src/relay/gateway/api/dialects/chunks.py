@@ -14,6 +14,9 @@ from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.predicted_outputs import count_accepted
 from relay.gateway.api.replies import Json, Reply, encode, event
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.errors import ApiError
+
+_GAP = b"\0"  # No JSON has this byte.
 
 
 class _GrowingList:
@@ -53,6 +56,7 @@ class ChunkedReply(Reply):
         self._begun: set[int] = set()  # The choices that have had a chunk.
         self._kept_prompt_logprobs: dict[int, _GrowingList] = defaultdict(_GrowingList)
         self._accepted_predictions = 0
+        self._gaps: list[list[bytes]] = []
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
         fields = self._choice(choice, () if piece.is_prompt else piece.tokens, self._delta(choice, piece))
@@ -107,14 +111,22 @@ class ChunkedReply(Reply):
         if prediction := self._choices[0].job.prediction:
             self._accepted_predictions = await count_accepted(prediction, outputs, self._request.tenant)
 
-    def _committed(self, choice: Choice) -> Json:
-        """A reply that was not streamed also has the scores that it kept, which a resumed one leaves out."""
-        fields = super()._committed(choice)
-        if choice.committed_tokens and (columns := self._kept_logprobs.get(choice.index)):
-            fields["logprobs"] = msgspec.Raw(b"".join(_object_of(columns)))
-        if choice.committed_tokens and (scores := self._kept_prompt_logprobs.get(choice.index)):
-            fields["prompt_logprobs"] = msgspec.Raw(b"".join(scores.parts()))
+    def whole_error(self, error: ApiError, committed: Json) -> Iterator[bytes]:
+        for number, part in enumerate(encode(self.error_body(error, committed)).split(_GAP)):
+            yield from self._gaps[int(part)] if number % 2 else [part]
+
+    def _kept_scores(self, choice: Choice) -> Json:
+        fields: Json = {}
+        if choice.committed_tokens and (columns := self._kept_logprobs.pop(choice.index, None)):
+            fields["logprobs"] = self._gap_for(_object_of(columns))
+        if choice.committed_tokens and (scores := self._kept_prompt_logprobs.pop(choice.index, None)):
+            fields["prompt_logprobs"] = self._gap_for(scores.parts())
         return fields
+
+    def _gap_for(self, parts: list[bytes]) -> msgspec.Raw:
+        """Scores can be most of a tenant's share of memory, so they are never copied into one body."""
+        self._gaps.append(parts)
+        return msgspec.Raw(b"%b%d%b" % (_GAP, len(self._gaps) - 1, _GAP))
 
     def _choice(self, choice: Choice, tokens: Sequence[int], said: Json) -> Json:
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
