@@ -138,3 +138,20 @@ def test_a_grammar_feature_that_is_not_known_to_replay_exactly_is_refused(gramma
 
 def test_a_grammar_may_mention_such_features_in_its_text():
     grammars_of(TOY).check('start: "a[max_tokens=3]" /<[1]>stop=/ // stop="x"\n# max_tokens=1')
+
+
+def test_a_mask_is_the_same_whatever_other_streams_have_done_with_the_grammar():
+    """The regex has a lexer state for each of millions of endings. After a digit, a space is forced."""
+    grammar = regex_grammar(r"([0-9] [a-z])*[0-4] [a-z]([0-9] [a-z]){20}\.")
+    shared, rng = grammars_of(TOY).start(grammar), Random(0)
+    token_of = {char: TOKENIZER.encode(char).ids for char in "0123456789"}
+    letters = [TOKENIZER.encode(f" {letter}").ids for letter in "abc"]
+    expected = shared.after(token_of["0"]).mask
+
+    for _ in range(400):
+        state = shared
+        for _ in range(rng.randint(30, 90)):
+            state = state.after(token_of[rng.choice("0123456789")])
+            assert state.mask == expected
+            state = state.after(rng.choice(letters))
+            assert state.mask

@@ -3,7 +3,8 @@
 A stage works on grammars between its steps, so every stream waits for that work. It mostly takes microseconds
 a token, but a hostile grammar can take a tenth of a second, and keep the megabytes that it built meanwhile.
 So work is charged to its tenant. One in debt waits, and one that holds too much has some of it forgotten, to
-be rebuilt from the text. That only ever delays a token; it never changes one.
+be rebuilt from the text. So is whatever a helper of the `GrammarPool` has lost. That only ever delays a
+token; it never changes one.
 """
 
 from collections.abc import Callable, Sequence
@@ -11,7 +12,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
-from relay.backend.grammar import REPLAY_TOKENS, Grammars, GrammarState, grammars_of
+from relay.backend.grammar import REPLAY_TOKENS, GrammarError, GrammarState, grammars_of
+from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.model.checkpoint import Checkpoint
 
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
@@ -20,6 +22,8 @@ MAX_DEBT_S = 0.3
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
 # about 100 MB in a second.
 MAX_KEPT_S = 1.5
+
+_TOO_COSTLY = "following it takes too much time, memory or stack"
 
 
 class Clocks(NamedTuple):
@@ -38,39 +42,48 @@ class Place:
 class Constraints:
     """One worker's grammars, and what each tenant has spent on them."""
 
-    def __init__(self, checkpoint: Checkpoint, clocks: Clocks) -> None:
-        self._checkpoint, self._clocks = checkpoint, clocks
+    def __init__(self, checkpoint: Checkpoint, clocks: Clocks, pool: GrammarPool | None = None) -> None:
+        """Without a pool, grammars run in this process with no hard limit, as a simulation needs."""
+        self._checkpoint, self._clocks, self._pool = checkpoint, clocks, pool
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
 
     def prepare(self, layers: range) -> None:
         """Indexing the vocabulary takes seconds and up to 150 MB, so only the ends of a ring do it."""
         if layers.start == 0 or layers.stop == self._checkpoint.config.layers:
-            grammars_of(self._checkpoint)
+            _ = self._pool.prepare() if self._pool else grammars_of(self._checkpoint)
 
-    @property
-    def grammars(self) -> Grammars:
-        return grammars_of(self._checkpoint)
+    def start(self, tenant: str, grammar: str) -> GrammarState:
+        return (
+            self._pool.start(tenant, grammar) if self._pool else grammars_of(self._checkpoint).start(grammar)
+        )
 
     def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
-        """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError."""
+        """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
         now_s = self._clocks.wall_s()
-        if (repaid_s := max(now_s, self._repaid_s.get(constraint.tenant, now_s))) > now_s + MAX_DEBT_S:
+        if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
         began_s = self._clocks.processor_s()
         try:
             state = work()
             _ = state.mask, state.forced
             return Place(state)
+        except MustWait:
+            return None
         finally:
-            spent_s = self._clocks.processor_s() - began_s
-            slow_s = max(0, spent_s - QUICK_S)
-            if constraint.tenant not in self._repaid_s:
-                self._repaid_s = {each: at_s for each, at_s in self._repaid_s.items() if at_s > now_s}
-            debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s / SLOW_SHARE
-            self._repaid_s[constraint.tenant] = repaid_s + debt_s
-            if slow_s:
-                self._keep(constraint, slow_s)
+            helpers_s = self._pool.take_spent_s() if self._pool else {}
+            spent_s = self._clocks.processor_s() - began_s + helpers_s.pop(constraint.tenant, 0)
+            for tenant, each_s in {**helpers_s, constraint.tenant: spent_s}.items():
+                self._charge(tenant, each_s, now_s)
+            if spent_s > QUICK_S:
+                self._keep(constraint, spent_s - QUICK_S)
+
+    def _charge(self, tenant: str, spent_s: float, now_s: float) -> None:
+        if tenant not in self._repaid_s:
+            self._repaid_s = {each: at_s for each, at_s in self._repaid_s.items() if at_s > now_s}
+        slow_s = max(0, spent_s - QUICK_S)
+        debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s / SLOW_SHARE
+        self._repaid_s[tenant] = max(now_s, self._repaid_s.get(tenant, now_s)) + debt_s
 
     def _keep(self, constraint: "Constraint", slow_s: float) -> None:
         """If its tenant now keeps too much, the costliest of its other sequences forget theirs."""
@@ -94,15 +107,38 @@ class Constraint:
         self._prompt_length = self._length = prompt_length
         self._place: Place | None = None  # After the first `_length` tokens of the text.
         self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
+        self._died_at: int | None = None  # The `_length` at which a helper last died with its question.
+        self._follows_drafts, self._is_too_costly = True, False
 
     def forget(self) -> None:
         self._place, self.by_slot = None, {}
 
     def at(self, text: Sequence[int]) -> Place | None:
         """The place after this text, prompt first. Work done before a wait is kept."""
+        for _ in range(2):
+            try:
+                return self._follow(text)
+            except StateLost as loss:
+                self.forget()
+                if isinstance(loss, HelperDied):
+                    self._note_death()
+        return None
+
+    def _note_death(self) -> None:
+        """One death may be another's doing. Two, with no progress between, are this grammar's."""
+        if self._died_at is not None and self._length <= self._died_at:
+            self._is_too_costly = True
+            raise GrammarError(_TOO_COSTLY)
+        self._died_at = self._length
+
+    def _follow(self, text: Sequence[int]) -> Place | None:
+        if self._is_too_costly:
+            raise GrammarError(_TOO_COSTLY)
         if self._place is None or len(text) < self._length:
-            self._length, grammars = self._prompt_length, self._constraints.grammars
-            self._place = self._constraints.reach(self, lambda: grammars.start(self._grammar))
+            self._length, self._place = self._prompt_length, None
+            self._place = self._constraints.reach(
+                self, lambda: self._constraints.start(self.tenant, self._grammar)
+            )
         while self._place and self._length < len(text):
             if place := self._place.children.get(text[self._length]):
                 self._length += 1
@@ -117,8 +153,16 @@ class Constraint:
 
     def child(self, place: Place, token: int) -> Place | None:
         """The place after one more token, which `place` must allow."""
-        if token not in place.children and (found := self._after(place, [token])):
-            place.children[token] = found
+        try:
+            if (
+                self._follows_drafts
+                and token not in place.children
+                and (found := self._after(place, [token]))
+            ):
+                place.children[token] = found
+        except StateLost as loss:  # A draft may never be committed, so it must not end the stream.
+            self._follows_drafts = not isinstance(loss, HelperDied)
+            self.forget()
         return place.children.get(token)
 
     def _after(self, place: Place, tokens: Sequence[int]) -> Place | None:

@@ -3,6 +3,9 @@
 A grammar is text in llguidance's Lark dialect. What must always hold: what it allows is a function of the
 output so far, however that was replayed. A feature for which no test shows this is refused.
 
+Nothing here can be interrupted, so a client's grammar is run only in a process that can be killed: a stage's
+`grammar_pool`, or a gateway's process pool.
+
 Gateways import this module, so it must not import Numba.
 """
 
@@ -10,10 +13,13 @@ import functools
 import json
 import re
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
+from tokenizers import Tokenizer
 
 from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.backend.grammar_parser import GrammarError as GrammarError
@@ -22,7 +28,7 @@ from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
-MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. A stage does the same work between steps.
+MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. Each end of a ring does the same work.
 MAX_REPLAY_S = 2.0
 REPLAY_TOKENS = 32  # Taken at a time, when a resumed stream catches up.
 MAX_FORCED_TOKENS = 32
@@ -57,28 +63,24 @@ def choice_grammar(choices: Sequence[str]) -> str:
     return "start: CHOICE\nCHOICE: " + " | ".join(json.dumps(each, ensure_ascii=False) for each in choices)
 
 
-class GrammarState:
+class GrammarState(ABC):
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
-    def __init__(
-        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, has_ended: bool = False
-    ) -> None:
-        self._parser, self._lookahead, self.end_tokens = parser, lookahead, end_tokens
-        self._has_ended = has_ended  # After end-of-text, only end-of-text is allowed.
+    end_tokens: frozenset[int]
 
-    @functools.cached_property
+    @property
+    @abstractmethod
     def mask(self) -> bytes:
         """A bit for each token, the lowest first, set if it may come next. Raises GrammarError."""
-        if self._has_ended:
-            return sum(1 << token for token in self.end_tokens).to_bytes(
-                max(self.end_tokens) // 8 + 1, "little"
-            )
-        return self._parser.mask()
 
-    @functools.cached_property
+    @property
+    @abstractmethod
     def forced(self) -> tuple[int, ...]:
         """The next tokens, as far as the grammar leaves no choice."""
-        return () if self._has_ended else tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
+
+    @abstractmethod
+    def after(self, tokens: Sequence[int]) -> "GrammarState":
+        """The state after these tokens. Raises GrammarError, also if they are not allowed."""
 
     def allows(self, token: int) -> bool:
         """Raises GrammarError."""
@@ -94,24 +96,56 @@ class GrammarState:
         allowed = list(filter(self.allows, tokens))
         return allowed if len(allowed) <= most else []
 
-    def after(self, tokens: Sequence[int]) -> "GrammarState":
-        """The state after these tokens. Raises GrammarError, also if they are not allowed."""
+
+class _ParsedState(GrammarState):
+    def __init__(
+        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, has_ended: bool = False
+    ) -> None:
+        self._parser, self._lookahead, self.end_tokens = parser, lookahead, end_tokens
+        self._has_ended = has_ended  # After end-of-text, only end-of-text is allowed.
+
+    @functools.cached_property
+    def mask(self) -> bytes:
+        if self._has_ended:
+            return sum(1 << token for token in self.end_tokens).to_bytes(
+                max(self.end_tokens) // 8 + 1, "little"
+            )
+        return self._parser.mask()
+
+    @functools.cached_property
+    def forced(self) -> tuple[int, ...]:
+        return () if self._has_ended else tuple(self._parser.forced()[:MAX_FORCED_TOKENS])
+
+    def after(self, tokens: Sequence[int]) -> GrammarState:
         if self._has_ended or not tokens:
             return self
         end = next((index for index, token in enumerate(tokens) if token in self.end_tokens), None)
         taken = list(tokens[:end])
         parser, lookahead = self._parser.after(lambda _: [taken]), self._lookahead.after(taken)
-        return GrammarState(parser, lookahead, self.end_tokens, has_ended=end is not None)
+        return _ParsedState(parser, lookahead, self.end_tokens, has_ended=end is not None)
+
+
+class Vocabulary(NamedTuple):
+    """All that grammars need of a model, in a form that can be sent to another process."""
+
+    tokenizer_json: str
+    size: int
+    end_tokens: tuple[int, ...]
+
+    @staticmethod
+    def of(checkpoint: Checkpoint) -> "Vocabulary":
+        config = checkpoint.config
+        return Vocabulary(checkpoint.tokenizer().to_str(), config.vocabulary, tuple(config.end_of_text))
 
 
 class Grammars:
     """Compiles grammars for one model's tokens, and keeps the latest."""
 
-    def __init__(self, checkpoint: Checkpoint) -> None:
-        self._end_tokens = frozenset(checkpoint.config.end_of_text)
+    def __init__(self, vocabulary: Vocabulary) -> None:
+        self._end_tokens = frozenset(vocabulary.end_tokens)
         self.start = functools.lru_cache(_COMPILED_GRAMMARS)(self._start)
         if self._end_tokens:
-            tokens = _TokenizerForGrammars(checkpoint)
+            tokens = _TokenizerForGrammars(vocabulary)
             self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=sorted(self._end_tokens))
             self._alphabet = Alphabet(tokens.tokens, tokens.special_token_ids, tokens.eos_token_id)
 
@@ -131,8 +165,8 @@ class Grammars:
             raise GrammarError(f"it has a stray {stray[0]!r}")
         for opening in _SCHEMA.finditer(syntax):
             _check_numbers(grammar, opening.end())
-        parser = Parser.start(lambda: self.matcher(grammar))
-        state = GrammarState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
+        parser = Parser(self.matcher(grammar))
+        state = _ParsedState(parser, Lookahead.start(self._alphabet, grammar), self._end_tokens)
         if not any(state.mask):
             raise GrammarError("it allows no output")
         return state
@@ -167,7 +201,7 @@ def _check_numbers(grammar: str, schema_start: int) -> None:
 @functools.lru_cache(maxsize=2)
 def grammars_of(checkpoint: Checkpoint) -> Grammars:
     """The first call takes up to a second."""
-    return Grammars(checkpoint)
+    return Grammars(Vocabulary.of(checkpoint))
 
 
 class _TokenizerForGrammars:
@@ -178,11 +212,11 @@ class _TokenizerForGrammars:
 
     bos_token_id = None
 
-    def __init__(self, checkpoint: Checkpoint) -> None:
-        self._tokenizer = checkpoint.tokenizer()
+    def __init__(self, vocabulary: Vocabulary) -> None:
+        self._tokenizer = Tokenizer.from_str(vocabulary.tokenizer_json)
         self._tokenizer.encode_special_tokens = True  # As plain text.
-        ends = checkpoint.config.end_of_text
-        self.tokens = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
+        ends = vocabulary.end_tokens
+        self.tokens = token_bytes_of(self._tokenizer, vocabulary.size)
         special = {*ends, *hidden_tokens(self._tokenizer)}
         self.special_token_ids = sorted(token for token in special if token < len(self.tokens))
         self.eos_token_id = ends[0]

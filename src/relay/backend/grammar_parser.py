@@ -14,10 +14,17 @@ from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 MAX_FORCED_BYTES = 8 * 2**10  # In one run, with no choice between them.
 MAX_LOOKAHEAD_S = 0.1  # Of processor time. A byte takes 3 microseconds, unless the grammar is ambiguous.
-_LIMITS = LLParserLimits(max_lexer_states=20_000, max_grammar_size=100_000, verbose_errors=False)
+# A grammar's streams share one lexer, a cache of all that they have visited. At a limit it would take
+# every new byte for forbidden, and not always say so. So it has none: the process that it runs in has limits.
+_NEVER = 2**60
+_LIMITS = LLParserLimits(
+    max_lexer_states=_NEVER,
+    initial_lexer_fuel=_NEVER,
+    step_lexer_fuel=_NEVER,
+    max_grammar_size=100_000,
+    verbose_errors=False,
+)
 _BYTES = 255  # No UTF-8 has the byte 255, with which llguidance marks special tokens.
-
-_Path = tuple["_Path", list[int]] | None  # The output so far: the path before, and the latest tokens.
 
 
 class GrammarError(ValueError):
@@ -31,17 +38,11 @@ def matcher_of(tokenizer: LLTokenizer, grammar: str) -> LLMatcher:
 class Parser:
     """Its methods raise GrammarError."""
 
-    def __init__(self, compile: Callable[[], LLMatcher], matcher: LLMatcher, path: _Path) -> None:
-        self._compile, self._matcher, self._path = compile, _checked(matcher), path
-
-    @staticmethod
-    def start(compile: Callable[[], LLMatcher]) -> "Parser":
-        return Parser(compile, compile(), None)
+    def __init__(self, matcher: LLMatcher, latest_tokens: Sequence[int] = ()) -> None:
+        self._matcher, self.latest_tokens = _checked(matcher), latest_tokens
 
     def mask(self) -> bytes:
         mask = self._matcher.compute_bitmask()
-        if self._renewed_after(self._matcher):
-            mask = self._matcher.compute_bitmask()
         _checked(self._matcher)
         return mask
 
@@ -50,34 +51,11 @@ class Parser:
 
     def after(self, runs: Callable[[LLMatcher], Iterable[list[int]]]) -> "Parser":
         """After these runs of tokens. `runs` may look at the matcher, which takes each run as it comes."""
-        for is_retry in (False, True):
-            matcher, taken = self._matcher.deep_copy(), []
-            for run in runs(matcher):
-                matcher.consume_tokens(run)
-                taken += run
-            if is_retry or not self._renewed_after(matcher):
-                break
-        return Parser(self._compile, matcher, (self._path, taken))
-
-    @property
-    def latest_tokens(self) -> list[int]:
-        return self._path[1] if self._path else []
-
-    def _renewed_after(self, tried: LLMatcher) -> bool:
-        """Begin again with an empty lexer, if `tried` failed because ours is full or has given up.
-
-        Copies share one lexer, which keeps every state that any stream has visited. A string with a
-        `maxLength` has states for each character, so ordinary use fills it.
-        """
-        if not (tried.is_error() and "lexer error" in tried.get_error()):
-            return False
-        path, runs = self._path, []
-        while path:
-            path, run = path
-            runs.append(run)
-        self._matcher = self._compile()
-        self._matcher.consume_tokens([*chain.from_iterable(reversed(runs))])
-        return True
+        matcher, taken = self._matcher.deep_copy(), []
+        for run in runs(matcher):
+            matcher.consume_tokens(run)
+            taken += run
+        return Parser(matcher, taken)
 
 
 def _checked(matcher: LLMatcher) -> LLMatcher:
@@ -114,7 +92,7 @@ class Lookahead(NamedTuple):
     @staticmethod
     def start(alphabet: Alphabet, grammar: str) -> "Lookahead":
         unforced = f'{grammar}\n%llguidance {{"no_forcing": true}}'
-        return Lookahead(alphabet, Parser.start(lambda: matcher_of(alphabet.tokenizer, unforced)), 0)._on([])
+        return Lookahead(alphabet, Parser(matcher_of(alphabet.tokenizer, unforced)), 0)._on([])
 
     def after(self, tokens: Sequence[int]) -> "Lookahead":
         """The grammar must allow the tokens. Raises GrammarError if too much is forced after them."""

@@ -20,6 +20,7 @@ from relay import backend
 from relay.backend import weight_cache
 from relay.backend.constraint import Clocks, Constraints
 from relay.backend.cores import cores
+from relay.backend.grammar_pool import GrammarPool
 from relay.backend.layers import set_threads
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
@@ -94,7 +95,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         rated_layer_s=max(rated_s, least.of(TYPICAL_STEP_ROWS)),
         memory_bytes=settings.memory_bytes,
     )
-    constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time))
+    constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time), GrammarPool(checkpoint))
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
         return load(checkpoint, watch.file, layers, capacity_pages, serving)

@@ -1,0 +1,119 @@
+"""A *helper*: a process that runs llguidance for a stage, and that the kernel ends if it passes a limit.
+
+Run as a program, this is the helpers' parent. It indexes the vocabulary once, and forks a helper for each
+socket that it is sent, so a new one takes milliseconds. When its own socket closes, as it does however the
+stage ends, it kills its process group: itself and every helper.
+"""
+
+import gc
+import os
+import resource
+import signal
+import socket
+import sys
+import time
+import traceback
+import zlib
+from contextlib import suppress
+
+import msgspec
+import psutil
+
+from relay.backend.grammar import GrammarError, Grammars, GrammarState, Vocabulary
+
+MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.
+MAX_MEMORY_BYTES = 512 * 2**20  # For all of one helper's states.
+MAX_STACK_BYTES = 8 * 2**20
+LENGTH_BYTES = 4
+
+
+class Question(msgspec.Struct, frozen=True, array_like=True):
+    """Asks for the state after some tokens, which the helper then keeps under `number`."""
+
+    number: int
+    before: str | int  # A grammar, for its start, or the number of a state.
+    tokens: tuple[int, ...]
+    dropped: list[int]  # States that are no longer needed.
+
+
+class Answer(msgspec.Struct, frozen=True, array_like=True):
+    spent_s: float
+    mask: bytes = b""
+    forced: tuple[int, ...] = ()
+    error: str | None = None
+
+
+def framed(message: Question | Answer) -> bytes:
+    content = msgspec.msgpack.encode(message)
+    return len(content).to_bytes(LENGTH_BYTES) + content
+
+
+def packed(vocabulary: Vocabulary) -> bytes:
+    """What the parent reads from its standard input."""
+    return zlib.compress(msgspec.msgpack.encode(vocabulary), 1)
+
+
+def _be_parent(stage: socket.socket) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # That leaves no zombies.
+    grammars = Grammars(msgspec.msgpack.decode(zlib.decompress(sys.stdin.buffer.read()), type=Vocabulary))
+    gc.freeze()  # A collection would copy the pages that helpers share.
+    while descriptors := socket.recv_fds(stage, 1, 1)[1]:
+        with socket.socket(fileno=descriptors[0]) as connection:
+            if os.fork() == 0:
+                stage.close()
+                _live_as_helper(grammars, connection)
+
+
+def _live_as_helper(grammars: Grammars, stage: socket.socket) -> None:
+    try:
+        _limit(resource.RLIMIT_CORE, 0)
+        _limit(resource.RLIMIT_STACK, MAX_STACK_BYTES)
+        _limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + MAX_MEMORY_BYTES)
+        _serve(grammars, stage)
+    except (ConnectionError, MemoryError):
+        pass
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _limit(kind: int, limit: int) -> None:
+    with suppress(ValueError):  # There is a lower limit already, or this is macOS.
+        resource.setrlimit(kind, (limit, resource.getrlimit(kind)[1]))
+
+
+def _serve(grammars: Grammars, stage: socket.socket) -> None:
+    states: dict[int, GrammarState] = {}
+    decode = msgspec.msgpack.Decoder(Question).decode
+    with stage.makefile("rb") as questions:
+        while length := int.from_bytes(questions.read(LENGTH_BYTES)):
+            question = decode(questions.read(length))
+            for number in question.dropped:
+                states.pop(number, None)
+            signal.setitimer(signal.ITIMER_PROF, MAX_QUESTION_S)  # Its signal is fatal.
+            stage.sendall(framed(_answer(question, grammars, states)))
+
+
+def _answer(question: Question, grammars: Grammars, states: dict[int, GrammarState]) -> Answer:
+    before, began_s = question.before, time.thread_time()
+    try:
+        state = (grammars.start(before) if isinstance(before, str) else states[before]).after(question.tokens)
+        mask, forced = state.mask, state.forced
+    except GrammarError as error:
+        if str(error).startswith("panic"):  # It may have spoiled a lexer that other streams share.
+            raise
+        return Answer(time.thread_time() - began_s, error=str(error))
+    states[question.number] = state
+    return Answer(time.thread_time() - began_s, mask, forced)
+
+
+if __name__ == "__main__":
+    try:
+        _be_parent(socket.socket(fileno=int(sys.argv[1])))
+    except (ConnectionError, zlib.error):  # The stage ended before we had started.
+        pass
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os.killpg(os.getpid(), signal.SIGKILL)

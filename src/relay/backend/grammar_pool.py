@@ -1,0 +1,287 @@
+"""A stage's grammars, run in helper processes. Nothing else bounds llguidance's time, memory or stack.
+
+A helper is only a cache. A state is a function of its grammar and tokens, so one that is lost is rebuilt, and
+is the same. What must always hold: a stage waits at most `MAX_WAIT_S` for an answer, and a helper that is
+late or dead holds up only the tenant whose question it had. The others' states are rebuilt in another.
+"""
+
+import itertools
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import IO, NamedTuple
+
+import msgspec
+
+from relay.backend import grammar_helper
+from relay.backend.grammar import GrammarError, GrammarState, Vocabulary
+from relay.backend.grammar_helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
+from relay.model.checkpoint import Checkpoint
+
+HELPERS = 4
+MAX_WAIT_S = 0.2  # Then the question is *late*: the step goes on, and a later one takes the answer.
+MAX_SILENCE_S = 10.0  # Then the helper is given up. Its own limit cannot end one that is paused.
+MAX_START_S = 60.0  # The same for one that has never answered, whose parent may still be starting.
+APART_S = 60.0  # How long a tenant with a late question is kept to that helper, and others from it.
+MAX_LATE_ANSWERS = 256
+_READ_BYTES = 2**16
+assert MAX_WAIT_S < MAX_QUESTION_S < MAX_SILENCE_S < MAX_START_S
+
+_decode_answer = msgspec.msgpack.Decoder(Answer).decode
+
+
+class MustWait(Exception):
+    """Ask again in a later step."""
+
+
+class StateLost(Exception):
+    """Begin again from the grammar's start."""
+
+
+class HelperDied(StateLost):
+    """It did so while it had this very question."""
+
+
+class _Key(NamedTuple):
+    """What makes two questions the same."""
+
+    tenant: str
+    before: str | int
+    tokens: tuple[int, ...]
+
+
+class _Asked(NamedTuple):
+    key: _Key
+    number: int
+    at_s: float
+
+
+class _Helper:
+    """Our end of one helper's socket. It has one question at a time."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection, self._poll = connection, select.poll()
+        self._unsent, self._received = b"", b""
+        self.asked: _Asked | None = None
+        self.has_answered = False
+        self.states = 0
+        self.dropped: deque[int] = deque()  # Any thread's garbage collection may add to it.
+        connection.setblocking(False)
+
+    def send(self, asked: _Asked) -> None:
+        """Raises ConnectionError if it was dead already."""
+        dropped = [self.dropped.popleft() for _ in range(len(self.dropped))]
+        self.states -= len(dropped)
+        frame = framed(Question(asked.number, asked.key.before, asked.key.tokens, dropped))
+        self._unsent, self.asked = frame[self._connection.send(frame) :], asked
+
+    def receive(self, wait_s: float) -> Answer | None:
+        """None if the answer has not come in that time. Raises ConnectionError if it never will."""
+        until_s = time.monotonic() + wait_s
+        while len(self._received) < LENGTH_BYTES + int.from_bytes(self._received[:LENGTH_BYTES]):
+            self._poll.register(self._connection, select.POLLOUT if self._unsent else select.POLLIN)
+            if not self._poll.poll(1000 * max(0, until_s - time.monotonic())):
+                return None
+            if self._unsent:
+                self._unsent = self._unsent[self._connection.send(self._unsent) :]
+            elif part := self._connection.recv(_READ_BYTES):
+                self._received += part
+            else:
+                raise ConnectionError
+        answer, self._received, self.has_answered = _decode_answer(self._received[LENGTH_BYTES:]), b"", True
+        return answer
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+class _Parent:
+    """The process from which helpers are forked. Sockets sent to it before it is ready wait their turn."""
+
+    def __init__(self, vocabulary: bytes) -> None:
+        self._connection, theirs = socket.socketpair()
+        self._connection.setblocking(False)
+        with theirs:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-m", grammar_helper.__name__, str(theirs.fileno())],
+                stdin=subprocess.PIPE,
+                pass_fds=[theirs.fileno()],
+                env={**os.environ, "TOKENIZERS_PARALLELISM": "false", "OPENBLAS_NUM_THREADS": "1"},
+                process_group=0,
+            )
+        threading.Thread(target=_write, args=(self._process.stdin, vocabulary), daemon=True).start()
+
+    def fork(self) -> _Helper:
+        """Raises OSError."""
+        ours, theirs = socket.socketpair()
+        with theirs:
+            try:
+                socket.send_fds(self._connection, [b"+"], [theirs.fileno()])
+            except OSError:
+                ours.close()
+                raise
+        return _Helper(ours)
+
+    def kill(self) -> None:
+        self._connection.close()
+        with suppress(ProcessLookupError, PermissionError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+        self._process.wait()
+
+
+def _write(pipe: IO[bytes], content: bytes) -> None:
+    with suppress(BrokenPipeError), pipe:
+        pipe.write(content)
+
+
+class _Seat:
+    """The place of one helper, and of those that replace it."""
+
+    def __init__(self) -> None:
+        self.helper: _Helper | None = None
+        self.late_tenant: str | None = None
+        self.apart_until_s = 0.0
+
+    @property
+    def asked(self) -> _Asked | None:
+        return self.helper.asked if self.helper else None
+
+
+class _RemoteState(GrammarState):
+    def __init__(self, pool: "GrammarPool", helper: _Helper, asked: _Asked, answer: Answer) -> None:
+        self._pool, self._helper, self._tenant, self._number = pool, helper, asked.key.tenant, asked.number
+        self._answer, self.end_tokens = answer, pool.end_tokens
+        helper.states += 1
+
+    def __del__(self) -> None:
+        self._helper.dropped.append(self._number)
+
+    @property
+    def mask(self) -> bytes:
+        return self._answer.mask
+
+    @property
+    def forced(self) -> tuple[int, ...]:
+        return self._answer.forced
+
+    def after(self, tokens: Sequence[int]) -> GrammarState:
+        return self._pool.ask(_Key(self._tenant, self._number, tuple(tokens)), self._helper)
+
+
+class GrammarPool:
+    """`start`, and `after` on its states, raise GrammarError, MustWait and StateLost."""
+
+    def __init__(self, checkpoint: Checkpoint) -> None:
+        self._checkpoint, self.end_tokens = checkpoint, frozenset(checkpoint.config.end_of_text)
+        self._vocabulary = b""
+        self._parent: _Parent | None = None
+        self._seats = [_Seat() for _ in range(HELPERS)]
+        self._numbers = itertools.count()
+        self._outcomes: dict[_Key, GrammarState | str | None] = {}  # A state, an error, or a death.
+        self._spent_s: dict[str, float] = {}
+
+    def prepare(self) -> _Parent:
+        """Start the helpers' parent, without waiting for it. Raises OSError."""
+        self._vocabulary = self._vocabulary or packed(Vocabulary.of(self._checkpoint))
+        self._parent = self._parent or _Parent(self._vocabulary)
+        return self._parent
+
+    def close(self) -> None:
+        """End every process. The next question starts others."""
+        if self._parent:
+            self._parent.kill()
+        self._parent = None
+        for seat in self._seats:
+            self._vacate(seat)
+
+    def take_spent_s(self) -> dict[str, float]:
+        """The helpers' time since the last call, by tenant."""
+        spent_s, self._spent_s = self._spent_s, {}
+        return spent_s
+
+    def start(self, tenant: str, grammar: str) -> GrammarState:
+        return self.ask(_Key(tenant, grammar, ()), None)
+
+    def ask(self, key: _Key, holder: _Helper | None) -> GrammarState:
+        """`holder` has the state before the tokens, unless that is a grammar's start."""
+        for seat in self._seats:
+            self._collect(seat, 0)
+        if key not in self._outcomes:
+            seat = self._seat_for(key.tenant, holder)
+            self._send(seat, key)
+            self._collect(seat, MAX_WAIT_S)
+            if key not in self._outcomes:
+                self._set_apart(seat, key.tenant)
+                raise MustWait
+        if (outcome := self._outcomes.pop(key)) is None:
+            raise HelperDied
+        if isinstance(outcome, str):
+            raise GrammarError(outcome)
+        return outcome
+
+    def _seat_for(self, tenant: str, holder: _Helper | None) -> _Seat:
+        now_s = time.monotonic()
+        if any(seat.asked and seat.asked.key.tenant == tenant for seat in self._seats):
+            raise MustWait
+        own = [seat for seat in self._seats if seat.late_tenant == tenant and now_s < seat.apart_until_s]
+        if not (free := [seat for seat in own or self._seats if not seat.asked]):
+            raise MustWait
+        if holder is None:
+            return min(free, key=lambda s: (max(s.apart_until_s, now_s), s.helper.states if s.helper else 0))
+        for seat in free:
+            if seat.helper is holder:
+                return seat
+        raise StateLost
+
+    def _send(self, seat: _Seat, key: _Key) -> None:
+        try:
+            seat.helper = seat.helper or self.prepare().fork()
+            seat.helper.send(_Asked(key, next(self._numbers), time.monotonic()))
+        except OSError:
+            if seat.helper:
+                self._vacate(seat)
+            else:  # Somebody killed the parent, or there is no room for a process.
+                self.close()
+            raise StateLost from None
+
+    def _collect(self, seat: _Seat, wait_s: float) -> None:
+        if not ((helper := seat.helper) and (asked := helper.asked)):
+            return
+        try:
+            answer = helper.receive(wait_s)
+        except ConnectionError:
+            self._vacate(seat)
+            return
+        if answer:
+            helper.asked = None
+            state = _RemoteState(self, helper, asked, answer) if answer.error is None else answer.error
+            self._record(asked.key, state, answer.spent_s)
+        elif helper.has_answered and time.monotonic() > asked.at_s + MAX_SILENCE_S:
+            self._vacate(seat)
+        elif time.monotonic() > asked.at_s + MAX_START_S:
+            self.close()
+
+    def _vacate(self, seat: _Seat) -> None:
+        if asked := seat.asked:
+            self._record(asked.key, None, min(time.monotonic() - asked.at_s, MAX_QUESTION_S))
+            self._set_apart(seat, asked.key.tenant)
+        if seat.helper:
+            seat.helper.close()
+        seat.helper = None
+
+    def _set_apart(self, seat: _Seat, tenant: str) -> None:
+        seat.late_tenant, seat.apart_until_s = tenant, time.monotonic() + APART_S
+
+    def _record(self, key: _Key, outcome: GrammarState | str | None, spent_s: float) -> None:
+        self._outcomes[key] = outcome
+        self._spent_s[key.tenant] = self._spent_s.get(key.tenant, 0) + spent_s
+        if len(self._outcomes) > MAX_LATE_ANSWERS:  # Their streams have ended.
+            del self._outcomes[next(iter(self._outcomes))]

@@ -1,0 +1,173 @@
+"""A stage's grammars run where they can be killed. That changes no mask, and ends no other stream."""
+
+import itertools
+import subprocess
+import sys
+from contextlib import suppress
+from random import Random
+
+import psutil
+import pytest
+
+from relay.backend.constraint import Clocks, Constraint, Constraints, Place
+from relay.backend.grammar import GrammarError, grammars_of, json_grammar, regex_grammar
+from relay.backend.grammar_pool import HELPERS, GrammarPool
+from relay.processes import wait_until
+from relay.testbed.traffic.schemas import draw_schema
+from tests.simulator.test_replay import TOKENIZER, TOY, walk
+
+pytestmark = pytest.mark.long
+
+LIMIT_S = 100
+DASHES = TOKENIZER.encode("QQQ" + "-" * 3200).ids
+AMBIGUOUS = "start: /[QZ]/ /[QZ]/ /[QZ]/ w*\nw: {}\nc: {}".format(
+    *(" | ".join([x] * 640) for x in ("c", '"-"'))
+)
+HOSTILE = {
+    "time": (AMBIGUOUS, DASHES),
+    "stack": (
+        "start: t0\n" + "".join(f"t{at:x}: t{at + 1:x}\n" for at in range(9000)) + f't{9000:x}: "b"',
+        [],
+    ),
+    "lexer": (regex_grammar("((.{1,99}a){1,99}b){1,99}c"), TOKENIZER.encode("ab" * 3000).ids),
+}
+
+
+@pytest.fixture
+def pool():
+    pool = GrammarPool(TOY)
+    yield pool
+    pool.close()
+
+
+@pytest.fixture
+def constraints(pool):
+    wall_s = itertools.count(step=100)  # No debt lasts.
+    return Constraints(TOY, Clocks(lambda: next(wall_s), lambda: 0), pool)
+
+
+def parents(of: int | None = None) -> list[psutil.Process]:
+    found = []
+    for each in psutil.Process(of).children():
+        with suppress(psutil.Error):
+            found += [each] * ("relay.backend.grammar_helper" in each.cmdline())
+    return found
+
+
+def have_ended(processes: list[psutil.Process]) -> bool:
+    def has_ended(process: psutil.Process) -> bool:
+        try:
+            return process.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    return wait_until(lambda: all(map(has_ended, processes)), LIMIT_S)
+
+
+def reached(constraint: Constraint, text: list[int]) -> Place:
+    assert wait_until(lambda: constraint.at(text), LIMIT_S)
+    return constraint.at(text)
+
+
+class Innocent:
+    """A stream whose every mask is held to that of a grammar in this process."""
+
+    def __init__(self, constraints: Constraints, seed: int) -> None:
+        grammar = json_grammar(draw_schema(seed))
+        self._tokens, self._masks = walk(grammars_of(TOY).start(grammar), Random(seed))
+        self.constraint = Constraint(constraints, f"tenant {seed}", grammar, 0)
+        self._lengths = itertools.cycle(range(len(self._tokens)))
+
+    def step(self) -> None:
+        length = next(self._lengths)
+        assert reached(self.constraint, self._tokens[:length]).state.mask == self._masks[length]
+
+
+@pytest.mark.parametrize(("grammar", "text"), HOSTILE.values(), ids=HOSTILE)
+def test_a_grammar_that_passes_a_hard_limit_ends_its_own_stream_alone(constraints, grammar, text):
+    others = [Innocent(constraints, seed) for seed in range(2 * HELPERS)]
+    hostile = Constraint(constraints, "mallory", grammar, 0)
+
+    def step() -> Place | None:
+        for other in others:
+            other.step()
+        return hostile.at(text)
+
+    with pytest.raises(GrammarError, match="too much time, memory or stack"):
+        wait_until(step, LIMIT_S)
+    for other in others * 10:
+        other.step()
+
+
+@pytest.mark.parametrize("victims", ["helpers", "parent", "both"])
+def test_no_mask_changes_however_often_the_processes_are_killed(constraints, victims):
+    streams = [Innocent(constraints, seed) for seed in range(2 * HELPERS)]
+    for _ in range(4):
+        for stream in streams * 5:
+            stream.step()
+        helpers = [helper for parent in parents() for helper in parent.children()]
+        killed = helpers * (victims != "parent") + parents() * (victims != "helpers")
+        for process in killed:
+            process.kill()
+        assert have_ended(killed)
+    for stream in streams * 5:
+        stream.step()
+
+
+def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constraints):
+    grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("12").ids
+    streams = [Constraint(constraints, str(number), grammar, 0) for number in range(2 * HELPERS)]
+    for stream in streams:
+        reached(stream, [])
+    expected = grammars_of(TOY).start(grammar).after(text).mask
+    paused = parents()[0].children()[0]
+
+    paused.suspend()
+    masks = [(place := stream.at(text)) and place.state.mask for stream in streams]
+    paused.resume()
+
+    assert None in masks and set(masks) <= {None, expected}
+    assert [reached(stream, text).state.mask for stream in streams] == [expected] * len(streams)
+
+
+def test_a_draft_that_kills_a_helper_does_not_end_its_stream(constraints):
+    stream, text = Constraint(constraints, "a", AMBIGUOUS, 0), []
+
+    def draft_until_forgotten() -> bool:
+        place = reached(stream, text)
+        stream.by_slot[0] = place
+        for token in DASHES:
+            place = place and stream.child(place, token)
+        return not stream.by_slot
+
+    assert wait_until(draft_until_forgotten, LIMIT_S)
+    assert reached(stream, text).state.mask == grammars_of(TOY).start(AMBIGUOUS).after(text).mask
+
+
+STAGE = """
+import sys
+from relay.backend.grammar_pool import GrammarPool, MustWait
+from relay.model.checkpoint import open_checkpoint
+pool = GrammarPool(open_checkpoint())
+while True:
+    try:
+        pool.start("a", 'start: "a"')
+        break
+    except MustWait:
+        pass
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def test_helpers_import_nothing_from_the_current_folder_and_end_with_their_stage(tmp_path):
+    (tmp_path / "msgspec.py").write_text("open('ran', 'w')")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-P", "-c", STAGE], cwd=tmp_path, **pipes) as stage:
+        assert stage.stdout.readline()
+        (parent,) = parents(stage.pid)
+        (helper,) = parent.children()
+        helper.suspend()
+        stage.kill()
+
+    assert have_ended([parent, helper]) and not (tmp_path / "ran").exists()
