@@ -164,3 +164,52 @@ def test_a_job_that_a_stage_cannot_run_is_refused_alone_and_drops_no_link(change
     assert sim.gateways["gateway-0"].placer.recoveries == 0
     sim.finish()
     assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
+
+
+def send_variants(sim: Simulation, dead: set, *, cancels: bool, between=lambda: None) -> None:
+    for turn in range(30):
+        job, before = Job("mallory", (1, 2, 3 + turn), 50, Sampling(FATAL_SEED)), len(dead)
+        harmful = sim.submit_job(job, retries=False)
+        sim.run_until(lambda h=harmful, b=before: (cancels and len(dead) > b) or h.failures, limit_s=120)
+        harmful.cancel()
+        sim.run_for(4)
+        between()
+
+
+@pytest.mark.parametrize("cancels", [True, False])
+def test_a_sender_who_changes_its_harmful_request_each_time_is_barred_and_nobody_else_is(cancels):
+    sim, dead = fragile_cluster(stages=2)
+    send_variants(sim, dead, cancels=cancels)
+
+    other = sim.submit((1, 2, 3), max_tokens=20)
+    sim.run_until(other.ended)
+
+    assert len(dead) <= 10
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
+
+
+@pytest.mark.xfail(strict=True, reason="H4: a harmless request between two harmful ones clears their sender")
+def test_a_sender_who_mixes_harmless_requests_with_its_harmful_ones_is_barred():
+    sim, dead = fragile_cluster(stages=2)
+
+    def send_harmless() -> None:
+        harmless = sim.submit_job(Job("mallory", (4, 5), 20, Sampling(1)), retries=False)
+        sim.run_until(lambda: harmless.failures or harmless.ended())
+        sim.run_for(4)
+
+    send_variants(sim, dead, cancels=True, between=send_harmless)
+
+    assert len(dead) <= 10
+
+
+def test_a_client_that_gives_up_at_every_failure_is_never_blamed_while_its_other_requests_end():
+    sim = Simulation(stages=2, spares=2)
+    for turn in range(8):
+        unlucky = sim.submit((1, 2, turn), max_tokens=150)
+        sim.run_until(lambda unlucky=unlucky: unlucky.tokens)
+        crash_and_restart(sim, sim.stage(turn % 2))
+        unlucky.cancel()
+        sim.run_for(5)
+        sim.run_until(sim.submit((3, turn), max_tokens=4).ended)
+
+    assert not any(stream.failures for stream in sim.streams)

@@ -8,14 +8,16 @@ A long prompt can meet failure after failure by bad luck. So the only suspect at
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
 only if the ring works without it, and fails soon after it is back.
 
-A case outlives its request, so cancelling a job and sending it again changes nothing.
+A case outlives its request, so cancelling a job and sending it again changes nothing. Nor does
+changing it: a case that was left undecided, or guilty, passes to its tenant's next request, whose progress
+clears it. If the guilty failures were those of different requests, their tenant is barred.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from relay.placement.record import Record
+from relay.placement.record import Reason, Record
 
 SUSPECT_AFTER = 2  # Failures.
 CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
@@ -25,6 +27,7 @@ AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as
 MIN_EXPOSURE_S = 0.5
 MAX_CLOSED_CASES = 4096
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
+MAX_TENANT_BARRED_S = 600.0  # Its innocent requests are refused too.
 
 
 @dataclass(slots=True)
@@ -41,12 +44,15 @@ class _Case:
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
+    is_inherited: bool = False  # The latest failure was another request's...
+    has_varied: bool = False  # ...or any of them was.
 
 
 class Isolation:
     def __init__(self) -> None:
         self._cases: dict[Record, _Case] = {}
         self._closed: dict[int, _Case] = {}  # By their jobs' digests, the oldest first.
+        self._bequeathed: dict[str, _Case] = {}  # By tenant, likewise.
         self._unproven: set[Record] = set()
         # By the ring on which they met their latest failure.
         self._on_trial: dict[int, list[Record]] = {}
@@ -94,6 +100,8 @@ class Isolation:
             failures, exposure_s = self._failures(record), max(now_s - since_s, MIN_EXPOSURE_S)
             bar_s = self._cases[record].next_bar_s if failures else BARRED_S
             case = _Case(failures + 1, ring, generation, len(record.tokens), exposure_s, suspects, bar_s)
+            if failures and self._cases[record].has_varied:
+                case.has_varied, bar_s = True, min(bar_s, MAX_TENANT_BARRED_S)
             if suspects == 1 and failures >= SUSPECT_AFTER:
                 before, self._accused[ring] = self._cases[record], record
                 case.is_accused = True
@@ -105,9 +113,14 @@ class Isolation:
 
     def on_close(self, record: Record) -> None:
         if self._failures(record) and not record.is_complete:
-            self._closed[_digest(record)] = self._cases[record]
+            case = self._closed[_digest(record)] = self._cases[record]
+            rival = self._bequeathed.get(record.job.tenant)
+            if _is_left_open(record, case) and not (rival and rival.failures > case.failures):
+                self._bequeathed[record.job.tenant] = case
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
+        if len(self._bequeathed) > MAX_CLOSED_CASES:
+            del self._bequeathed[next(iter(self._bequeathed))]
         self._cases.pop(record, None)
         self._unproven.discard(record)
 
@@ -117,10 +130,26 @@ class Isolation:
             return False
         if now_s < case.barred_until_s:
             return True
-        self._cases[record] = self._closed.pop(digest)
+        if self._bequeathed.get(record.job.tenant) is case:
+            del self._bequeathed[record.job.tenant]
+        self._open(record, self._closed.pop(digest))
+        return False
+
+    def inherit(self, record: Record, now_s: float) -> float | None:
+        """For a new request, after `reopen`: take up its tenant's case. If that is barred, says until when."""
+        if not (case := self._bequeathed.get(record.job.tenant)):
+            return None
+        if case.has_varied and now_s < case.barred_until_s:
+            return case.barred_until_s
+        if record not in self._cases:
+            del self._bequeathed[record.job.tenant]
+            self._open(record, replace(case, is_inherited=True, has_varied=True, barred_until_s=0))
+        return None
+
+    def _open(self, record: Record, case: _Case) -> None:
+        self._cases[record] = case
         if case.is_accused:
             self._accused[case.ring] = record
-        return False
 
     def _accused_on(self, ring: int) -> Record | None:
         record = self._accused.get(ring)
@@ -130,6 +159,14 @@ class Isolation:
     def _failures(self, record: Record) -> int:
         case = self._cases.get(record)
         return case.failures if case and len(record.tokens) < case.tokens + CLEARING_TOKENS else 0
+
+
+def _is_left_open(record: Record, case: _Case) -> bool:
+    """Whether a request that is closing did nothing to clear its tenant."""
+    if case.is_inherited:
+        return not record.tokens
+    has_got_on = len(record.tokens) > case.tokens
+    return not has_got_on and record.failure in (None, Reason.HARMFUL)
 
 
 def _digest(record: Record) -> int:

@@ -71,6 +71,9 @@ class Placer:
             return record, effects + self.fail(record, Reason.FULL)
         if self._isolation.reopen(record, now_s):
             return record, effects + self.fail(record, Reason.HARMFUL)
+        if barred_until_s := self._isolation.inherit(record, now_s):
+            record.retry_s = barred_until_s
+            return record, effects + self.fail(record, Reason.FULL)
         note_sharing(record, self._records.setdefault(job.tenant, {}))
         self._records[job.tenant][record] = None
         self._count += 1
