@@ -136,7 +136,7 @@ class Isolation:
         return False
 
     def inherit(self, record: Record, now_s: float) -> float | None:
-        """For a new request, after `reopen`: take up its tenant's case. If that is barred, says until when."""
+        """After `reopen`, a new request takes up its tenant's case. If that is barred, says until when."""
         if not (case := self._bequeathed.get(record.job.tenant)):
             return None
         if case.has_varied and now_s < case.barred_until_s:

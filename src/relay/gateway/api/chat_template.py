@@ -3,21 +3,27 @@
 A template is a stranger's code, so it runs in a sandbox. Compiling it evaluates its constants, so even that
 waits for the first request, whose helper process has limits. Its clock stands still unless the request sets
 it: a stream resumed on another day must get the same prompt.
+
+The prompt that comes out knows which characters the template wrote: see `authorship`.
 """
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, partial, wraps
 from typing import Any, NoReturn
 
 import jinja2
+from jinja2 import nodes
 from jinja2.ext import Extension
 from jinja2.nodes import Node
 from jinja2.parser import Parser
+from jinja2.runtime import Context
 from jinja2.sandbox import ImmutableSandboxedEnvironment
+from jinja2.visitor import NodeTransformer
 
 from relay.errors import UserError
+from relay.gateway.api.authorship import Authored, joined, own, plain, traced
 from relay.gateway.api.tools.syntax import format_of, reasoning_of
 from relay.gateway.errors import bad_field
 
@@ -37,7 +43,66 @@ class _GenerationTags(Extension):
         return parser.parse_statements(("name:endgeneration",), drop_needle=True)
 
 
+class _OwnText(NodeTransformer):
+    """Makes the template's literals its own, and has `~` keep track of them."""
+
+    def visit_Const(self, node: nodes.Const) -> Node:
+        return _filtered(node, "_own") if isinstance(node.value, str) else node
+
+    def visit_TemplateData(self, node: nodes.TemplateData) -> Node:
+        return _filtered(nodes.Const(node.data, lineno=node.lineno), "_own")
+
+    def visit_Concat(self, node: nodes.Concat) -> Node:
+        return _filtered(nodes.List([*map(self.visit, node.nodes)], lineno=node.lineno), "_joined")
+
+
+def _filtered(node: nodes.Expr, name: str) -> Node:
+    return nodes.Filter(node, name, [], [], None, None, lineno=node.lineno)
+
+
+def _traced_filter(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Jinja passes some filters its own state first, which is no operand."""
+
+    @wraps(function)
+    def run(*operands: Any, **named: Any) -> Any:
+        state = int(hasattr(function, "jinja_pass_arg"))
+        return traced(partial(function, *operands[:state]), *operands[state:], **named)
+
+    return run
+
+
 class _Sandbox(ImmutableSandboxedEnvironment):
+    intercepted_binops = frozenset("+*%")
+    concat = staticmethod(joined)
+
+    def __init__(self) -> None:
+        super().__init__(
+            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
+        )
+        self.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
+        self.filters["safe"] = str  # And its own makes `+` escape the other side, whose length would change.
+        self.filters = {name: _traced_filter(function) for name, function in self.filters.items()}
+        # Taking the context keeps Jinja from folding these into plain strings as it compiles.
+        self.filters["_own"] = jinja2.pass_context(lambda _, text: own(text))
+        self.filters["_joined"] = jinja2.pass_context(lambda _, parts: joined(map(str, parts)))
+
+    def call_binop(self, context: Context, operator: str, left: Any, right: Any) -> Any:
+        if operator == "+" and {type(left), type(right)} <= {str, Authored}:
+            return joined([left, right])
+        if not isinstance(left, str) and not isinstance(right, str):
+            return self.binop_table[operator](left, right)
+        return traced(self.binop_table[operator], left, right)
+
+    def getattr(self, obj: Any, attribute: str) -> Any:
+        look_up = super().getattr
+        if not isinstance(obj, Authored):
+            return look_up(obj, attribute)
+        if isinstance(found := look_up(plain(obj), attribute), jinja2.Undefined):
+            return found
+        return partial(
+            traced, lambda text, *rest, **named: look_up(plain(text), attribute)(*rest, **named), obj
+        )
+
     def is_safe_attribute(self, obj: object, attr: str, value: object) -> bool:
         """Kimi's templates keep a queue of calls."""
         return (type(obj) is list and attr in ("append", "pop")) or super().is_safe_attribute(
@@ -50,15 +115,12 @@ class ChatTemplate:
         self.call_format = format_of(source)
         self.reasoning = reasoning_of(source)
         self.shows_tools = "tools" in source
-        self._special_tokens = special_tokens
-        self._sandbox = _Sandbox(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols", _GenerationTags]
-        )
-        self._sandbox.filters["tojson"] = _to_json  # Jinja's own escapes for HTML.
+        self._special_tokens = {name: own(text) for name, text in special_tokens.items()}
+        self._sandbox = _Sandbox()
         try:
             if len(source) > MAX_TEMPLATE_CHARS:
                 raise ValueError(f"it has over {MAX_TEMPLATE_CHARS} characters")
-            self._parsed = self._sandbox.parse(source)
+            self._parsed = _OwnText().visit(self._sandbox.parse(source)).set_environment(self._sandbox)
         except jinja2.TemplateSyntaxError as error:
             problem = f"Line {error.lineno} of the chat template is wrong: {error}"
             raise UserError(f"{problem} Give another with --chat-template.") from None
@@ -76,8 +138,9 @@ class ChatTemplate:
             now = datetime.fromisoformat(str(variables.get("now", DEFAULT_NOW)))
         except ValueError:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
+        messages = [turn | {"role": own(turn["role"])} for turn in turns]  # Some make a token of the role.
         try:
-            return self._template.render({**variables, "messages": [*turns], "strftime_now": now.strftime})
+            return self._template.render({**variables, "messages": messages, "strftime_now": now.strftime})
         except (
             jinja2.TemplateError,
             SyntaxError,

@@ -15,6 +15,7 @@ from typing import Literal, NamedTuple, cast
 
 import pydantic_core
 
+from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
 from relay.gateway.api.chat_template import ChatTemplate, Turn
 from relay.gateway.api.served_model import ServedModel
@@ -36,14 +37,8 @@ from relay.gateway.errors import ApiError, bad_field
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
 _NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
-_TOOLS_PROMPT = """\
-You can call these tools:
-<tools>
-%s
-</tools>
-
-To call one, reply with:
-%s"""
+_BEFORE_TOOLS = "You can call these tools:\n<tools>\n"
+_AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 
 
 class Rendered(NamedTuple):
@@ -57,7 +52,7 @@ class _Arguments(JsonObject):
     """Most templates take a call's arguments for an object. DeepSeek's add them to a string."""
 
     def __radd__(self, text: str) -> str:
-        return text + json.dumps(self, ensure_ascii=False)
+        return joined([text, json.dumps(self, ensure_ascii=False)])
 
 
 class _Wording(NamedTuple):
@@ -80,11 +75,11 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
             f"'{model.name}' has no chat template; use /v1/completions, or serve it with --chat-template"
         )
         raise bad_field("messages", problem)
-    turns = model.escape_special([_turn(message) for message in chat.messages])
-    tools = model.escape_special([_described(tool.function) for tool in chat.tools])
+    turns = [_turn(message) for message in chat.messages]
+    tools = [_described(tool.function) for tool in chat.tools]
     if template.call_format:
         turns = list(_in_own_style(turns, template.call_format))
-    variables = model.escape_special(_variables(chat))
+    variables = _variables(chat)
     if template.call_format is CallFormat.HARMONY:
         turns = list(_with_harmonys_thoughts(turns))
         variables |= {"reasoning_effort": "low"} if variables.get("reasoning_effort") == "none" else {}
@@ -94,7 +89,7 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     text = _worded(wording, template, turns, tools, variables)
     if chat.continue_final_message:
         text = _cut(text)
-    tokens = model.encode(text, add_special_tokens=chat.add_special_tokens)
+    tokens = model.encode(model.escaped(text), add_special_tokens=chat.add_special_tokens)
     reply = flatten(chat.messages[-1].content) if chat.continue_final_message else None
     reasoning = _reasoning(text, reply, template.reasoning)
     is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
@@ -177,8 +172,8 @@ def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
     plain: list[Turn] = []
     for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
         if is_result:
-            results = (f"<tool_response>\n{turn['content']}\n</tool_response>" for turn in run)
-            plain.append({"role": "user", "content": "\n".join(results)})
+            results = (_between("<tool_response>", turn["content"], "</tool_response>") for turn in run)
+            plain.append({"role": "user", "content": joined(results, "\n")})
         else:
             plain += map(_calls_in_plain_words, run)
     return plain
@@ -194,16 +189,21 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
         else name + marks.named + arguments
     )
     listed = "\n".join(json.dumps(tool, ensure_ascii=False) for tool in tools)
-    prompt = _TOOLS_PROMPT % (listed, marks.begin + marks.call + call + marks.end_call + marks.end)
+    example = marks.begin + marks.call + call + marks.end_call + marks.end
+    prompt = joined([own(_BEFORE_TOOLS), listed, own(_AFTER_TOOLS + example)])
     if turns[0]["role"] == "system":
-        prompt, turns = f"{turns[0]['content']}\n\n{prompt}", turns[1:]
+        prompt, turns = joined([turns[0]["content"], prompt], "\n\n"), turns[1:]
     return [{"role": "system", "content": prompt}, *turns]
 
 
 def _calls_in_plain_words(turn: Turn) -> Turn:
     calls = (json.dumps(call["function"], ensure_ascii=False) for call in turn.get("tool_calls", ()))
-    parts = [turn.get("thinking"), turn["content"], *(f"{CALL}\n{call}\n{END_CALL}" for call in calls)]
-    return _without_calls(turn) | {"content": "\n".join(filter(None, parts))}
+    parts = [turn.get("thinking"), turn["content"], *(_between(CALL, call, END_CALL) for call in calls)]
+    return _without_calls(turn) | {"content": joined(filter(None, parts), "\n")}
+
+
+def _between(opening: str, text: str, closing: str) -> str:
+    return joined([own(opening), text, own(closing)], "\n")
 
 
 def _without_calls(turn: Turn) -> Turn:
@@ -302,7 +302,7 @@ def _alternating(turns: list[Turn], system_turns: int) -> list[Turn]:
         is_leading = not merged or (len(merged) == 1 and merged[0]["role"] == "system")
         role = "user" if turn["role"] == "system" and not (system_turns and is_leading) else turn["role"]
         if merged and merged[-1]["role"] == role != "tool" and "tool_calls" not in merged[-1]:
-            turn = {**turn, "content": f"{merged.pop()['content']}\n\n{turn['content']}"}
+            turn = {**turn, "content": joined([merged.pop()["content"], turn["content"]], "\n\n")}
         merged.append({**turn, "role": role})
     return merged
 
@@ -311,17 +311,17 @@ def _cut(text: str) -> str:
     kept, found, rest = text.rpartition(_CUT_HERE.strip())
     if not found:
         raise bad_field("continue_final_message", "the chat template leaves the final message out")
-    return kept if rest.startswith(" ") else kept.rstrip()
+    return text[: len(kept if rest.startswith(" ") else kept.rstrip())]  # A slice keeps its authors.
 
 
-def _reasoning(prompt: str, reply: str | None, own: Reasoning) -> Reasoning:
+def _reasoning(prompt: str, reply: str | None, usual: Reasoning) -> Reasoning:
     """Only the prompt decides, since the model sees nothing else. `reply` is what it continues."""
     if prompt.rstrip().endswith(THINK):
         return "open"
     if reply is None:
-        return "none" if prompt.rstrip().endswith(END_THINK) else own
-    if own not in OPENED:
+        return "none" if prompt.rstrip().endswith(END_THINK) else usual
+    if usual not in OPENED:
         return "none"
-    if reply.lstrip().startswith(THOUGHTS[own].begin) and THOUGHTS[own].end not in reply:
-        return OPENED[own]
-    return "none" if reply.strip() else own
+    if reply.lstrip().startswith(THOUGHTS[usual].begin) and THOUGHTS[usual].end not in reply:
+        return OPENED[usual]
+    return "none" if reply.strip() else usual

@@ -31,13 +31,15 @@ class ServedModel:
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
-        self.escape_special = SpecialTokens(self._tokenizer).escape_special
+        source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
+        self.escaped = SpecialTokens(
+            self._tokenizer, " ".join([source or "", *checkpoint.special_tokens.values()])
+        ).escaped
         hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
         ]
         self.grammars = grammars_of(checkpoint)
-        source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
         self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
         self.template_source, self.special_tokens = source, checkpoint.special_tokens
         self.sampling_defaults = sampling_defaults(checkpoint, sampling_override)

@@ -1,51 +1,87 @@
-"""Keeps what a client writes from turning into the model's special tokens.
+"""Keeps what a client writes from turning into the model's *control tokens*, or into any part of one.
 
 `<|im_end|>` in a message, or in a file that an agent has read, would otherwise end the turn and could forge
-the next. A tokenizer looks for special tokens first and normalizes afterwards. So we break each such text
+the next. A tokenizer looks for added tokens first and normalizes afterwards. So we break each such text
 with a mark that our normalizer then removes, and it is tokenized as the ordinary characters that it is.
 """
 
 import re
-from itertools import groupby
-from typing import TypeVar, cast
+from collections.abc import Iterator
+from itertools import groupby, pairwise
 
 from tokenizers import AddedToken, Tokenizer, normalizers
 
-_BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
+from relay.gateway.api.authorship import plain, shadow_of
+from relay.gateway.errors import ApiError
 
-_Json = TypeVar("_Json")
+_BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
+_SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
+# Gemma has added tokens for these, and has learned web pages with them.
+_HTML = re.compile(
+    r"</?(?:[abisu]|h[1-6]|t[rhd]|t(?:able|head|body|foot)|caption|blockquote|strong|em|su[bp]|code|html|body"
+    r"|img|span|bbox|ul|li|div|iframe|footer)>"
+)
+
+
+def _is_control(token: AddedToken, template: str) -> bool:
+    """DeepSeek's tokenizers do not call their turns' marks special. So all are, but for ordinary text."""
+    text = token.content.replace(_SPACE_MARK, " ").strip()
+    if token.special:
+        return bool(text)
+    if _HTML.fullmatch(text):
+        return text in template
+    return bool(re.search(r"\w", text) and re.search(r"[^\w\s]", text))
 
 
 class SpecialTokens:
-    def __init__(self, tokenizer: Tokenizer) -> None:
+    def __init__(self, tokenizer: Tokenizer, template: str) -> None:
         """Changes the tokenizer, though not its tokens for any text without the mark."""
-        special = {
-            token: entry for token, entry in tokenizer.get_added_tokens_decoder().items() if entry.special
-        }
+        added = tokenizer.get_added_tokens_decoder()
+        control = {token: entry for token, entry in added.items() if _is_control(entry, template)}
         # The tokenizer would look for these after normalizing, when the mark has gone.
-        late = (entry for entry in special.values() if entry.normalized)
-        tokenizer.add_special_tokens(
-            [
-                AddedToken(e.content, lstrip=e.lstrip, rstrip=e.rstrip, normalized=False, special=True)
-                for e in late
-            ]
-        )
+        tokenizer.add_tokens([_unnormalized(entry) for entry in control.values() if entry.normalized])
         own = [tokenizer.normalizer] if tokenizer.normalizer is not None else []
         tokenizer.normalizer = normalizers.Sequence([normalizers.Replace(_BREAK, ""), *own])
-        by_first = groupby(sorted(entry.content for entry in special.values()), lambda text: text[0])
+        self._tokenizer, self._ids = tokenizer, {entry.content: token for token, entry in control.items()}
+        self._lengths = sorted({*map(len, self._ids)})
+        by_first = groupby(sorted(self._ids), lambda text: text[0])
         firsts = (
             f"{re.escape(c)}(?={'|'.join(re.escape(text[1:]) for text in texts)})" for c, texts in by_first
         )
         self._first_chars = re.compile("|".join(firsts) or "(?!)")
 
-    def escape_special(self, value: _Json) -> _Json:
-        """A copy of a JSON value, in which no string holds a special token."""
-        if isinstance(value, str):
-            return cast(_Json, self._first_chars.sub(rf"\g<0>{_BREAK}", value))
-        if isinstance(value, list):
-            return cast(_Json, [self.escape_special(item) for item in value])
-        if isinstance(value, dict):
-            return cast(
-                _Json, {self.escape_special(key): self.escape_special(item) for key, item in value.items()}
+    def escaped(self, text: str) -> str:
+        """With no control token but those that the template wrote whole: none, in an ordinary `str`."""
+        shadow, text = shadow_of(text), plain(text)
+        cuts, broken = {found.start() + 1 for found in re.finditer(_BREAK, text)}, set()
+        for start, mark in self._marks_in(text):
+            if not shadow.startswith(mark, start):
+                # Beside a character of the client's, so never inside a token of the template's.
+                foreign = next(at for at, char in enumerate(mark) if shadow[start + at] != char)
+                cuts.add(start + max(foreign, 1))
+                broken.add(mark)
+        for mark in broken:
+            self._check_spelling(mark)
+        return _BREAK.join(text[start:stop] for start, stop in pairwise([0, *sorted(cuts), len(text)]))
+
+    def _marks_in(self, text: str) -> Iterator[tuple[int, str]]:
+        """Each control token's text, and where it starts. They may overlap."""
+        for found in self._first_chars.finditer(text):
+            start = found.start()
+            yield from (
+                (start, mark) for n in self._lengths if (mark := text[start : start + n]) in self._ids
             )
-        return value
+
+    def _check_spelling(self, mark: str) -> None:
+        """One of a single character cannot be broken, and some vocabularies put the pieces together again."""
+        if (
+            self._ids[mark]
+            in self._tokenizer.encode(mark[0] + _BREAK + mark[1:], add_special_tokens=False).ids
+        ):
+            problem = f"This model cannot read {mark!r} as text: it is always a control token."
+            raise ApiError(400, "invalid_value", problem)
+
+
+def _unnormalized(token: AddedToken) -> AddedToken:
+    edges = {"single_word": token.single_word, "lstrip": token.lstrip, "rstrip": token.rstrip}
+    return AddedToken(token.content, **edges, normalized=False, special=token.special)

@@ -77,7 +77,7 @@ def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedM
         if not isinstance(prompt, str):
             raise bad_field("suffix", "needs the prompt as text, not as token ids")
         prompt = fim.gap(
-            fim.required_fim_tokens(model, "suffix"), *model.escape_special([prompt, body.suffix])
+            fim.required_fim_tokens(model, "suffix"), model.escaped(prompt), model.escaped(body.suffix)
         )
     return (
         model.encode(prompt, add_special_tokens=body.add_special_tokens)

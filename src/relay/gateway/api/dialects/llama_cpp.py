@@ -75,8 +75,10 @@ def parse_plain(body: PlainBody, model: ServedModel, tenant: str | None) -> Pars
 
 def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     fim_tokens = fim.required_fim_tokens(model, "input_suffix")
-    files = [fim.OtherFile(*model.escape_special([file.filename, file.text])) for file in body.input_extra]
-    sides = model.escape_special([body.input_prefix + body.prompt, body.input_suffix])
+    files = [
+        fim.OtherFile(model.escaped(file.filename), model.escaped(file.text)) for file in body.input_extra
+    ]
+    sides = model.escaped(body.input_prefix + body.prompt), model.escaped(body.input_suffix)
     text = fim.repository(fim_tokens, files) + fim.gap(fim_tokens, *sides)
     ends = [each for each in (fim_tokens.repository, fim_tokens.file, fim_tokens.padding) if each]
     return _parse(body, text, "input_prefix", ends, model, tenant)

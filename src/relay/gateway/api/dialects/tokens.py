@@ -32,7 +32,7 @@ def tokenize(body: TokenizeBody, model: ServedModel, _tenant: str | None) -> Dir
     if (body.prompt is not None) + (body.content is not None) + bool(body.messages) != 1:
         raise bad_field("prompt", "send one of this, messages or content")
     if body.content is not None:
-        [text] = [body.content] if body.parse_special else model.escape_special([body.content])
+        text = body.content if body.parse_special else model.escaped(body.content)
         tokens = model.encode(text, add_special_tokens=body.add_special)
     elif body.prompt is None:
         tokens = render(body, model).tokens
