@@ -6,6 +6,7 @@ import sys
 from contextlib import suppress
 from random import Random
 
+import httpx
 import psutil
 import pytest
 
@@ -13,6 +14,8 @@ from relay.backend.constraint import Clocks, Constraint, Constraints, Place
 from relay.backend.grammar import GrammarError, grammars_of, json_grammar, regex_grammar
 from relay.backend.grammar_pool import HELPERS, GrammarPool
 from relay.processes import wait_until
+from relay.testbed.cluster.local import local_cluster
+from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema
 from tests.simulator.test_replay import TOKENIZER, TOY, walk
 
@@ -142,6 +145,23 @@ def test_a_draft_that_kills_a_helper_does_not_end_its_stream(constraints):
 
     assert wait_until(draft_until_forgotten, LIMIT_S)
     assert reached(stream, text).state.mask == grammars_of(TOY).start(AMBIGUOUS).after(text).mask
+
+
+def test_a_stage_outlives_a_grammar_that_would_hang_it():
+    body = {
+        "prompt": "#",
+        "max_tokens": 100,
+        "grammar": AMBIGUOUS,
+        "logit_bias": {DASHES[9]: 100},
+        "user": "m",
+    }
+    with local_cluster(Options(profile="lan", stages=2, stall_s=LIMIT_S)) as cluster:
+        before = {node.pid for node in cluster.nodes()}
+
+        reply = httpx.post(f"{cluster.url}/v1/completions", json=body, timeout=LIMIT_S)
+
+        assert reply.json()["error"]["code"] == "grammar_too_costly"
+        assert {node.pid for node in cluster.nodes()} == before
 
 
 STAGE = """

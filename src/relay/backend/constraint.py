@@ -71,10 +71,13 @@ class Constraints:
         except MustWait:
             return None
         finally:
-            helpers_s = self._pool.take_spent_s() if self._pool else {}
+            helpers_s, waited_s = self._pool.take_bill() if self._pool else ({}, 0.0)
             spent_s = self._clocks.processor_s() - began_s + helpers_s.pop(constraint.tenant, 0)
-            for tenant, each_s in {**helpers_s, constraint.tenant: spent_s}.items():
-                self._charge(tenant, each_s, now_s)
+            for tenant, late_s in helpers_s.items():
+                self._charge(tenant, late_s, now_s)
+            self._charge(constraint.tenant, spent_s, now_s)
+            # Waking a helper takes the stage's time too, but a busy machine must not make work look slow.
+            self._repaid_s[constraint.tenant] += max(0, waited_s - spent_s) / QUICK_SHARE
             if spent_s > QUICK_S:
                 self._keep(constraint, spent_s - QUICK_S)
 

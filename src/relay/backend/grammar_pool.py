@@ -50,6 +50,11 @@ class HelperDied(StateLost):
     """It did so while it had this very question."""
 
 
+class Bill(NamedTuple):
+    spent_s: dict[str, float]  # The helpers' processor time, by tenant.
+    waited_s: float  # How long the stage stood still for them.
+
+
 class _Key(NamedTuple):
     """What makes two questions the same."""
 
@@ -187,6 +192,7 @@ class GrammarPool:
         self._numbers = itertools.count()
         self._outcomes: dict[_Key, GrammarState | str | None] = {}  # A state, an error, or a death.
         self._spent_s: dict[str, float] = {}
+        self._waited_s = 0.0
 
     def prepare(self) -> _Parent:
         """Start the helpers' parent, without waiting for it. Raises OSError."""
@@ -202,10 +208,10 @@ class GrammarPool:
         for seat in self._seats:
             self._vacate(seat)
 
-    def take_spent_s(self) -> dict[str, float]:
-        """The helpers' time since the last call, by tenant."""
-        spent_s, self._spent_s = self._spent_s, {}
-        return spent_s
+    def take_bill(self) -> Bill:
+        """Since the last call."""
+        bill, self._spent_s, self._waited_s = Bill(self._spent_s, self._waited_s), {}, 0.0
+        return bill
 
     def start(self, tenant: str, grammar: str) -> GrammarState:
         return self.ask(_Key(tenant, grammar, ()), None)
@@ -216,8 +222,10 @@ class GrammarPool:
             self._collect(seat, 0)
         if key not in self._outcomes:
             seat = self._seat_for(key.tenant, holder)
+            began_s = time.monotonic()
             self._send(seat, key)
             self._collect(seat, MAX_WAIT_S)
+            self._waited_s += min(time.monotonic() - began_s, MAX_WAIT_S)
             if key not in self._outcomes:
                 self._set_apart(seat, key.tenant)
                 raise MustWait

@@ -1,0 +1,50 @@
+# H4: one request with a 6 KB grammar killed a stage again and again
+
+State: partly mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred. One who puts
+harmless requests between the harmful ones is still not found, though no request is now known to kill a stage.
+
+## How it showed
+
+A grammar with 640 ways to read a dash hung a stage until its watchdog ended it, and then each replacement. A chain of 1,500 rules
+overflowed a stage's stack under `ulimit -s unlimited`. With a planted bug, 30 requests that differed by a token killed 30 workers.
+
+## Cause
+
+llguidance ran on the stage's own thread. Its limits count items, while its time is cubic in them, and it compiles by recursion.
+Filters on grammars had failed twice. Isolation kept each case by a hash of the whole job.
+
+## Fix
+
+A stage asks helper processes (`backend/grammar_pool.py`, `grammar_helper.py`), under the kernel's limits on time, memory and stack.
+[Safety](../../docs/safety.md#grammars) has the table. A stage waits 0.2 s at most, and a lost state is rebuilt from the stream's
+text, so a helper's fate changes no token. One death may be another's doing, so only a second at the same place ends a stream. A
+death at a draft only stops that stream's drafts. A gateway already compiled grammars in processes of this kind. The simulator runs
+the same `Constraint` without a pool, and stays deterministic.
+
+A case that is left undecided or guilty passes to its tenant's next request (`placement/isolation.py`). That request's progress clears
+it. Keeping a case through harmless requests was considered and rejected: a client that hangs up at each of several unrelated
+failures would be found guilty.
+
+## Test
+
+`tests/ring/test_grammar_pool.py` kills, pauses and overloads helpers, and holds every other stream's masks to those of one process.
+`tests/simulator/test_harmful_requests.py` has the varied requests, and the mixed ones as an expected failure.
+
+## Cost
+
+Each token or draft under a grammar costs a round trip to a helper, on the first stage and on the last. These are medians over 40
+schemas, on a machine with more than twice as many runnable threads as cores, where waking a process is slow:
+
+| vocabulary | a token, before | now | the five processes' memory | their start |
+|---|---|---|---|---|
+| the toy's | 0.09 ms | 0.55 ms | 63 MiB | 0.4 s |
+| SmolLM2's | 0.09 ms | 0.53 ms | 121 MiB | 1.2 s |
+| Gemma 3's | 0.18 ms | 0.68 ms | 519 MiB | 10 s |
+
+With the helper on the stage's own core, the round trip added 0.05 ms. Streams without a grammar make none. The helpers' parent starts
+beside the loading of layers, and helpers only when a grammar comes. Hostile grammars can grow each of four by 512 MiB.
+
+When a tenant's question is late or fatal, other tenants' states in that helper are rebuilt once. The ambiguous grammar now ends
+with `grammar_too_costly` after 20 s, while another tenant's slowest four-token request takes 0.3 s.
+
+A barred tenant's innocent requests are refused too, for 20 s to 600 s.
