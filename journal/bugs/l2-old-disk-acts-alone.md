@@ -19,6 +19,7 @@ A roster that named no other gateway counted as caught up. Only `/enrol` waited 
 - Workers keep the roster, sealed with the authority's secret, and show it to each gateway (`agent/witness.py`).
 - A token names the gateways of its time, under its signature. A certificate, even an expired one, proves its holder's admission.
 - `relay remove` and `relay token --revoke` count a majority of the gateways that the replies name, not that their own disk does.
+- Gateways also call a silent one at each address that it has had, since its old disk may be back at any of them.
 - The only gateway admits no newcomer until one of its workers has called, since an admission cannot be taken back.
 - The only gateway starts etcd afresh when it learns that its disk lacked a removal.
 

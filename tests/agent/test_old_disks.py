@@ -174,6 +174,21 @@ def test_gateways_that_have_all_moved_meet_by_way_of_a_token(machines: Machines)
     machines.wait_until(lambda: status_for(first, "none") and status_for(second, "none"), 120)
 
 
+def test_an_early_disk_is_found_at_an_address_that_its_gateway_had_left(machines: Machines) -> None:
+    first = machines.serve("toy", "--no-worker")
+    token, copy = first.token("--gateway"), copy_of(first)
+    second = machines.join("second", token, "--gateway", "--no-worker")
+    machines.wait_until(lambda: len(first.folder.roster.gateways) == 2)
+    power_off(machines, first)
+    moved = machines.serve("toy", "--no-worker", "--advertise=127.0.0.2")
+    machines.wait_until(lambda: "127.0.0.2" in second.folder.roster.gateways[first.name].address)
+    power_off(machines, moved)
+
+    restore(machines, first, copy)
+
+    machines.wait_until(lambda: second.name in first.folder.roster.gateways, 120)
+
+
 def test_a_stranger_cannot_fill_the_terminal_nor_a_restart_log_a_token(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")
     second = machines.join("second", first.token())

@@ -159,8 +159,9 @@ class GatewayServices:
 
     def _claim(self, address: str, peer_url: str) -> None:
         last = max((each.stamp for each in self.gossiper.roster.gateways.values()), default=0)
+        used = frozenset({(self._name, address)})
         self._announced = Gateway(next_stamp(last, time.time()), address, peer_url)
-        self.gossiper.merge(Roster(gateways={self._name: self._announced}))
+        self.gossiper.merge(Roster(gateways={self._name: self._announced}, addresses_used=used))
 
     def _etcd_context(self) -> ssl.SSLContext:
         credentials = self._folder.outside_etcd if self._outside_etcd else self._folder.registrar

@@ -1,6 +1,7 @@
 """A gateway's copy of the roster, and what it hears from the other machines as they exchange theirs."""
 
 import asyncio
+import itertools
 import math
 import time
 from collections.abc import Callable
@@ -41,6 +42,7 @@ class Gossiper:
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
+        self._turns = itertools.count()
         self._model_files = model_files
         self._folder, self._registrars, self._on_change = folder, registrars, on_change
         self._heard: dict[str, Heard] = {}  # By address.
@@ -143,9 +145,16 @@ class Gossiper:
                 await asyncio.sleep(EVERY_S)
 
     def _to_call(self) -> list[str]:
-        self._leads -= {*self._heard, *(each.address for each in self.roster.gateways.values())}
-        is_anyone_missing = not self.is_level or len(self.answering) < len(self.others)
-        return [*self.others, *(self._leads if is_anyone_missing else ())]
+        """A silent gateway may be back at an earlier address, on a disk too old to know that it ever left."""
+        taken, answering = {each.address for each in self.roster.gateways.values()}, self.answering
+        self._leads -= {*self._heard, *taken}
+        silent = {
+            name for name, each in self.roster.current_gateways.items() if each.address not in answering
+        }
+        silent.discard(self.name)
+        earlier = sorted({at for name, at in self.roster.addresses_used if name in silent} - taken)
+        guesses = [earlier[next(self._turns) % len(earlier)]] if earlier else []
+        return [*self.others, *guesses, *(self._leads if silent or not self.is_level else ())]
 
     async def _exchange(self, address: str) -> None:
         with suppress(NoAnswerError, OSError):

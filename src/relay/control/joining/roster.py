@@ -33,6 +33,7 @@ class Roster(Struct, frozen=True):
     revoked: frozenset[str] = frozenset()  # Tokens' ids.
     etcd_stamp: int = 0  # Of the last time that etcd was started afresh.
     api_keys: Keyring = Keyring()
+    addresses_used: frozenset[tuple[str, str]] = frozenset()  # Each gateway's name, with any that it has had.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -42,6 +43,7 @@ class Roster(Struct, frozen=True):
             revoked=self.revoked | other.revoked,
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
             api_keys=self.api_keys.merge(other.api_keys),
+            addresses_used=self.addresses_used | other.addresses_used,
         )
 
     def digest(self) -> bytes:
