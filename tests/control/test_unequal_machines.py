@@ -151,7 +151,7 @@ def test_a_stage_goes_home_only_once_the_spare_there_has_loaded_its_layers(spare
     cluster = away_from_perth(**spare)
     assert cluster.workers()[2] == "mel1"
 
-    assignments = Assignments(cluster.members["per1"].peer, 1)
+    assignments = Assignments(cluster.members["per1"], lambda _: EVEN, 1)
     assignments.learn(cluster.plans[0], 0)
     assert assignments.shard_to_hold(None).layers == range(4, 6)
 
