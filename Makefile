@@ -5,13 +5,14 @@ VENV := .venv
 BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet
 KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
+PROPERTY_TESTS = $(shell grep -rl --include='test_*.py' '^from hypothesis' tests)
 
 # $(call slowly,WHAT,COMMAND): no wait is silent. A terminal gets one line that counts, and a log a line a second.
 slowly = @echo "$(1)"; end='\n'; [ -t 1 ] && end='\r'; \
 	(s=0; while sleep 1 && kill -0 $$$$ 2>/dev/null; do printf "  %d s$$end" $$((s += 1)); done) & ticker=$$!; \
 	$(2); status=$$?; kill $$ticker; exit $$status
 
-.PHONY: help setup run test test-long test-wheel lint format wheel plots clean
+.PHONY: help setup run test test-long test-fresh test-wheel lint format wheel plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
@@ -23,6 +24,9 @@ test: setup $(VENV)/.tools  ## Run the quick tests. ARGS go to pytest.
 
 test-long: setup $(VENV)/.tools  ## Run all the others: random faults, drills and fuzzing.
 	$(BIN)/pytest --numprocesses=auto --dist=loadgroup -m long $(ARGS)
+
+test-fresh: setup $(VENV)/.tools  ## Run the property tests on new examples. The others always use the same ones.
+	$(BIN)/pytest --numprocesses=auto --dist=loadgroup --hypothesis-profile=fresh $(PROPERTY_TESTS) $(ARGS)
 
 lint: $(VENV)/.tools  ## Format, style, types and the direction of imports.
 	$(BIN)/ruff format --check .

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 from hypothesis import HealthCheck, settings
+from hypothesis.internal.conjecture import providers
 
 from relay.backend.cores import cores
 from relay.processes import NODE_ENVIRONMENT
@@ -19,8 +20,10 @@ CORES_PER_TEST_PROCESS = 4  # Many tests start a dozen processes of their own.
 os.environ.update(NODE_ENVIRONMENT)
 
 # By default Hypothesis fails a test that is slow, as its first one on a busy machine can be.
-settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
-settings.load_profile("untimed")
+untimed = settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("fresh", untimed, derandomize=False, print_blob=True)  # For `make test-fresh`.
+settings.register_profile("fixed", untimed, derandomize=True, database=None)
+settings.load_profile("fixed")
 
 # What `make test-long` runs and `make test` does not, by the start of each test's id.
 LONG = (
@@ -62,6 +65,18 @@ LONG = (
     "model/test_invariance.py::test_an_avx2_build",
     "model/test_kernels.py::test_layers_of_mixed_types",
 )
+
+
+@pytest.fixture(scope="session", autouse=True)
+def fixed_examples() -> Iterator[None]:
+    """Hypothesis also draws constants from our imported modules, which depend on the tests that came before.
+
+    It has no setting for that.
+    """
+    with pytest.MonkeyPatch.context() as patch:
+        if settings().derandomize:
+            patch.setattr(providers, "_get_local_constants", providers.Constants)
+        yield
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -72,7 +72,7 @@ def contents(folder: Path) -> dict[str, bytes]:
     return {file.name: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
 
 
-@settings(derandomize=True, max_examples=1000)
+@settings(max_examples=1000)
 @given(st.lists(st.sampled_from(["a", ".", "..", "/", "/../", "\n", "\r", "\0"]), max_size=8).map("".join))
 def test_no_name_that_a_peer_may_send_leads_out_of_a_folder(name: str) -> None:
     try:

@@ -54,7 +54,7 @@ def could_be_whole(cluster: Cluster) -> bool:
     )
 
 
-@settings(derandomize=True, max_examples=400)
+@settings(max_examples=400)
 @given(
     layers=st.lists(st.integers(1, 3), min_size=6, max_size=6),
     ends=st.tuples(st.integers(0, 2), st.integers(0, 3)),

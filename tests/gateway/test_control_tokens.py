@@ -123,7 +123,7 @@ def test_no_added_token_in_any_string_of_a_request_becomes_a_control_token(model
 
 
 @ALL
-@settings(max_examples=40, deadline=None, derandomize=True)
+@settings(max_examples=40, deadline=None)
 @given(data=st.data())
 def test_no_mixture_of_pieces_becomes_a_control_token(model_of, name, data):
     marks = st.sampled_from(marks_of(name))

@@ -22,7 +22,7 @@ def grammar_for(**fields) -> str | None:
         return None
 
 
-@settings(max_examples=300, deadline=None, derandomize=True)
+@settings(max_examples=300, deadline=None)
 @given(st.integers(-(2**65), 2**65) | st.floats(allow_nan=False, allow_infinity=False) | st.floats(0, 1e9))
 @example(ID)
 @example(971031133.6750821)

@@ -81,7 +81,7 @@ def test_no_damage_to_a_gguf_header_crashes_the_loader_or_a_kernel(tmp_path, nam
         struct.Struct("<I").pack
     )
 
-    @settings(max_examples=300, derandomize=True)
+    @settings(max_examples=300)
     @given(st.lists(st.tuples(offsets, words | st.binary(min_size=4, max_size=4)), min_size=1, max_size=2))
     def check(changes):
         damaged = bytearray(sound)
