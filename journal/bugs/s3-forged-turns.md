@@ -36,3 +36,9 @@ own for DeepSeek R1, used to fail at its list of tools, and now writes it.
 
 Preparing a chat of 100 messages took 85 ms in place of 67, and one of 20,000 took 3.5 s in place of 1.9, on a busy machine.
 A client can no longer write `<think>` or `<tool_call>` as tokens in a message. `/v1/completions` still takes any token.
+
+## Attempts to break it
+
+Nothing broke. 1,560 conversations of white space, NULs, format signs and letters that change length were rendered under the tests' 26 templates, before and
+after the fix. No token of a template's was lost. Only a past call's name under Ministral's differed: a `"` in it used to be escaped for HTML.
+A message of 6,000 of Gemma's added tokens took 0.6 s to prepare, in place of 0.4.

@@ -22,3 +22,10 @@ than 16 KiB are refused for it.
 ## Cost
 
 A tenant past that share gets a 429.
+
+## Attempts to break it
+
+**Broken, and mended.** In formats with tags, the parser keeps each parameter's types and listed strings, and no share counted them. With 300 `$ref`s
+to one `enum`, a body of 40 KB held 100 MB. They now count, and over 8 MiB gets a 400. A schema counts once for each choice, since each copies it for a check.
+
+**Held.** Grammars, biases and stop strings are bounded for each choice, and choices have a share.

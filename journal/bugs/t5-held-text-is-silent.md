@@ -21,3 +21,7 @@ The writer notes when it last sent a byte. Both the wait for tokens and the ping
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The ping goes by bytes sent, so it also covers the text that now waits behind a tool call. No silent path was found by reading.

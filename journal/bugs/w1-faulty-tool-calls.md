@@ -24,8 +24,7 @@ Dialects act only on `end`, and pass the arguments on as they were written. Mess
 stop its block in a stream. A stop string inside a call ends the reply as `max_tokens` would, since no dialect has another word for
 incomplete; the reply still names the string. A custom tool's call must be exactly one string.
 
-What opens like a call but never names a tool is still text. A value that itself holds all of its format's closing tags cannot be told
-from the end of a call by any parser.
+What opens like a call but never names a tool is still text.
 
 ## Test
 
@@ -36,3 +35,17 @@ from the end of a call by any parser.
 
 Availability: a faulty call, which chat used to pass on for the client to reject, fails its request with a 500, and with it the request's other
 choices. So does a call with one brace too few, and a value that holds the tag which opens a parameter. Protocol: a new error code.
+
+## Attempts to break it
+
+**Broken, and mended.** In all twelve formats, a value that held its call's closing marks arrived cut short, as a success: `rm /srv/`.
+The rest of the value came back as text, or was dropped. Now a call's `end` waits for the next call or the end of the output. If the text in
+between has a parameter's tag, or closes an object that it did not open, the call is not whole. So text after a call comes late, and
+an output without parallel calls runs on to that point. The test is `test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part`.
+
+No parser can do more. A value that closes its call and opens another is, letter for letter, two calls. One that the request's
+own limit cuts before its true end is a call and some prose.
+
+**Broken, and mended.** Prose such as "write `<function=name>` first" failed its request. An unknown name with no tag after it is now text.
+
+**Held.** A call that is damaged before its name comes back as text, with nothing lost and nothing to run.

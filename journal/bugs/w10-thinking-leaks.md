@@ -27,3 +27,7 @@ schema, because its free text swallowed the opening tag. That tag is now matched
 ## Cost
 
 None in speed. A request that asked for no thinking may now get a reasoning block.
+
+## Attempts to break it
+
+`_reasoning` was read against prompts that open, close or leave out a thought, and against continued messages. No leak was found.

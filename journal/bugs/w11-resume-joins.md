@@ -24,3 +24,7 @@ A prompt is scored unless some tokens are resumed, so `prompt_logprobs` may go w
 ## Cost
 
 Format: `committed.text` no longer has the model's tags, thoughts or calls.
+
+## Attempts to break it
+
+**Broken, and mended.** A stream that ended among its prompt's scores got them all again on resuming. `committed` now counts them in `scored_tokens`.

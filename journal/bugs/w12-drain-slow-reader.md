@@ -25,3 +25,7 @@ A whole reply that is still being read when time is up has had its 200. It falls
 ## Cost
 
 A slow reader can keep a gateway for all of `--drain-s`. More of its backlog counts against its tenant's share.
+
+## Attempts to break it
+
+A stream was rewound to a place among its prompt's scores. It ended with `shutdown`, but resuming repeated those scores: see [W11](w11-resume-joins.md).

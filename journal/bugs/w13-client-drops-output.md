@@ -22,3 +22,7 @@ does not repeat them. A list of prompts raises `ValueError`. An error that every
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A chat with reasoning, text, two calls and prose after them was broken at every token. Each time the client gave the same text, calls, scores and usage.

@@ -26,3 +26,8 @@ named `text` for text. It now asks for the kind of each block.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The fix held. But property tests could still fail by chance, so they now run fixed examples, and `make test-fresh` runs new ones.
+`derandomize` alone does not fix them: Hypothesis also draws constants from whichever of our modules have been imported. `tests/conftest.py` turns that off.

@@ -33,3 +33,9 @@ State: mended. All four reproduced.
 ## Cost
 
 A client that keeps a note which is not on the list gets a 400 that names it.
+
+## Attempts to break it
+
+The list of notes held. Codex, Claude Code, opencode and Qwen Code each ran four turns with reasoning, parallel calls and a call that they rejected.
+LiteLLM sent its replies back in three dialects, streamed and whole. So did both official SDKs, from `create`, `parse` and `stream`, as objects and through
+`model_dump` and `to_dict`. None got a 400.

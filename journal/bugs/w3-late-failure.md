@@ -22,3 +22,7 @@ loses the committed prefix. Interim responses keep the status open, but Python's
 ## Cost
 
 Availability: a client or a proxy whose timeout for silence is shorter than the reply now gives up, visibly. Raise that timeout, or stream.
+
+## Attempts to break it
+
+No path sends a status before the reply is whole. The test that replaced the old one fails its request only after a reply as long as the old one has ended, and still compares tokens.

@@ -24,3 +24,7 @@ grammar's own text, so it covers every field that takes a schema, and `%json` in
 ## Cost
 
 Such schemas are refused, even a few whose number would have survived. Ids of that size can be sent as strings.
+
+## Attempts to break it
+
+An integer of 30 digits reaches the client digit for digit, from JSON and from tags. `1e999` is an error. Nothing broke.

@@ -29,3 +29,11 @@ The second half of `tests/gateway/test_endings.py`, and `test_a_call_that_breaks
 
 A new dependency, and a trip to a helper process for each checked call. A forced call of a tool that is not strict now fails if it breaks a keyword
 that the grammar passed over. Requests whose grammar changed may get other tokens than before.
+
+## Attempts to break it
+
+**Broken, and mended.** Strict tools that had worked got a 400 if they were written in draft 7 or 4 without saying so, as Pydantic 1 writes
+a tuple and OpenAPI a bound. The validator now tries those drafts too. A schema that is invalid in all of them is still refused.
+
+**Held.** Nothing is fetched for a URL or a file in `$ref`, `$dynamicRef`, `$schema` or `$id`. `multipleOf: 0.1` and integers of 30 digits are judged rightly.
+A schema that loops, and a pattern that backtracks, are answered at once. One of 2^60 branches ends its helper after 2 s, and its call is an error.

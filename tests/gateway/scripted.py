@@ -34,7 +34,8 @@ class ScriptedStream:
 
     cached_tokens = 0
 
-    def __init__(self, tokens: Sequence[int], job, is_resumed: bool) -> None:
+    def __init__(self, tokens: Sequence[int], job, is_resumed: bool, has_closed: asyncio.Event) -> None:
+        self.close = has_closed.set
         self._tokens, self._sampling = tokens, job.sampling
         self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
 
@@ -45,9 +46,6 @@ class ScriptedStream:
         return Progress(
             tokens, () if self._sampling.logprobs is None else scores(tokens), (), scores(self._scored)
         )
-
-    def close(self) -> None:
-        pass
 
 
 async def _check_schema(question: bytes) -> str | None:
@@ -60,7 +58,7 @@ class ScriptedGateway:
     def __init__(self, model: ServedModel) -> None:
         self.model, self.tokens = model, list[int]()
         self.view = SimpleNamespace(plans={})
-        self.out_of_time = asyncio.Event()
+        self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self._admissions = AdmissionControl(self, model.context)
         self._metrics = RequestMetrics(CollectorRegistry(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))
@@ -73,10 +71,10 @@ class ScriptedGateway:
         self.tokens = [*self.model.encode(text), END]
 
     async def start(self, job, committed: Sequence[int]) -> ScriptedStream:
-        return ScriptedStream(self.tokens[len(committed) :], job, bool(committed))
+        return ScriptedStream(self.tokens[len(committed) :], job, bool(committed), self.has_closed_a_stream)
 
     async def serve(self, path: str, body: bytes, send) -> None:
-        has_ended, self.out_of_time = asyncio.Event(), asyncio.Event()
+        has_ended, self.out_of_time, self.has_closed_a_stream = (asyncio.Event() for _ in range(3))
 
         async def deliver(message) -> None:
             await send(message)

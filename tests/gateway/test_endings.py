@@ -6,12 +6,14 @@ from functools import cache
 from typing import NamedTuple
 
 import anthropic
+import msgspec
 import openai
 import pytest
 from openai.lib.streaming.chat import ChatCompletionStreamState
 
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.gateway.errors import ApiError
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
@@ -204,6 +206,37 @@ def test_a_faulty_call_is_an_error_in_every_dialect(gateway_for, form, text):
     assert [*answers(gateway)] == [TOLD] * 6
 
 
+@pytest.mark.parametrize("parallel", [True, False])
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("form", CallFormat)
+def test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part(gateway_for, form, stream, parallel):
+    gateway, whole = gateway_for(form), written(form, [("sh", {"cmd": "rm /srv/@"})])
+    gateway.says(lead_in(gateway) + whole.replace("@", whole.partition("@")[2] + "\nold"))
+    body = {"messages": HELLO, "tools": [{"name": "sh", "input_schema": SCHEMA}], "max_tokens": MOST_TOKENS}
+    body |= {"tool_choice": {"type": "auto", "disable_parallel_tool_use": not parallel}, "stream": stream}
+
+    reply = gateway.http.post("/v1/messages", json=body | THINKING).text
+
+    assert "invalid_tool_call" in reply and '"finished":false' in reply and "content_block_stop" not in reply
+
+
+@pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
+def test_prose_may_follow_a_call(gateway_for, form):
+    (gateway := gateway_for(form)).says(lead_in(gateway) + written(form, CALLS) + "\nNow {wait}.")
+
+    assert [*answers(gateway)] == [Answer(CALLS, "Now {wait}.")] * 6
+
+
+@pytest.mark.parametrize(
+    ("form", "text"),
+    [(XML, "Write `<function=name>` first."), (CallFormat.GLM, "Use <tool_call> tags\nlike so.")],
+)
+def test_prose_that_only_mentions_a_calls_tag_is_an_answer(gateway_for, form, text):
+    (gateway := gateway_for(form)).says(text)
+
+    assert [*answers(gateway)] == [Answer([], text)] * 6
+
+
 def ask(
     gateway: ScriptedGateway, name: str = "sh", schema: dict = SCHEMA, strict: bool = False, **fields
 ) -> dict:
@@ -277,6 +310,25 @@ def test_a_forced_call_that_never_comes_is_no_success(gateway_for):
     assert ask(gateway, tool_choice="required", stop="o")["choices"][0]["finish_reason"] == "length"
 
 
+@pytest.mark.parametrize(
+    ("schema", "valid", "invalid"),
+    [
+        ({"type": "array", "items": [{"type": "integer"}]}, [1], ["a"]),
+        ({"type": "integer", "minimum": 0, "exclusiveMinimum": True}, 1, 0),
+    ],
+)
+def test_a_strict_tool_may_be_written_in_an_older_draft_without_saying_so(
+    gateway_for, schema, valid, invalid
+):
+    gateway, replies = gateway_for(TAGGED), []
+
+    for value in (valid, invalid):
+        gateway.says(written(TAGGED, [("sh", {"n": value})]))
+        replies.append(ask(gateway, schema={"properties": {"n": schema}}, strict=True))
+
+    assert "choices" in replies[0] and replies[1]["error"]["code"] == "invalid_tool_call"
+
+
 def test_a_schema_is_never_fetched(gateway_for, tmp_path):
     (file := tmp_path / "schema.json").write_text("{}")
     schema = {"type": "object", "additionalProperties": {"$ref": file.as_uri()}}
@@ -342,6 +394,27 @@ def test_a_strict_tool_is_refused_for_a_keyword_that_tags_cannot_keep(gateway_fo
     error = ask(gateway_for(XML), schema=ONE | {"minProperties": 2}, strict=True)["error"]
 
     assert (error["param"], error["code"]) == ("tools", "unsupported_parameter")
+
+
+def repeating(definition: dict, times: int) -> list[dict]:
+    properties = {f"p{number}": {"$ref": "#/$defs/one"} for number in range(times)}
+    return [
+        {"function": {"name": "sh", "parameters": {"properties": properties, "$defs": {"one": definition}}}}
+    ]
+
+
+@pytest.mark.parametrize("definition", [{"enum": [0, *map(str, range(500))]}, {"type": "x" * 4000}])
+def test_what_a_request_keeps_of_its_tools_counts_against_its_tenant(gateway_for, definition):
+    request = parse(gateway_for(XML).model, tools=repeating(definition, 50), truncate_prompt_tokens=5)
+
+    assert request.kept_bytes >= len(msgspec.msgpack.encode(request.syntax))
+
+
+def test_a_small_schema_cannot_unfold_into_more_than_a_tenants_share(gateway_for):
+    tools = repeating({"enum": [0, *map(str, range(4000))]}, 300)
+
+    with pytest.raises(ApiError, match="unfold"):
+        parse(gateway_for(XML).model, tools=tools, truncate_prompt_tokens=5)
 
 
 def test_kimi_may_call_a_tool_with_a_colon_in_its_name(gateway_for):

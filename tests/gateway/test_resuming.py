@@ -1,5 +1,6 @@
 """An error's `committed` is what a stream would have had, and joins with the resumed reply."""
 
+import asyncio
 import json
 
 import pytest
@@ -74,6 +75,34 @@ def test_no_score_is_lost_or_comes_twice(gateway, cut):
         "logprobs"
     ]
     assert error.get("prompt_logprobs", []) + (rest["prompt_logprobs"] or []) == whole["prompt_logprobs"]
+
+
+def test_a_stream_that_ends_among_its_prompts_scores_resumes_with_the_rest_of_them(gateway):
+    def events(stream: str) -> list[dict]:
+        return [json.loads(each.removeprefix("data: ")) for each in stream.split("\n\n") if "{" in each]
+
+    def scores(chunks: list[dict]) -> list[float]:
+        return [score for each in chunks for score in each["choices"][0]["logprobs"]["token_logprobs"]]
+
+    async def read_slowly(message: dict) -> None:
+        received.append(message.get("body", b""))
+        gateway.out_of_time.set()
+        await gateway.has_closed_a_stream.wait()
+        for _ in range(100):
+            await asyncio.sleep(0)
+
+    gateway.says("x")
+    body, received = {"prompt": [*range(1, 4000)], "echo": True, "logprobs": 0, "seed": 1, "stream": True}, []
+    whole = events(gateway.http.post("/v1/completions", json=body).text)
+
+    asyncio.run(gateway.serve("/v1/completions", json.dumps(body).encode(), read_slowly))
+    *before, last = events(b"".join(received).decode())
+    rest = events(
+        gateway.http.post("/v1/completions", json=body | {"resume": last["error"]["committed"]}).text
+    )
+
+    assert 0 < len(scores(before)) < len(body["prompt"])
+    assert scores(before) + scores(rest) == scores(whole)
 
 
 def test_an_echoed_prompts_offsets_count_characters_that_tokens_split(gateway):

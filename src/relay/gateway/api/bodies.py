@@ -270,6 +270,7 @@ class Resume(LenientBody):
     """An error's `committed` can be sent back as it is."""
 
     token_ids: TokenIds
+    scored_tokens: Annotated[int, Field(ge=0, lt=2**31)] = 0  # Of the prompt, if it broke before a token.
     system_fingerprint: str | None = None  # Of the stream so far. A gateway with another refuses.
 
 

@@ -8,7 +8,7 @@ whole and passed its checks, or with `length` if a limit that the request set cu
 import codecs
 import hashlib
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import product, takewhile
+from itertools import islice, product, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -57,6 +57,7 @@ class Choice:
         self.error: ApiError | None = None
         # What the client has, or is about to be sent: so many tokens, and all that they released.
         self.committed_tokens, self.committed_blocks = 0, Blocks()
+        self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
         self._is_call_cut = False  # By a stop string.
         self._syntax = request.syntax or Syntax()
@@ -113,7 +114,8 @@ class Choice:
     def scored_prompt(self, logprobs: Sequence[Logprobs]) -> Iterator[Piece]:
         scored = list(zip(self.job.prompt, [None, *logprobs], strict=False))
         offsets = _offsets_in(self._echo, (self._token_bytes[token] for token in self.job.prompt))
-        for start in range(0, len(scored), PIECE_TOKENS):
+        offsets = islice(offsets, self.streamed_scores, None)
+        for start in range(self.streamed_scores, len(scored), PIECE_TOKENS):
             tokens, reports = zip(*scored[start : start + PIECE_TOKENS], strict=True)
             yield Piece(tokens, (), [next(offsets) for _ in tokens], reports, (), is_prompt=True)
 

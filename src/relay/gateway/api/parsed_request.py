@@ -51,6 +51,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     seeds: tuple[int, ...]  # One for each of the `n` choices. The first is the request's own seed.
     options: ReplyOptions
     resumed: Tokens = ()
+    scored_tokens: int = 0  # How many of the prompt's scores the stream that it resumes has sent.
     syntax: Syntax | None = None  # None if the output is only text.
     # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
     call_salt: bytes = b""
@@ -70,8 +71,10 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     @property
     def kept_bytes(self) -> int:
         """About how much it holds that its count of tokens does not bound."""
-        schemas = self.syntax.schemas.values() if self.syntax else ()
-        return sum(map(len, [self.options.echoed_fields, *schemas, *(each.echo for each in self.prompts)]))
+        syntax = self.syntax or Syntax()
+        echoed = len(self.options.echoed_fields) + sum(len(each.echo) for each in self.prompts)
+        # Each choice copies a schema while its call waits to be checked.
+        return echoed + syntax.tools_bytes + sum(map(len, syntax.schemas.values())) * len(self.seeds)
 
 
 class DirectReply(Struct, frozen=True, tag=True):

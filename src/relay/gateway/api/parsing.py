@@ -56,7 +56,8 @@ def parse_generation(
             trace=body.trace,
         )
         prompts.append(Prompt(job, stop_criteria))
-    return ParsedRequest(tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed)
+    scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0
+    return ParsedRequest(tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed, scored)
 
 
 def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:

@@ -103,8 +103,13 @@ class Reply(ABC):
             for block in blocks.of("call")
         ]
         reasoning = self._request.options.include_reasoning and blocks.joined("reasoning")
-        extras = {name: value for name, value in (("reasoning", reasoning), ("tool_calls", calls)) if value}
         tokens = choice.output.tokens[: choice.committed_tokens]
+        extras = {
+            "reasoning": reasoning,
+            "tool_calls": calls,
+            "scored_tokens": 0 if tokens else choice.streamed_scores,
+        }
+        extras = {name: value for name, value in extras.items() if value}
         return {"text": choice.committed_text, "token_ids": tokens, **extras}
 
     @property

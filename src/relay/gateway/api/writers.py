@@ -21,10 +21,10 @@ _UNBUFFERED = {"cache-control": "no-cache", "x-accel-buffering": "no"}  # Or ngi
 
 
 class _Checkpoint(NamedTuple):
-    """A place between two events, and each choice's committed tokens and blocks there."""
+    """A place between two events, and each choice's streamed scores, committed tokens and blocks there."""
 
     offset_bytes: int
-    choices: Sequence[tuple[int, Extent]]
+    choices: Sequence[tuple[int, int, Extent]]
 
 
 class EventWriter:
@@ -41,6 +41,7 @@ class EventWriter:
         return max(0.0, self._sent_s + KEEP_ALIVE_S - time.monotonic())
 
     def put(self, choice: Choice, piece: Piece) -> None:
+        choice.streamed_scores += len(piece.tokens) if piece.is_prompt else 0
         events = self._reply.events(choice, piece)
         if not events and not self.wait_s:
             events = self._reply.events(choice, Piece((), (), (), (), ()))
@@ -56,8 +57,8 @@ class EventWriter:
             return False
         offset_bytes, choices = self._checkpoints[0]
         self._buffer.truncate(offset_bytes)
-        for choice, (tokens, extent) in zip(self._choices, choices, strict=True):
-            choice.committed_tokens = tokens
+        for choice, (scores, tokens, extent) in zip(self._choices, choices, strict=True):
+            choice.streamed_scores, choice.committed_tokens = scores, tokens
             choice.committed_blocks.rewind(extent)
         return True
 
@@ -65,7 +66,10 @@ class EventWriter:
         self._forget_sent()
         last_bytes = self._checkpoints[-1].offset_bytes if self._checkpoints else self._buffer.taken_bytes
         if self._buffer.put_bytes - last_bytes >= WRITE_BYTES:
-            choices = [(each.committed_tokens, each.committed_blocks.extent) for each in self._choices]
+            choices = [
+                (each.streamed_scores, each.committed_tokens, each.committed_blocks.extent)
+                for each in self._choices
+            ]
             self._checkpoints.append(_Checkpoint(self._buffer.put_bytes, choices))
 
     def _forget_sent(self) -> None:

@@ -28,6 +28,8 @@ from relay.gateway.api.tools import checks, grammars, schemas
 from relay.gateway.api.tools.syntax import MARKS, Syntax
 from relay.gateway.errors import bad_field
 
+MAX_TOOLS_BYTES = 8 * 2**20  # As the parser keeps them. A `$ref` can repeat a long list any number of times.
+
 
 class ToolReference(Body):
     name: str
@@ -133,6 +135,9 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
         return None
     is_xml = MARKS[rendered.call_format].parameter
     types = {tool.name: schemas.parameter_types(tool.parameters) if is_xml else {} for tool in tools}
+    tools_bytes = sum(len(name) + each.size_bytes for tool in types.values() for name, each in tool.items())
+    if tools_bytes > MAX_TOOLS_BYTES:
+        raise bad_field("tools", "their schemas unfold into too many parameters and values")
     form = rendered.call_format if tools else None
     must_call = _must_call(body)
     return Syntax(
@@ -143,6 +148,7 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
         must_call=must_call,
         schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
         one_call=not body.parallel_tool_calls,
+        tools_bytes=tools_bytes,
     )
 
 

@@ -6,6 +6,7 @@ would get. Nothing is ever repaired, since a repaired call is one that the model
 
 import json
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any, NoReturn
 
 import jsonschema_rs
@@ -16,6 +17,7 @@ from relay.gateway.api.tools.schemas import Schema
 from relay.gateway.api.tools.syntax import MARKS, Syntax
 
 MAX_FLAW_CHARS = 300
+_OLDER_DRAFTS = ("http://json-schema.org/draft-07/schema#", "http://json-schema.org/draft-04/schema#")
 
 # Runs `flaw_under_schema` away from the event loop: a hostile schema can make it take any time.
 SchemaCheck = Callable[[bytes], Awaitable[str | None]]
@@ -58,6 +60,14 @@ def flaw_in_schema(schema: Schema) -> str | None:
 
 
 def _validator(schema: Schema) -> jsonschema_rs.Validator:
+    """Schemas seldom name their draft. Pydantic 1 writes tuples as draft 7 does, and OpenAPI bounds as 4."""
+    for draft in ({}, *({"$schema": each} for each in _OLDER_DRAFTS)):
+        with suppress(ValueError):
+            return _validator_as_named({**draft, **schema})
+    return _validator_as_named(schema)  # For its complaint.
+
+
+def _validator_as_named(schema: Schema) -> jsonschema_rs.Validator:
     return jsonschema_rs.validator_for(dict(schema), validate_formats=False, retriever=_fetch_nothing)
 
 

@@ -3,12 +3,15 @@
 What must always hold: the parts are a function of the text, however it is cut. What looks like the start of
 a call but never names a tool is passed on as text, so that nothing is lost. A call has its `end` only
 if the model closed it as its format does, with nothing left over. Any other call ends the output.
+
+A value may hold the very marks that close its call. Only the rest of that value shows this, so a call's
+`end`, and the text after it, wait for the next call or the end of the output.
 """
 
 import json
 import re
 from functools import partial
-from itertools import groupby
+from itertools import accumulate, groupby
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -55,6 +58,10 @@ class _NotWhole(Exception):
     """The open call was cut off, or is not written as its format has it."""
 
 
+class _OneCallTooMany(Exception):
+    """The output was to end with its first call."""
+
+
 class OutputParser:
     def __init__(self, syntax: Syntax) -> None:
         self.is_done = False  # It wants no more text.
@@ -62,6 +69,7 @@ class OutputParser:
         self.calls = 0  # How many it has begun.
         self.finished: list[Call] = []
         self._open_call: list[str] = []  # Its name, and then the pieces of its arguments.
+        self._after_call: list[str] | None = None  # The text since it was closed, if it has been.
         self._syntax = syntax
         self._scanner = Scanner()
         self._deltas: list[Delta] = []
@@ -79,20 +87,36 @@ class OutputParser:
     def _send(self, char: str) -> None:
         try:
             self._parse.send(char)
-        except (StopIteration, _NotWhole):
+        except (StopIteration, _NotWhole, _OneCallTooMany):
             self.is_done = True
 
     def _emit(self, kind: Kind, text: str = "") -> None:
         assert text or kind != "call", "a call has a name"
         if kind == "call":
+            self._end_closed_call()
+            if self.calls and self._syntax.one_call:
+                raise _OneCallTooMany
             self.calls, self._open_call = self.calls + 1, [text]
         elif kind == "arguments":
             self._open_call.append(text)
-        elif kind == "end":
-            self.finished.append(Call(self._open_call[0], "".join(self._open_call[1:])))
-            self._open_call = []
-        if text or kind == "end":
+        if self._after_call is not None:
+            self._after_call.append(text)
+        elif text or kind == "end":
             self._deltas.append(Delta(kind, text, 0 if kind in ("reasoning", "text") else self.calls - 1))
+
+    def _close_call(self) -> None:
+        self._after_call = []
+
+    def _end_closed_call(self) -> None:
+        if self._after_call is None:
+            return
+        assert self._syntax.calls
+        text, self._after_call = "".join(self._after_call), None
+        _require(not _is_rest_of_call(text, MARKS[self._syntax.calls]))
+        self.finished.append(Call(self._open_call[0], "".join(self._open_call[1:])))
+        self._emit("end")
+        if not self._syntax.one_call and self._syntax.calls is not CallFormat.HARMONY:
+            self._emit("text", text)  # Otherwise the call was to end the output.
 
     def _output(self) -> Step[None]:
         yield from (self._harmony() if self._syntax.reasoning == "harmony" else self._reasoning())
@@ -101,6 +125,7 @@ class OutputParser:
         elif not self.calls:
             marks = MARKS[self._syntax.calls]
             yield from (self._tagged_calls(marks) if marks.call else self._bare_calls(marks))
+        self._end_closed_call()
 
     def _reasoning(self) -> Step[None]:
         scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
@@ -124,7 +149,7 @@ class OutputParser:
                 yield from scanner.spaces()
                 yield from self._json_arguments(recipient[1])
                 yield from self._end_json_call(*_HARMONY_ENDS)
-                yield from scanner.until([], _discard)  # The token that ends a call ends the output.
+                yield from self._plain_text()
             elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
                 yield from self._thought(END_MESSAGE)
             else:
@@ -148,8 +173,6 @@ class OutputParser:
                 continue
             text = Trimmed(partial(self._emit, "text"))
             yield from self._pass_over(marks.end_call, marks.end)
-            if self._syntax.one_call:
-                return
             yield from self._scanner.spaces()
         text.flush()
 
@@ -164,8 +187,6 @@ class OutputParser:
         separator = (marks.between or ";").strip()
         while (unused := (yield from self._json_call())) is None:
             yield from self._end_json_call("{", *_lines(marks.end), separator=separator)
-            if self._syntax.one_call:
-                return
             yield from self._pass_over(separator, marks.end)
             yield from self._scanner.spaces()
         self._emit("text", unused if self.calls else opening + unused)
@@ -201,7 +222,10 @@ class OutputParser:
         if not closing or not _TOOL_NAME.fullmatch(tool):
             return name
         if marks.parameter:
-            yield from self._pass_over(named)
+            between = (yield from scanner.accept(*_lines(named))) or ""
+            between += yield from scanner.spaces()
+            if tool not in self._syntax.tools and (yield from scanner.peek()) not in ("<", ""):
+                return name + between  # It is prose about a tag.
             yield from self._parameters(tool, marks)
             return None
         # This may hold the model's own id for the call, but nothing of its arguments, or of the next call.
@@ -289,7 +313,7 @@ class OutputParser:
             following = yield from scanner.peek()
             _require(not following or ("\n" in taken and following.isalpha()))
         scanner.put_back(taken + (mark or ""))
-        self._emit("end")
+        self._close_call()
 
     def _parameters(self, tool: str, marks: Marks) -> Step[None]:
         assert marks.parameter
@@ -305,7 +329,7 @@ class OutputParser:
         _require(closing := (yield from scanner.accept_after_spaces(*_lines(marks.end_call))))
         scanner.put_back(closing or "")
         arguments("}")
-        self._emit("end")
+        self._close_call()
 
     def _parameter_name(self, between: str) -> Step[str]:
         tags = _lines(between.replace("><", ">\n<"))
@@ -333,6 +357,15 @@ class OutputParser:
 def _require(is_as_expected: object) -> None:
     if not is_as_expected:
         raise _NotWhole
+
+
+def _is_rest_of_call(text: str, marks: Marks) -> bool:
+    """Whether it has a parameter's tag, or closes an object that it did not open."""
+    if marks.parameter:
+        return marks.parameter[0] in text or marks.parameter[2].strip() in text
+    return any(
+        depth < 0 for depth in accumulate(1 if each == "{" else -1 for each in re.findall("[{}]", text))
+    )
 
 
 def joined(deltas: list[Delta]) -> list[Delta]:
@@ -366,7 +399,3 @@ def _decoded(text: str) -> object:
 
 def _escaped(text: str) -> str:
     return json.dumps(text, ensure_ascii=False)[1:-1]
-
-
-def _discard(_: str) -> None:
-    pass

@@ -18,13 +18,19 @@ _TYPE_OF = {
     list: "array",
 }
 _COMBINING = ("allOf", "anyOf", "oneOf")
+_PARAMETER_BYTES, _STRING_BYTES = 512, 96
 
 
 class Parameter(NamedTuple):
     """How to read a value that is written bare. XML does not show whether 12 is a string."""
 
     types: frozenset[str]
-    strings: frozenset[str] = frozenset()  # Those that its schema lists.
+    strings: frozenset[str] = frozenset()  # Those that its schema lists, if it may have another type too.
+
+    @property
+    def size_bytes(self) -> int:
+        """Roughly, in memory."""
+        return _PARAMETER_BYTES + sum(_STRING_BYTES + len(each) for each in (*self.types, *self.strings))
 
 
 class Variant(NamedTuple):
@@ -71,7 +77,7 @@ def parameter_types(schema: Schema) -> dict[str, Parameter]:
             types, strings = found.get(name, Parameter(frozenset()))
             listed = {value for value in constants(each) if isinstance(value, str)}
             found[name] = Parameter(types | types_of(each, schema), strings | listed)
-    return found
+    return {name: Parameter(each.types) if each.types == {"string"} else each for name, each in found.items()}
 
 
 def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:

@@ -163,7 +163,8 @@ class Syntax(Struct, frozen=True):
     only_known_tools: bool = False  # A call of any other is an error, and not left to the client.
     must_call: bool = False
     schemas: dict[str, bytes] = {}  # In JSON, for the tools whose calls must keep them.
-    one_call: bool = False  # The output ends with its first call.
+    one_call: bool = False  # Nothing after its first call is passed on, and a second ends the output.
+    tools_bytes: int = 0  # About how much memory `tools` takes.
     min_indent: int = 0  # The output ends before a line that is indented less. For fill-in.
 
 
