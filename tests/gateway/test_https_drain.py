@@ -4,7 +4,7 @@ import re
 import socket
 import ssl
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import httpx
@@ -33,10 +33,12 @@ def secure(tmp_path: Path) -> Iterator[tuple[httpx.Client, ssl.SSLContext]]:
 
 
 def gateway_of(http: httpx.Client) -> psutil.Process:
-    gateways = (each for each in psutil.Process().children(recursive=True) if "gateway" in each.cmdline())
-    return next(
-        each for each in gateways if any(c.laddr.port == http.base_url.port for c in each.net_connections())
-    )
+    for each in psutil.Process().children(recursive=True):
+        with suppress(psutil.NoSuchProcess):  # Such as a zombie that an earlier test left.
+            ports = {connection.laddr.port for connection in each.net_connections()}
+            if "gateway" in each.cmdline() and http.base_url.port in ports:
+                return each
+    raise AssertionError("no gateway listens there")
 
 
 def test_a_drain_finishes_its_stream_beside_a_connection_that_is_half_closed(secure):
