@@ -149,3 +149,33 @@ def test_the_last_model_stays_whole_until_the_next_is(
     gateway.is_sound = True
     asyncio.run(files.adopt(spec, Terminal()))
     assert contents(folder.files) == contents(tmp_path / "next")
+
+
+@pytest.mark.parametrize("record", [b"", b'{"spec": {"sta', b"\xff" * 9, b'{"spec": 1}'])
+def test_a_joiner_whose_record_of_its_files_is_damaged_joins_and_keeps_them(
+    record: bytes, gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec = gateway.serve(write_random_checkpoint(tmp_path / "model"))
+    join(folder, spec)
+    folder.replica.write_bytes(record)
+    gateway.sent = []
+
+    join(folder, spec)
+
+    assert contents(folder.files) == contents(tmp_path / "model") and gateway.sent == []
+
+
+def test_files_in_a_folder_that_an_earlier_version_named_are_not_fetched_again(
+    gateway: Gateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    spec = gateway.serve(write_random_checkpoint(tmp_path / "model"))
+    join(folder, spec)
+    [root] = folder.files.iterdir()
+    root.rename(root.with_name("0" * 16))
+    folder.replica.write_text(folder.replica.read_text().replace(root.name, "0" * 16))
+    gateway.sent = []
+
+    join(folder, spec)
+
+    assert contents(root) == contents(tmp_path / "model") and gateway.sent == []
+    assert list(folder.files.iterdir()) == [root]

@@ -50,6 +50,18 @@ def test_a_reference_replaces_an_earlier_one_but_not_its_workload(workload: Path
         relay("reference", workload, f"--out={workload}")
 
 
+@pytest.mark.parametrize(
+    "line", ['{"id":1,"text":"mine","token_ids":[5]}', '{"id":1,"token_ids":[5],"label":"mine"}']
+)
+def test_a_reference_leaves_a_data_set_with_token_ids_alone(
+    line: str, workload: Path, tmp_path: Path
+) -> None:
+    (tmp_path / "out").write_text(f"{line}\n")
+
+    with pytest.raises(UserError, match="left alone"):
+        relay("reference", workload, "--processes=1", f"--out={tmp_path / 'out'}")
+
+
 def test_a_benchmark_leaves_somebody_elses_results_alone(tmp_path: Path) -> None:
     (tmp_path / "results.json").write_text('{"accuracy": 1}')
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 import transformers
+from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 
 from relay.model.architectures import for_gguf
@@ -202,6 +203,29 @@ def test_a_gguf_field_that_nothing_uses_is_refused_by_name(tmp_path, name, field
 
     with pytest.raises(CheckpointError, match=field.removeprefix("{}.")):
         open_checkpoint(copy_gguf(source, tmp_path / "m.gguf", changed))
+
+
+def test_a_gguf_file_may_describe_images_and_list_several_ends_of_turns(tmp_path):
+    """As those of Ollama's converter do."""
+    fields = {"gemma3.mm.tokens_per_image": 256, "gemma3.vision.block_count": 27}
+    fields |= {"tokenizer.ggml.eos_token_ids": [3, 5], "tokenizer.ggml.bos_token_ids": [2]}
+    write_gguf(tmp_path / "plain.gguf", random_model("gemma3"))
+    plain = open_checkpoint(tmp_path / "plain.gguf").config
+
+    config = open_checkpoint(copy_gguf(tmp_path / "plain.gguf", tmp_path / "m.gguf", fields)).config
+
+    assert config == replace(plain, end_of_text=tuple(sorted({*plain.end_of_text, 3, 5})))
+
+
+def test_a_qwen_for_a_million_tokens_is_served_as_far_as_its_attention_is_plain():
+    fields = PUBLISHED["like Qwen2.5-0.5B"]
+    chunks = {"chunk_size": 262_144, "local_size": 8192, "original_max_position_embeddings": 262_144}
+
+    config = read_config(
+        fields | {"max_position_embeddings": 1_010_000, "dual_chunk_attention_config": chunks}, ()
+    )
+
+    assert config == replace(read_config(fields, ()), context=262_144)
 
 
 @pytest.mark.parametrize(("written", "gain"), [(USUAL_GAIN, USUAL_GAIN), (1 / USUAL_GAIN, 1.0), (1.3, None)])

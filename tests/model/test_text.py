@@ -7,6 +7,7 @@ import transformers
 from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers
 
 from relay.agent.preflight import check_serving
+from relay.errors import UserError
 from relay.gateway.api.detokenizer import Detokenizer, StopCriteria
 from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
@@ -100,6 +101,17 @@ def test_an_added_token_is_spelled_as_the_decoder_spells_it(kind, added):
     assert token_bytes_of(tokenizer, VOCABULARY)[token].decode() == tokenizer.decode([token])
 
 
+@pytest.mark.parametrize("word", ["café", "Größe", "<año>"])
+def test_an_added_word_whose_letters_also_stand_for_bytes_is_spelled_as_it_was_read(word):
+    """The decoder takes it for bytes, which are no text. A single letter is that byte's own token."""
+    tokenizer = byte_level()
+    tokenizer.add_tokens([word, "é"])
+    table = token_bytes_of(tokenizer, VOCABULARY)
+
+    assert [table[token] for token in tokenizer.encode(word).ids] == [word.encode()]
+    assert table[tokenizer.token_to_id("é")] == b"\xe9"
+
+
 @pytest.mark.parametrize(
     "decoder", [None, decoders.WordPiece(), decoders.Replace("p", "q")], ids=["none", "words", "one token"]
 )
@@ -109,6 +121,25 @@ def test_a_decoder_that_no_table_of_bytes_can_follow_is_refused_before_anything_
 
     with pytest.raises(CheckpointError, match="decoder is not supported"):
         check_serving(open_checkpoint(with_tokenizer(tmp_path, tokenizer)), ServingOptions(), 1, print)
+
+
+@pytest.mark.parametrize(
+    ("whose", "text"), [("model", b"{% if %}"), ("flag", b"{% if %}"), ("flag", b"\xff")]
+)
+def test_a_chat_template_that_cannot_be_read_is_refused_before_anything_starts(tmp_path, whose, text):
+    model = write_random_checkpoint(tmp_path / "model")
+    (file := (model if whose == "model" else tmp_path) / "chat_template.jinja").write_bytes(text)
+    serving = ServingOptions(chat_template=file if whose == "flag" else None)
+
+    with pytest.raises(UserError, match=r"chat.template"):
+        check_serving(open_checkpoint(model), serving, 1, print)
+
+
+def test_another_chat_template_stands_in_for_a_models_broken_one(tmp_path):
+    (write_random_checkpoint(tmp_path / "model") / "chat_template.jinja").write_text("{% if %}")
+    (file := tmp_path / "sound.jinja").write_text("{{ messages[0].content }}")
+
+    check_serving(open_checkpoint(tmp_path / "model"), ServingOptions(chat_template=file), 1, print)
 
 
 @pytest.mark.parametrize("where", ["added_tokens_decoder", "extra_special_tokens", "added_tokens.json"])

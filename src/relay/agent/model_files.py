@@ -117,9 +117,10 @@ def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Rep
 
 
 def _held_files(folder: StateFolder) -> dict[File, Path]:
-    if not folder.replica.exists():
+    try:
+        last = Replica.load(folder.replica)
+    except (OSError, ValueError, msgspec.DecodeError):  # The record only saves fetching them again.
         return {}
-    last = Replica.load(folder.replica)
     return {file: last.path(name) for name, file in last.spec.files.items()}
 
 

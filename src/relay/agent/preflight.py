@@ -6,6 +6,7 @@ from dataclasses import fields
 from pathlib import Path
 
 from relay.errors import UserError
+from relay.gateway.api.chat_template import ChatTemplate
 from relay.gateway.api.sampling_defaults import sampling_defaults
 from relay.gateway.keys import read_keys
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError, open_checkpoint
@@ -59,6 +60,7 @@ def check_serving(
     for option in (field.name for field in fields(ServingOptions)):
         if isinstance(value := getattr(serving, option), Path) and not value.exists():
             raise UserError(f"there is no {value}; check --{option.replace('_', '-')}")
+    _check_template(checkpoint, serving.chat_template)
     if widened := [tensor for tensor in checkpoint.tensors.values() if tensor.widened_from]:
         kinds = ", ".join(sorted({str(tensor.widened_from) for tensor in widened}))
         more_gb = sum(tensor.loaded_bytes - tensor.size_bytes for tensor in widened) / 1e9
@@ -76,6 +78,15 @@ def check_serving(
         tell(f"Drafter: {draft.describe()}.")
     elif drafts:
         tell(_about_the_drafter(checkpoint, serving.drafter))
+
+
+def _check_template(checkpoint: Checkpoint, file: Path | None) -> None:
+    try:
+        source = file.read_text(encoding="utf-8") if file else checkpoint.chat_template
+    except (OSError, UnicodeDecodeError):
+        raise UserError(f"cannot read {file} as text; check --chat-template") from None
+    if source:
+        ChatTemplate(source, checkpoint.special_tokens)
 
 
 def _tell_defaults(defaults: dict[str, float], tell: Callable[[str], None]) -> None:

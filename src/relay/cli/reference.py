@@ -1,6 +1,6 @@
 """`relay reference`: decode a workload with the unsplit model, for other runs to be compared with."""
 
-import re
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from tokenizers import Tokenizer
 
     from relay.backend.reference import Task
+
+MAX_LINE_BYTES = 2**24  # Of an earlier reference, which is recognised by its first line.
 
 
 class _Line(msgspec.Struct):
@@ -70,8 +72,9 @@ def reference(
 
 
 def _is_reference(path: Path) -> bool:
-    with path.open("rb") as file:
-        return re.match(rb'{"id":.*,"token_ids":\[', file.readline(4096)) is not None
+    with path.open("rb") as file, suppress(ValueError, msgspec.DecodeError):
+        return msgspec.json.decode(file.readline(MAX_LINE_BYTES), type=dict).keys() == {"id", "token_ids"}
+    return False
 
 
 def _task(fields: dict[str, Any], defaults: dict[str, Any], tokenizer: "Tokenizer", context: int) -> "Task":

@@ -137,7 +137,8 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
     heads, tokens = shape["attention.head_count"], tokenizer_fields["tokens"]
     head_width = shape.get("attention.key_length", shape["embedding_length"] // heads)
     rotary_width = shape.get("rope.dimension_count", head_width)
-    listed = (tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom"))
+    listed = [tokenizer_fields.get(f"{name}_token_id") for name in ("eos", "eot", "eom")]
+    listed += tokenizer_fields.get("eos_token_ids", ())
     special = {token for token, kind in enumerate(tokenizer_fields.get("token_type", ())) if kind == CONTROL}
     return Config(
         layers=shape["block_count"] - shape.get("nextn_predict_layers", 0),

@@ -115,7 +115,7 @@ def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONF
         key_heads=fields.get("num_key_value_heads") or heads,
         head_width=fields.get("head_dim") or fields["hidden_size"] // heads,
         vocabulary=fields["vocab_size"],
-        context=fields["max_position_embeddings"],
+        context=_context(fields),
         end_of_text=end_of_text,
         norm_epsilon=float(fields.get("rms_norm_eps", 1e-6)),
         rope=read_rope(fields),
@@ -125,6 +125,16 @@ def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONF
     config = with_folders_yarn(architecture.from_hugging_face(common, fields), fields)
     fields.refuse_other_fields(known, architecture.known)
     return config
+
+
+def _context(fields: Fields) -> int:
+    """Qwen's models for a million tokens attend plainly within their first chunk, and we go no further."""
+    context, chunks = fields["max_position_embeddings"], fields.get("dual_chunk_attention_config")
+    if chunks:
+        return int(
+            min(context, chunks["chunk_size"], chunks.get("original_max_position_embeddings") or context)
+        )
+    return int(context)
 
 
 def _flattened(given: Fields, architecture: Architecture) -> Fields:

@@ -78,6 +78,7 @@ GGUF_SHAPE_FIELDS: Known = {
     # Sizes that the tensors' shapes repeat.
     **harmless("vocab_size", "*feed_forward_length", "attention.key_length", "attention.value_length"),
     **harmless("rope.scaling.original_context_length", "rope.scaling.finetuned"),
+    **harmless("vision.*", "mm.*"),  # Images.
     **assumed(True, "attention.causal"),
     **assumed(0, "expert_count", "expert_used_count", "expert_shared_count", "pooling_type"),
     **assumed(0, "*_logit_softcapping", "attention.sliding_window", "attention.max_alibi_bias"),
@@ -92,6 +93,7 @@ GGUF_OTHER_FIELDS: Known = {
     **harmless(*(f"tokenizer.ggml.{name}" for name in ("model", "pre", "tokens", "token_type", "scores"))),
     **harmless(*(f"tokenizer.ggml.{name}" for name in ("merges", "add_bos_token", "add_space_prefix"))),
     **harmless("tokenizer.ggml.normalizer.nfc", "tokenizer.ggml.*_token_id", "tokenizer.chat_template*"),
+    **harmless("tokenizer.ggml.*_token_ids"),  # Ollama's, where several have one role.
     **harmless("tokenizer.huggingface.json"),  # The same tokenizer again.
     **harmless("tokenizer.ggml.clean_spaces"),  # `transformers` never does that to a BPE's text.
     **assumed(False, "tokenizer.ggml.add_*_token", "tokenizer.ggml.remove_extra_whitespaces"),

@@ -1,6 +1,7 @@
 """The bytes that each token stands for, so that detokenizing is only joining them.
 
-What must always hold: joined, they are the text that the tokenizer's own decoder gives.
+What must always hold: joined, they are the text that the tokenizer's own decoder gives. The one exception
+is an added word such as `café`, which a byte-level decoder takes for bytes that are no text.
 """
 
 import re
@@ -45,7 +46,15 @@ def token_bytes_of(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:
         falls_back = _decodes(tokenizer, "<0x41>", "A")
         table = [_bytes_of_sentence_piece(piece, space, falls_back) for piece in pieces]
     _hold_to_decoder(tokenizer, pieces, table)
+    for token, entry in tokenizer.get_added_tokens_decoder().items():
+        if token < vocabulary and _is_garbled(table[token]):
+            table[token] = entry.content.encode()
     return table
+
+
+def _is_garbled(added: bytes) -> bool:
+    """A single byte is not: a letter that is added gets the token of the byte that it stands for."""
+    return len(added) > 1 and added.decode(errors="ignore").encode() != added
 
 
 def piece_of(token: bytes) -> str:

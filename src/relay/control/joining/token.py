@@ -29,7 +29,7 @@ class Permission(Struct, frozen=True, array_like=True):
     gateway: bool  # An operator's token: its holder may have the signing authority.
 
 
-class Token(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Token(Struct, frozen=True, array_like=True):
     addresses: tuple[str, ...]  # Of the gateways when it was made.
     pin: bytes  # Of the authority that they prove themselves by.
     permission: Permission
@@ -37,8 +37,9 @@ class Token(Struct, frozen=True, array_like=True, omit_defaults=True):
     names: tuple[str, ...] = ()  # Of the gateways at the first addresses. Relay 0.3 gave none.
 
     def __str__(self) -> str:
+        packed = msgspec.msgpack.encode(self if self.names else msgspec.structs.astuple(self)[:-1])
         # Base 32 has no dash, so a double click selects the whole token.
-        return PREFIX + base64.b32encode(msgspec.msgpack.encode(self)).decode().rstrip("=").lower()
+        return PREFIX + base64.b32encode(packed).decode().rstrip("=").lower()
 
     @property
     def gateways(self) -> dict[str, str]:
