@@ -23,3 +23,7 @@ The three tests with `HugeFolder` in `tests/ring/test_page_store.py`. They count
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The index's times, its limit and the clearing in batches were read. Nothing was found.

@@ -25,3 +25,8 @@ beyond the vocabulary is left out, since the model cannot write it.
 ## Cost
 
 A start takes up to a few seconds more, for the tokenizer. A drafter that failed is tried again only when its file changes or the layers are loaded again.
+
+## Attempts to break it
+
+Twelve kinds of damage to a folder's small files were tried. A chat template with a syntax error, the model's or that of `--chat-template`,
+passed the checks and then crashed the gateway for ever. It is now refused before anything starts.

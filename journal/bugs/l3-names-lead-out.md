@@ -24,3 +24,8 @@ to a path, for models' files and for secrets. An index names only files of its o
 ## Cost
 
 A model whose shards are in a subfolder, or whose path has a control character in its last part, is refused.
+
+## Attempts to break it
+
+Names with `..`, line breaks and absolute paths, names that pass through a joiner's link to its own copy, and options that name paths were
+all tried or traced. They held.

@@ -27,3 +27,8 @@ A ring keeps a drafter whose file has been deleted until it restarts, and the co
 ## Cost
 
 Numbered copies gather until they are deleted. A damaged drafter must be moved away by hand before distilling to its name.
+
+## Attempts to break it
+
+A data set whose lines have an `id`, `token_ids` and other fields was taken for an earlier reference, and replaced. Now a reference's first
+line must have just those two. The model's files, the workload and a better drafter all stayed.

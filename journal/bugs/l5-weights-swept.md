@@ -28,3 +28,15 @@ The last two tests of `tests/model/test_weight_cache.py`, and of `tests/agent/te
 
 A first load waits for the disk to take each packed tensor. A joined gateway needs room for two models while it changes from one to the other.
 Workers that never live for an hour delete old files only when the disk is nearly full.
+
+## Attempts to break it
+
+Seven architectures and Gemma 3 were loaded, their packed files aged, and the cache swept: none was lost. Real workers with a short period
+did sweep, and left a file that was not Relay's. `test_a_worker_sweeps_now_and_then` now covers that chore.
+
+A cluster of three machines was stopped at 0.3.0 and started again at this version. Its joiners linked every file into their new folders.
+Two things broke, and are mended:
+
+- A joiner whose `replica.json` was damaged could no longer start, since it now reads that to find its files. It does without it.
+- No token of 0.3.0 was accepted, so no joiner could be restarted with its old command. Tokens had gained a field, and an old one
+  no longer printed as it was read. See `tests/control/test_token.py`.

@@ -26,3 +26,7 @@ The last two tests of `tests/agent/test_users_files.py`.
 ## Cost
 
 None, but for that refusal.
+
+## Attempts to break it
+
+Every place that starts Python was read, the grammars' helpers and `relay join`'s second start among them. None has the current folder on its path.

@@ -25,3 +25,7 @@ drafter's part of a page as it hands it out again, whichever drafter is in use.
 ## Cost
 
 Tenants that use the same rare tokens each take places for them, of 4,096 in all. With many such tenants fewer drafts are accepted. That was not measured.
+
+## Attempts to break it
+
+Every way into the shortlist was traced to its tenant, as was prompt lookup's history. Nothing was found.

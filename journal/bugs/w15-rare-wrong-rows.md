@@ -33,3 +33,7 @@ in `tests/ring/test_page_store.py`.
 
 Protocol 9, with 64 more bytes in each message of pages. A model on tmpfs is hashed at every start. Any change to `tensors.py`, `formats.py`
 or `matrix.py` packs weights anew, for which a joiner fetches its layers again. In an upgrade in place, a failover computes its pages again.
+
+## Attempts to break it
+
+The four changes were read, with the two tests that they changed. Nothing was found.

@@ -26,5 +26,11 @@ multi-byte characters. Its tokenizers are small ones of the published kinds.
 
 ## Cost
 
-Up to a second more each time that the table is built, for 262,144 tokens. A byte-level tokenizer's added token such as `café`, all
-of whose letters also stand for bytes, is now spelled as its decoder spells it, which is wrongly. `transformers` does the same.
+Up to a second more each time that the table is built, for 262,144 tokens.
+
+## Attempts to break it
+
+Six published tokenizers were built, and encoded as `transformers` does, but for the spaces of Llama 2 that W5 tells of.
+
+The fix had made an added word such as `café` come out as U+FFFD, where it had been right. That is mended: an added token of several
+bytes that the decoder would turn into no text is spelled as it is read. There alone, Relay's text is not that of `transformers`.

@@ -29,3 +29,8 @@ its Llama 2 treats a space at the start, or after a special token, otherwise tha
 
 A model that gains an end token has a new fingerprint, and its distilled drafter must be made again. Opening a folder reads the names
 in `tokenizer.json`, which takes 0.4 s for Gemma's.
+
+## Attempts to break it
+
+Six published tokenizers gave the expected ends. A GGUF file from Ollama's converter lists its ends in `eos_token_ids`, which was refused.
+They now end a turn.

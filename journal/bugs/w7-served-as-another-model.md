@@ -37,3 +37,13 @@ What a file does not say cannot be checked: llama.cpp's converter leaves out Mis
 
 A fine-tune with a harmless field that we have not met is refused until that is deleted. A tied folder that also stores its head, as
 the small Qwen3s do, now reads both matrices, and has a new fingerprint.
+
+## Attempts to break it
+
+Each architecture's default config was read, and each published one with each field left out in turn. Where Relay's default is not that of
+`transformers`, it decides a tensor's shape, which is checked. All that llama.cpp's converter writes for these architectures was compared with the tables.
+
+Three kinds of file that had loaded were now refused, and load again: Qwen2.5's models for a million tokens, which are served up to the 262,144
+in which their attention is plain; GGUF files with `vision.*` or `mm.*` fields; and those with `*_token_ids`.
+
+Early DeepSeek and Kimi files are still known only by their sizes and their tokenizer. Another model that had those, and lacked the fields, would be given theirs.

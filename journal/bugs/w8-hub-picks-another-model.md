@@ -24,3 +24,7 @@ first, and then the shards in the index.
 ## Cost
 
 One more question to the Hub for a model in shards. All the matching GGUF files are still fetched before a refusal.
+
+## Attempts to break it
+
+The choice among heads, parts and several models was read against the earlier one. Nothing was found.

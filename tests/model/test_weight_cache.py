@@ -1,5 +1,6 @@
 """Packed weights are mapped from disk at the next start, and nothing on that disk can change an answer."""
 
+import asyncio
 import gc
 import os
 import shutil
@@ -21,6 +22,7 @@ from relay.backend.layers import LayerRange
 from relay.backend.matrix import is_packed
 from relay.backend.reference import whole_model
 from relay.model.checkpoint import open_checkpoint
+from relay.worker.process import _keep_weights
 from tests.model.steps import alone, feed, same_bits
 from tools.random_model import write_random_checkpoint
 
@@ -203,6 +205,26 @@ def test_a_restart_after_weeks_of_serving_finds_its_files(kept, folder):
     answer(folder)
 
     assert survivors(held) == MATRICES
+
+
+def test_a_worker_sweeps_now_and_then(kept, monkeypatch):
+    kept.mkdir(parents=True)
+    unused, waits = kept / ("a" * 64), []
+
+    async def sleep(seconds):
+        waits.append((seconds, unused.exists()))
+        if len(waits) == 3:
+            raise asyncio.CancelledError
+        unused.touch()
+        os.utime(unused, (0, 0))
+
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    unused.touch()
+    os.utime(unused, (0, 0))
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(_keep_weights())
+
+    assert waits == [(3600, True), (3600, False), (3600, False)], "not at its start, and then every hour"
 
 
 def test_files_that_are_in_use_do_not_age(kept, folder):
