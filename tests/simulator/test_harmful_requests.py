@@ -213,3 +213,51 @@ def test_a_client_that_gives_up_at_every_failure_is_never_blamed_while_its_other
         sim.run_until(sim.submit((3, turn), max_tokens=4).ended)
 
     assert not any(stream.failures for stream in sim.streams)
+
+
+def refusals(sim: Simulation, tenant: str) -> list[Reason]:
+    return [reason for each in sim.streams if each.job.tenant == tenant for _, reason in each.failures]
+
+
+def test_callers_with_no_name_are_not_barred_together_whatever_some_of_them_meet():
+    sim = Simulation(stages=2, spares=2)
+    for turn in range(6):
+        unlucky = sim.submit_job(Job("", (1, 2, turn), 150, Sampling(turn)), retries=False)
+        sim.run_until(lambda each=unlucky: each.tokens or each.failures)
+        crash_and_restart(sim, sim.stage(turn % 2))
+        sim.run_for(0.2)
+        unlucky.cancel()
+        sim.run_for(5)
+
+    assert not refusals(sim, "")
+
+
+def test_a_tenant_that_gives_up_at_each_failure_of_a_ring_that_fails_anyway_is_not_barred():
+    sim = Simulation(stages=2, spares=2)
+    for turn in range(6):
+        unlucky = sim.submit_job(Job("alice", (1, 2, turn), 400, Sampling(turn)), retries=False)
+        sim.run_for(6 - 0.75 * turn)
+        crash_and_restart(sim, sim.stage(turn % 2))
+        sim.run_for(0.2)
+        unlucky.cancel()
+        sim.run_for(3)
+
+    assert not refusals(sim, "alice")
+
+
+@pytest.mark.parametrize("later_s", [0, 100])
+def test_a_request_is_not_ended_for_what_its_tenants_last_one_did(later_s):
+    sim, _ = fragile_cluster(stages=2, spares=2)
+    harmful = sim.submit_job(Job("alice", (1, 2, 3), 50, Sampling(FATAL_SEED)), retries=False)
+    sim.run_until(lambda: harmful.failures, limit_s=120)
+    sim.run_for(later_s)
+
+    unlucky = sim.submit_job(Job("alice", (4, 5), 40, Sampling(1)), retries=False)
+    sim.run_until(lambda: unlucky.tokens)
+    crash_and_restart(sim, sim.stage(1))
+    sim.run_for(5)
+    sim.submit_job(Job("alice", (6, 7), 20, Sampling(1)), retries=False)
+    sim.finish()
+
+    assert refusals(sim, "alice") == [Reason.HARMFUL]
+    assert unlucky.tokens == sim.unsplit(unlucky.job)

@@ -9,8 +9,9 @@ A long prompt can meet failure after failure by bad luck. So the only suspect at
 only if the ring works without it, and fails soon after it is back.
 
 A case outlives its request, so cancelling a job and sending it again changes nothing. Nor does
-changing it: a case that was left undecided, or guilty, passes to its tenant's next request, whose progress
-clears it. If the guilty failures were those of different requests, their tenant is barred.
+changing it: a case that was left undecided, or guilty, passes to its tenant's next request, if that comes
+soon, and its progress clears it. If the guilty failures were those of different requests, their tenant is
+barred. But a request is only ever ended for failures of its own, and callers with no name are not a tenant.
 """
 
 import math
@@ -19,7 +20,7 @@ from dataclasses import dataclass, replace
 
 from relay.placement.record import Reason, Record
 
-SUSPECT_AFTER = 2  # Failures.
+SUSPECT_AFTER, GUILTY_AFTER = 2, 4  # Failures.
 CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
 GROUPS = 8  # Suspects who met a failure together are split into this many groups.
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
@@ -28,6 +29,7 @@ MIN_EXPOSURE_S = 0.5
 MAX_CLOSED_CASES = 4096
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 MAX_TENANT_BARRED_S = 600.0  # Its innocent requests are refused too.
+BEQUEST_S = 60.0  # How long a case waits for its tenant's next request, and may then keep that one waiting.
 
 
 @dataclass(slots=True)
@@ -35,6 +37,8 @@ class _Case:
     """A request at its latest failure."""
 
     failures: int
+    own_failures: int  # The rest were those of its tenant's earlier requests.
+    failed_s: float
     ring: int
     generation: int
     tokens: int
@@ -44,8 +48,14 @@ class _Case:
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
-    is_inherited: bool = False  # The latest failure was another request's...
-    has_varied: bool = False  # ...or any of them was.
+
+    @property
+    def has_varied(self) -> bool:
+        return self.own_failures < self.failures
+
+    @property
+    def ends_request(self) -> bool:
+        return bool(self.barred_until_s) and self.own_failures >= GUILTY_AFTER
 
 
 class Isolation:
@@ -96,26 +106,26 @@ class Isolation:
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
         suspects = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present)
         for record in present:
-            since_s = max([record.advanced_s, *(placement.placed_s for placement in record.placements)])
-            failures, exposure_s = self._failures(record), max(now_s - since_s, MIN_EXPOSURE_S)
-            bar_s = self._cases[record].next_bar_s if failures else BARRED_S
-            case = _Case(failures + 1, ring, generation, len(record.tokens), exposure_s, suspects, bar_s)
-            if failures and self._cases[record].has_varied:
-                case.has_varied, bar_s = True, min(bar_s, MAX_TENANT_BARRED_S)
-            if suspects == 1 and failures >= SUSPECT_AFTER:
-                before, self._accused[ring] = self._cases[record], record
-                case.is_accused = True
+            before = self._cases[record] if (failures := self._failures(record)) else None
+            own, bar_s = (before.own_failures, before.next_bar_s) if before else (0, BARRED_S)
+            exposure_s = max(now_s - _exposed_since_s(record, before), MIN_EXPOSURE_S)
+            tokens = len(record.tokens)
+            case = _Case(failures + 1, own + 1, now_s, ring, generation, tokens, exposure_s, suspects, bar_s)
+            if case.has_varied:
+                bar_s = min(bar_s, MAX_TENANT_BARRED_S)
+            if before and suspects == 1 and failures >= SUSPECT_AFTER:
+                self._accused[ring], case.is_accused = record, True
                 was_away = before.is_accused and before.back_s is not None
                 if was_away and exposure_s <= SOON * before.exposure_s:
                     case.barred_until_s, case.next_bar_s = now_s + bar_s, BARRED_GROWTH * bar_s
             self._cases[record] = case
-        return [record for record in present if self._cases[record].barred_until_s]
+        return [record for record in present if self._cases[record].ends_request]
 
     def on_close(self, record: Record) -> None:
         if self._failures(record) and not record.is_complete:
             case = self._closed[_digest(record)] = self._cases[record]
             rival = self._bequeathed.get(record.job.tenant)
-            if _is_left_open(record, case) and not (rival and rival.failures > case.failures):
+            if _passes_on(record, case) and not (rival and rival.failures > case.failures):
                 self._bequeathed[record.job.tenant] = case
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
@@ -129,7 +139,7 @@ class Isolation:
         if not (self._closed and (case := self._closed.get(digest := _digest(record)))):
             return False
         if now_s < case.barred_until_s:
-            return True
+            return case.ends_request
         if self._bequeathed.get(record.job.tenant) is case:
             del self._bequeathed[record.job.tenant]
         self._open(record, self._closed.pop(digest))
@@ -143,7 +153,8 @@ class Isolation:
             return case.barred_until_s
         if record not in self._cases:
             del self._bequeathed[record.job.tenant]
-            self._open(record, replace(case, is_inherited=True, has_varied=True, barred_until_s=0))
+            if now_s < max(case.failed_s, case.barred_until_s) + BEQUEST_S:
+                self._open(record, replace(case, own_failures=0, barred_until_s=0))
         return None
 
     def _open(self, record: Record, case: _Case) -> None:
@@ -161,9 +172,19 @@ class Isolation:
         return case.failures if case and len(record.tokens) < case.tokens + CLEARING_TOKENS else 0
 
 
-def _is_left_open(record: Record, case: _Case) -> bool:
-    """Whether a request that is closing did nothing to clear its tenant."""
-    if case.is_inherited:
+def _exposed_since_s(record: Record, case: _Case | None) -> float:
+    """With another's case its tokens do not count, or any failure while it streams would have come soon."""
+    placed_s = [placement.placed_s for placement in record.placements]
+    if case and not case.own_failures:
+        return min(placed_s, default=max(record.arrived_s, case.back_s or 0))
+    return max([record.advanced_s, *placed_s])
+
+
+def _passes_on(record: Record, case: _Case) -> bool:
+    """Whether a request that is closing leaves its case to its tenant's next."""
+    if not record.job.tenant or AWAY * case.exposure_s > BEQUEST_S:
+        return False
+    if not case.own_failures:
         return not record.tokens
     has_got_on = len(record.tokens) > case.tokens
     return not has_got_on and record.failure in (None, Reason.HARMFUL)
