@@ -48,3 +48,19 @@ When a tenant's question is late or fatal, other tenants' states in that helper 
 with `grammar_too_costly` after 20 s, while another tenant's slowest four-token request takes 0.3 s.
 
 A barred tenant's innocent requests are refused too, for 20 s to 600 s.
+
+## Attempts to break it
+
+Four things broke, and were mended.
+
+- **Ordinary faults barred everybody.** A client that gave up at each of four crashes got its tenant barred, and all callers without a
+  name were one tenant. After a real verdict, the tenant's next request ended `harmful` at its first unlucky failure, however much later.
+  Now a request is ended only for four failures of its own, nameless callers pass nothing on, and a case lapses in a minute. An heir's time
+  to failure counts from its placement and not from its last token, so a ring that fails anyway does so while it is away, which clears it.
+  A named tenant can still get a 429 if it hangs up at four failures in a row, each soon after its request began, with none between.
+  That is just what a harmful sender looks like.
+- **Many tenants could still hang a step.** Each had its own share, so 100 whose questions were just short of late made another's four tokens
+  take 40 s, and 200 would make a step of 38 s. All tenants together now have a share too, and those in debt divide one.
+- **Two unrelated deaths of a helper ended a stream,** if the second came while it was being rebuilt. Getting past a death now forgets it.
+- **Memory.** The helpers' parent kept 160 MiB that it had freed, with Gemma 3's vocabulary. And a machine that ran out would have ended the
+  stage, as its largest process. It now ends helpers first. What they take is still not counted in `--memory-gb`.

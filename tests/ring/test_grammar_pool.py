@@ -4,6 +4,7 @@ import itertools
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 from random import Random
 
 import httpx
@@ -131,6 +132,35 @@ def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constrai
 
     assert None in masks and set(masks) <= {None, expected}
     assert [reached(stream, text).state.mask for stream in streams] == [expected] * len(streams)
+
+
+def test_a_stream_that_has_got_past_one_death_outlives_another_as_it_is_rebuilt(constraints):
+    grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("1").ids * 3
+    stream = Constraint(constraints, "a", grammar, 0)
+
+    def kill_while_asked(asked: list[int]) -> None:
+        (helper,) = parents()[0].children()
+        helper.suspend()
+        assert stream.at(asked) is None
+        helper.kill()
+        assert have_ended([helper])
+
+    reached(stream, text[:1])
+    kill_while_asked(text[:2])
+    reached(stream, text[:2])
+    reached(stream, text)
+    stream.forget()
+    kill_while_asked(text)
+
+    assert reached(stream, text).state.mask == grammars_of(TOY).start(grammar).after(text).mask
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="Only Linux chooses a process to end.")
+def test_a_machine_out_of_memory_ends_a_helper_first(constraints):
+    reached(Constraint(constraints, "a", regex_grammar("a"), 0), [])
+    (helper,) = parents()[0].children()
+
+    assert Path(f"/proc/{helper.pid}/oom_score_adj").read_text().strip() == "1000"
 
 
 def test_a_draft_that_kills_a_helper_does_not_end_its_stream(constraints):

@@ -10,12 +10,20 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.constraint import MAX_KEPT_S, Clocks, Constraint, Constraints
-from relay.backend.grammar import GrammarError, choice_grammar, grammars_of, json_grammar, regex_grammar
+from relay.backend.grammar import (
+    GrammarError,
+    GrammarState,
+    choice_grammar,
+    grammars_of,
+    json_grammar,
+    regex_grammar,
+)
 from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.traffic.schemas import draw_schema
+from relay.worker.watchdog import MIN_HANG_S
 from tools.simulator import Simulation
 from tools.simulator.models import toy_checkpoint, unsplit
 
@@ -117,6 +125,29 @@ def test_much_quick_work_makes_a_tenant_wait_too():
     places = [Constraint(constraints, "a", choice_grammar(["yes"]), 0).at([]) for _ in range(2000)]
 
     assert places[0] and not places[-1]
+
+
+def test_many_tenants_with_slow_grammars_neither_hang_a_step_nor_shut_out_a_quick_one():
+    now_s, start = 0.0, grammars_of(TOY).start(choice_grammar(["yes"]))
+    constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: now_s))
+    slow = [Constraint(constraints, str(number), "", 0) for number in range(200)]
+    quick, steps_s, served = Constraint(constraints, "quick", "", 0), [], []
+
+    def work(cost_s: float) -> GrammarState:
+        nonlocal now_s
+        now_s += cost_s
+        return start
+
+    while now_s < 300:
+        began_s = now_s
+        for each in slow:
+            constraints.reach(each, lambda: work(0.19))
+        served.append((now_s, constraints.reach(quick, lambda: work(0.0001))))
+        now_s += 0.02
+        steps_s.append(now_s - began_s)
+
+    assert max(steps_s) < MIN_HANG_S / 3
+    assert sum(bool(place) for at_s, place in served if at_s > 200) > 1000
 
 
 def test_open_streams_keep_a_bounded_amount_of_slow_work_and_rebuild_the_rest():

@@ -4,9 +4,10 @@ A stage works on grammars between its steps, so every stream waits for that work
 a token, but a hostile grammar can take a tenth of a second, and keep the megabytes that it built meanwhile.
 So work is charged to its tenant. One in debt waits, and one that holds too much has some of it forgotten, to
 be rebuilt from the text. So is whatever a helper of the `GrammarPool` has lost. That only ever delays a
-token; it never changes one.
+token; it never changes one. Tenants may be many, so all of them together have a share and a debt too.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -19,6 +20,9 @@ from relay.model.checkpoint import Checkpoint
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
 QUICK_SHARE, SLOW_SHARE = 0.5, 0.2  # The share of a stage's time that one tenant may take with each.
 MAX_DEBT_S = 0.3
+HELD_SHARE = 0.5  # For slow work, between all the tenants that are waiting off their debts.
+# For all work. A step can spend 2 s on grammars, and one more piece of work, before it must go on.
+JOINT_SHARE, MAX_JOINT_DEBT_S = 0.8, 0.5
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
 # about 100 MB in a second.
 MAX_KEPT_S = 1.5
@@ -46,6 +50,7 @@ class Constraints:
         """Without a pool, grammars run in this process with no hard limit, as a simulation needs."""
         self._checkpoint, self._clocks, self._pool = checkpoint, clocks, pool
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
+        self._all_repaid_s = -math.inf
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
 
     def prepare(self, layers: range) -> None:
@@ -63,6 +68,8 @@ class Constraints:
         now_s = self._clocks.wall_s()
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
+        if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
+            return None
         began_s = self._clocks.processor_s()
         try:
             state = work()
@@ -72,7 +79,9 @@ class Constraints:
             return None
         finally:
             helpers_s, waited_s = self._pool.take_bill() if self._pool else ({}, 0.0)
-            spent_s = self._clocks.processor_s() - began_s + helpers_s.pop(constraint.tenant, 0)
+            own_s = self._clocks.processor_s() - began_s
+            self._all_repaid_s = max(now_s, self._all_repaid_s) + max(own_s, waited_s) / JOINT_SHARE
+            spent_s = own_s + helpers_s.pop(constraint.tenant, 0)
             for tenant, late_s in helpers_s.items():
                 self._charge(tenant, late_s, now_s)
             self._charge(constraint.tenant, spent_s, now_s)
@@ -85,7 +94,8 @@ class Constraints:
         if tenant not in self._repaid_s:
             self._repaid_s = {each: at_s for each, at_s in self._repaid_s.items() if at_s > now_s}
         slow_s = max(0, spent_s - QUICK_S)
-        debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s / SLOW_SHARE
+        held = sum(at_s > now_s + MAX_DEBT_S for at_s in self._repaid_s.values()) if slow_s else 0
+        debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s * max(1 / SLOW_SHARE, held / HELD_SHARE)
         self._repaid_s[tenant] = max(now_s, self._repaid_s.get(tenant, now_s)) + debt_s
 
     def _keep(self, constraint: "Constraint", slow_s: float) -> None:
@@ -152,6 +162,8 @@ class Constraint:
             else:
                 return None
             self._place = place
+            if self._died_at is not None and self._length > self._died_at:
+                self._died_at = None
         return self._place
 
     def child(self, place: Place, token: int) -> Place | None:

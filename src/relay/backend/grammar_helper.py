@@ -15,11 +15,13 @@ import time
 import traceback
 import zlib
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import psutil
 
 from relay.backend.grammar import GrammarError, Grammars, GrammarState, Vocabulary
+from relay.processes import return_freed_memory
 
 MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.
 MAX_MEMORY_BYTES = 512 * 2**20  # For all of one helper's states.
@@ -56,6 +58,7 @@ def packed(vocabulary: Vocabulary) -> bytes:
 def _be_parent(stage: socket.socket) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # That leaves no zombies.
     grammars = Grammars(msgspec.msgpack.decode(zlib.decompress(sys.stdin.buffer.read()), type=Vocabulary))
+    return_freed_memory()
     gc.freeze()  # A collection would copy the pages that helpers share.
     while descriptors := socket.recv_fds(stage, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
@@ -66,6 +69,8 @@ def _be_parent(stage: socket.socket) -> None:
 
 def _live_as_helper(grammars: Grammars, stage: socket.socket) -> None:
     try:
+        with suppress(OSError):  # If memory runs out, Linux should end us, and not the larger stage.
+            Path("/proc/self/oom_score_adj").write_text("1000")
         _limit(resource.RLIMIT_CORE, 0)
         _limit(resource.RLIMIT_STACK, MAX_STACK_BYTES)
         _limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + MAX_MEMORY_BYTES)
