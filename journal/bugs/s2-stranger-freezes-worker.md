@@ -32,3 +32,11 @@ Accepting a connection is not charged, as the kernel's queue knows no fairness. 
 
 A flood from the address of a true peer delays that peer's new links. Past a burst of 50 ms, honest handshakes too get
 only the share: some hundreds a second. A certificate chain of more than about 10 KB is refused.
+
+## Attempts to break it
+
+Hellos padded to 8 KB, four times one with a post-quantum key share, were taken with a large body close behind.
+
+A burst of 1,000 honest HTTPS clients, with a 4,096-bit RSA key on a busy machine, **all failed**, and had all been served before.
+Each one's second turn came after everyone's first, and so after the handshake's 10 s. The API now allows 60 s, as it used to.
+Such a burst still takes about twice as long as it did, since it has half of the time.

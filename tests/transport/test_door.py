@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from relay.processes import LOOPBACK
-from relay.transport.door import Door
+from relay.transport.door import API_PORT, Door
 from relay.transport.tcp import listen_on
 from relay.transport.tls import Credentials, trusting
 from tools.certificates import issue
@@ -106,3 +106,30 @@ async def test_a_caller_with_no_certificate_may_ask_a_little_and_no_more(credent
     async with echoing(credentials.server_context(clients=credentials.authority)) as port:
         assert await echo(port, anonymous, bytes(20_000)) == bytes(20_000)
         assert await echo(port, anonymous, bytes(2**20)) == b""
+
+
+class SlowMachine(asyncio.SelectorEventLoop):
+    lost_s = 0.0
+
+    def time(self) -> float:
+        return self.lost_s  # Nothing else takes any time.
+
+    def call_later(self, delay, callback, *args, context=None):
+        return super().call_later(delay if delay > 1 else 0, callback, *args, context=context)
+
+
+def test_a_burst_of_clients_is_not_dropped_for_the_time_that_their_own_handshakes_take(credentials):
+    """A client's second turn comes after everyone's first. 1,000 with a large RSA key take this long."""
+    context, loop, clients = credentials.server_context(), SlowMachine(), 20
+    context.sni_callback = lambda *_: setattr(loop, "lost_s", loop.lost_s + 30 / clients)
+
+    async def burst() -> list[bytes]:
+        listener = listen_on(LOOPBACK, 0)
+        with closing(Door(listener, context, Echo, per_holder=clients, policy=API_PORT)):
+            port = listener.getsockname()[1]
+            return await asyncio.gather(
+                *(echo(port, credentials.client_context(), b"hi") for _ in range(clients))
+            )
+
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        assert runner.run(burst()) == [b"hi"] * clients

@@ -34,7 +34,8 @@ class Policy(NamedTuple):
 
 WORKERS_PORT = Policy(max_strangers=256, time_share=0.2)
 AGENTS_PORT = Policy(max_strangers=256, time_share=0.4)  # Every node calls it after a power cut.
-API_PORT = Policy(max_strangers=2048, time_share=0.5, handshake_s=10.0, accepts_a_pass=32, is_public=True)
+# A handshake's time includes its waits for turns, so it must cover a full queue with a large RSA key.
+API_PORT = Policy(max_strangers=2048, time_share=0.5, handshake_s=60.0, accepts_a_pass=32, is_public=True)
 
 
 class Door:
