@@ -1,6 +1,7 @@
 # L1: One gateway's missing `api-keys` erased every key, and deleted keys came back
 
-State: mended. Each key is a record of its own, and only a whole, new text of a file deletes one.
+State: partly mended. Each key is a record of its own, and only a whole text of a file deletes one. Two kinds of text that
+were not meant as an edit still count as one: see the last section.
 
 ## How it showed
 
@@ -40,3 +41,26 @@ with only a comment lets nobody in.
 `roster.json` gains `api_keys.records`, which grows by about 130 bytes for each key ever deleted. `keys-taken-*.json` is new. The
 text of 0.3 is kept and read as the first records, so its folders need no step; 0.3 must not be run on them again. A key that is
 deleted from `api-keys` by mistake must be replaced. Comments stay on the gateway where they were written.
+
+## Attempts to break it
+
+Three real gateways and a worker were started with 0.3, edited, and upgraded. The reading of files was tried text by text.
+These broke, and were mended. Their tests are in `test_keys_file.py`.
+
+- The upgrade shared again a key that another gateway had deleted, if `serve --api-keys FILE` still listed it.
+- The first reading of `--api-keys FILE`, on a joiner or after a lost disk, brought back every deleted key in it. So did a text
+  that was written before the deletion.
+- An edit was ignored if its editor added no last line break, even a deletion further up. Such a line now counts unless it could
+  well be part of a longer one.
+- A backup from before a key was replaced, copied back with the present time, deleted the new key for good.
+- A write that stops at the end of a 4 KiB block can also stop at the end of a line. That now deletes nothing. A true deletion
+  of the last key that leaves exactly such a length is refused too, with a message, until the text has another length.
+- NFS 4 refuses a lease unless its server has delegated the file, so the file would have seemed open for ever, and no key could
+  be deleted. This is from the kernel's source, and was not run. Leases are now believed only on local file systems.
+
+Two remain, in `tests/known_issues/test_keys.py`:
+
+- A text that only lacks keys, from a cut at a line's end or a plain copy of a backup, deletes them for good. It is byte for byte
+  what an operator writes to delete the newest keys. A closing line would tell them apart only if every writer kept it.
+- A new text of `--api-keys FILE` that lists a deleted key brings it back. It is the one way to undo a deletion, and a tool that
+  writes the whole file can take it by accident.

@@ -39,3 +39,14 @@ After every gateway has restarted, none serves until all are back or the missing
 the only gateway restarts after all its workers are lost, they must be removed before others can join. A
 restart with no gateway left running takes 1.5 s of listening, or 5 s if a machine is silent. Each worker makes two more small calls a
 second. Tokens are longer by their gateways' names. The protocol is 9: `/witness` and `/access` are new, and gossip has changed.
+
+## Attempts to break it
+
+- **Tokens of 0.3 were refused** as "not a whole Relay token", so after an upgrade no joined machine started. A token without
+  names is written as it was again (`tests/control/test_token.py`).
+- With all gateways restarted and one gone, and then two, `relay remove` opened those that were left.
+- The only gateway, restarted with its only worker's disk emptied, admitted that worker once its old name was removed. But only
+  the joiner was told why it waited. The gateway's terminal now says so too.
+- A majority of gateways and all workers would not be enough: a majority confirms a change before any worker has it, and one of
+  that majority may be the old disk. So the wait for all stays.
+- Two tests started a joiner while the gateway was still starting, and it could take the gateway's port. They now wait.

@@ -1,13 +1,15 @@
 """Only a whole, new text of a keys file deletes a key, and no old one brings a key back."""
 
+import os
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from relay.agent.key_sharing import is_remote
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.keyring import Keyring
+from relay.control.joining.keyring import Keyring, parse
 from relay.control.joining.keys_file import Flaw, KeysFile, Kind
 from relay.control.joining.roster import Roster
 from relay.gateway.keys import ensure_keys
@@ -94,6 +96,82 @@ def test_an_earlier_copy_of_the_file_neither_deletes_nor_brings_back(kind: Kind)
     assert "second" not in ours.keys.shared
 
 
+@pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])
+@pytest.mark.parametrize(
+    "text",
+    [BOTH + "third carol", BOTH + "t" * 32, BOTH + "# Done.", "second bob", "first alice\nrotated bob"],
+)
+def test_an_editor_need_not_end_a_last_line_that_is_plainly_whole(kind: Kind, text: str) -> None:
+    ours, _ = pair(kind)
+
+    assert ours.save(text) is None
+    assert ours.keys.shared == parse(text)
+
+
+@pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])
+def test_a_new_text_that_is_cut_within_any_line_deletes_nothing(kind: Kind) -> None:
+    text = "third carol\nfourth alice\n" + BOTH
+    for length in (each for each in range(len(text)) if "\n" not in text[max(each - 1, 0) : each + 1]):
+        ours, _ = pair(kind)
+
+        ours.save(text[:length])
+
+        assert parse(BOTH).items() <= ours.keys.shared.items() <= parse(text).items()
+
+
+def test_a_write_that_stopped_with_a_block_deletes_nothing_though_a_line_ends_there() -> None:
+    ours, lines = Copy(), [f"relay-{number:050} tenant\n" for number in range(100)]
+    ours.save("".join(lines[1:]))
+
+    assert ours.save("".join(lines)[:4096]) == Flaw.TORN
+    assert len(ours.keys.shared) == 100
+
+
+@pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])
+def test_a_backup_from_before_a_key_was_replaced_does_not_delete_the_new_one(kind: Kind) -> None:
+    ours, _ = pair(kind)
+    ours.save("first alice\nthird bob\n")
+
+    assert ours.save(BOTH) == Flaw.OLDER
+    assert ours.keys.shared.keys() == {"first", "third"}
+
+
+@pytest.mark.parametrize(("kind", "written_ns"), [(Kind.SERVE, 1), (Kind.JOIN, 1), (Kind.JOIN, 100)])
+def test_an_old_file_that_a_gateway_is_newly_given_brings_no_key_back(
+    tmp_path: Path, kind: Kind, written_ns: int
+) -> None:
+    ours, folder = pair()[0], StateFolder(tmp_path)
+    ours.save("first alice\n")
+    folder.save_roster(Roster(api_keys=ours.keys))
+    folder.save_keys_file(Kind.STATE, ours.taken)
+
+    edit = folder.keys_file(kind).edit(BOTH, written_ns, kind)
+
+    assert edit.refused == ["bob"]
+    assert ours.keys.merge(edit.change).record("second").is_deleted
+
+
+def test_a_text_that_was_written_before_a_deletion_does_not_undo_it() -> None:
+    ours, _ = pair(Kind.SERVE)
+    written_ns = ours.now_ns
+    ours.save("first alice\n")
+
+    ours.save("# Never read here.\n" + BOTH, written_ns)
+
+    assert "second" not in ours.keys.shared
+
+
+def test_a_lease_says_nothing_of_writers_on_a_file_system_that_is_shared() -> None:
+    mounts = (
+        "30 1 8:1 / / rw shared:1 - ext4 /dev/sda1 rw\n"
+        "41 30 0:52 / /home rw shared:9 master:2 - nfs4 store:/home rw\n"
+        "42 30 0:5 / /run rw - tmpfs tmpfs rw\n"
+    )
+    devices = os.makedev(8, 1), os.makedev(0, 52), os.makedev(0, 5)
+
+    assert [is_remote(device, mounts) for device in devices] == [False, True, False]
+
+
 def test_an_editors_old_buffer_does_not_bring_a_key_back() -> None:
     ours, theirs = pair()
     theirs.save("first alice\n")
@@ -139,6 +217,19 @@ def test_state_folders_of_the_last_version_keep_every_key_and_no_deleted_one(tmp
 
     assert latest.hear(behind) == BOTH + "alone\nunshared dan\n"
     assert behind.hear(latest) == BOTH + "unshared dan\nalone\n"
+
+
+@pytest.mark.parametrize(("written_ms", "is_shared"), [(1, False), (3, True)])
+def test_an_upgrade_does_not_share_again_what_another_gateway_had_deleted(
+    tmp_path: Path, written_ms: int, is_shared: bool
+) -> None:
+    ours = folder_of_last_version(tmp_path / "state", 2, "first alice\n")
+    ours.kind, ours.taken = Kind.SERVE, StateFolder(tmp_path / "state").keys_file(Kind.SERVE)
+
+    ours.save(BOTH, written_ms * 10**6)
+
+    assert ("second" in ours.keys.shared) == is_shared
+    assert ours.taken.listed == parse(BOTH)
 
 
 def test_a_damaged_roster_is_only_an_old_one(tmp_path: Path) -> None:

@@ -39,6 +39,8 @@ def restore(machines: Machines, machine: Machine, copy: Path) -> None:
     shutil.rmtree(machine.folder.path)
     copy.rename(machine.folder.path)
     machines.reboot(machine)
+    # On one host, a machine that starts next could take its ports.
+    machines.wait_until(lambda: ask(machine, machine.folder.worker, "authority"))
 
 
 def ask(gateway: Machine, caller: Credentials, path: str) -> int | None:
@@ -153,6 +155,7 @@ def test_the_only_gateway_admits_nobody_until_a_worker_has_called(machines: Mach
     machines.wait_until(lambda: thief.has_said("no worker has told") or thief.folder.identity)
 
     assert thief.folder.identity is None
+    assert first.has_said("no worker has told")
     thief.power_off()
     machines.reboot(witness)
     machines.wait_until(lambda: witness.has_said("This machine is"))

@@ -24,6 +24,7 @@ from relay.disk import write_whole
 
 LOOK_EVERY_S = 0.1
 SETTLE_S = 0.5  # A file that has changed more lately than this may be half written.
+REMOTE_KINDS = ("nfs", "cifs", "smb")  # Of file system.
 
 
 class Contents(NamedTuple):
@@ -169,8 +170,21 @@ def _is_open_for_writing(path: Path) -> bool:
                 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
                 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
         except OSError as error:
-            return isinstance(error, BlockingIOError)
+            return isinstance(error, BlockingIOError) and _is_local(path)
     return False
+
+
+def _is_local(path: Path) -> bool:
+    with suppress(OSError):
+        return not is_remote(path.stat().st_dev, Path("/proc/self/mountinfo").read_text(errors="replace"))
+    return True
+
+
+def is_remote(device: int, mountinfo: str) -> bool:
+    """NFS and SMB refuse a lease whenever their server has given none, though nobody is writing."""
+    number = f"{os.major(device)}:{os.minor(device)}"
+    mounts = (line.partition(" - ") for line in mountinfo.splitlines())
+    return any(ids.split()[2:3] == [number] and kind.startswith(REMOTE_KINDS) for ids, _, kind in mounts)
 
 
 def _append(path: Path, text: str) -> str:

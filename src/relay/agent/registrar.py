@@ -133,6 +133,10 @@ class Registrar:
         except UserError as error:
             self._host.on_refusal(request.remote or "?", str(error))
             raise
+        except NotYetError as error:
+            if self._gossiper.is_level and self._gossiper.awaited_workers:  # It may take an operator, here.
+                self._host.on_refusal(request.remote or "?", str(error))
+            raise
 
     async def _news(self, request: web.Request) -> web.Response:
         name = self._identify(request).name

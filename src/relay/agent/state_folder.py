@@ -84,8 +84,9 @@ class StateFolder:
             return msgspec.json.decode(self._keys_taken(kind).read_bytes(), type=KeysFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             keys = self.roster.api_keys
-            is_from_before = kind == Kind.STATE and not keys.records
-            return KeysFile(keys.old_text if is_from_before else "", known=keys)
+            if kind != Kind.STATE:  # An operator's file that is older than ours cannot undo a deletion.
+                return KeysFile(written_ns=self.keys_file(Kind.STATE).written_ns, known=keys)
+            return KeysFile("" if keys.records else keys.old_text, known=keys)
 
     def save_keys_file(self, kind: Kind, taken: KeysFile) -> None:
         write_whole(self._keys_taken(kind), msgspec.json.encode(taken))

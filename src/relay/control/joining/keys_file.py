@@ -10,10 +10,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from relay.control.joining.keyring import Key, Keyring, digest_of, lines_for, parse
+from relay.control.joining.keyring import OPERATOR, Key, Keyring, digest_of, lines_for, parse
 
 VERSIONS_REMEMBERED = 1000
 SHORT_DIGEST_CHARS = 16
+BLOCK_BYTES = 4096  # A full disk, a power cut or a killed writer leaves a whole number of these.
+UNGUESSABLE_CHARS = 20
+NS_PER_MS = 10**6
 NOTE = "# Relay refuses a key above, which has been deleted. Its SHA-256 begins "
 
 _RUBBISH = re.compile(r"[\x00-\x08\x0e-\x1f]")  # A power cut leaves zeros.
@@ -67,9 +70,10 @@ class KeysFile(Struct, frozen=True):
             added = {key: name for key, name in _listed(_whole_lines(text)).items() if key not in before}
             text, written_ns = _extended(self.text, lines_for(added)), self.written_ns
         after = _listed(text)
+        if kind == Kind.SERVE and self._was_shared_by_last_version(written_ns):
+            before = after
         records = {key: self._deletion(key) for key in before.keys() - after.keys()}
-        # Relay rewrites the state folder's file, so a deleted key there may be from an editor's old buffer.
-        may_revive = kind != Kind.STATE and not flaw and _short(text) not in self.versions
+        may_revive = not flaw and self._may_revive(text, written_ns, kind)
         refused = []
         for key in (key for key, tenant in after.items() if before.get(key) != tenant):
             if self.known.record(key).is_deleted and (key in before or not may_revive):
@@ -97,24 +101,62 @@ class KeysFile(Struct, frozen=True):
         notes = "".join(f"{NOTE}{_short(key)}\n" for key in self.listed if keys.record(key).is_deleted)
         return _extended(self.text, notes).removeprefix(self.text)
 
+    def _was_shared_by_last_version(self, written_ns: int) -> bool:
+        """Then any of its keys that the cluster lacks was deleted on another gateway."""
+        return not (self.versions or self.known.records) and 0 < written_ns < self.known.old_stamp * NS_PER_MS
+
+    def _may_revive(self, text: str, written_ns: int, kind: Kind) -> bool:
+        """Relay rewrites the state folder's file, so a deleted key there may be from an editor's old buffer.
+
+        A joiner's first text was written without knowing what the cluster has deleted.
+        """
+        is_informed = kind == Kind.SERVE or (kind == Kind.JOIN and bool(self.versions))
+        return is_informed and written_ns > self.written_ns and _short(text) not in self.versions
+
     def _flaw_in(self, text: str, written_ns: int) -> Flaw | None:
         if text == self.text:
             return None
         if not text.strip():
             return Flaw.EMPTY
-        if _RUBBISH.search(text):
+        is_short = self._lacks_the_end(text) or (bool(self.text) and not text.endswith("\n"))
+        if _RUBBISH.search(text) or (is_short and len(text.encode()) % BLOCK_BYTES == 0):
             return Flaw.TORN
-        if written_ns < self.written_ns and _short(text) in self.versions:
+        if _short(text) in self.versions and (written_ns < self.written_ns or self._undoes_a_swap(text)):
             return Flaw.OLDER
         return None if text.endswith("\n") else self._flaw_in_last_line(text)
+
+    def _lacks_the_end(self, text: str) -> bool:
+        return not parse(text).keys() >= set(list(self.listed)[-1:])
+
+    def _undoes_a_swap(self, text: str) -> bool:
+        """It has a deleted key and lacks a live one, so it is a backup, whatever time it bears."""
+        before, after = self.listed.keys(), _listed(text).keys()
+        return bool(before - after) and any(self.known.record(key).is_deleted for key in after - before)
 
     def _flaw_in_last_line(self, text: str) -> Flaw | None:
         """Some tools never end a file with a line break. We believe those that have not so far."""
         is_habit = not self.text.endswith("\n") if self.text else not self.versions
         last, known = text.splitlines()[-1], self.text.splitlines()
-        if is_habit and (last in known or not any(line.startswith(last) for line in known)):
+        is_cut = last not in known and any(line.startswith(last) for line in known)
+        if is_habit and not is_cut:
             return None
-        return Flaw.TORN if self.text.startswith(text) else Flaw.UNFINISHED
+        if self.text.startswith(text):
+            return Flaw.TORN
+        return None if not is_cut and self._ends_plausibly(text) else Flaw.UNFINISHED
+
+    def _ends_plausibly(self, text: str) -> bool:
+        """Many editors add no line break, so a last line counts unless it could well be a part of one."""
+        listed = self.listed
+        for key, tenant in parse(text.splitlines()[-1]).items():
+            if not tenant and key not in listed and len(key) < max([UNGUESSABLE_CHARS, *map(len, listed)]):
+                return False
+            if tenant in listed.values():
+                return True
+            if tenant and any(
+                each != tenant and each.startswith(tenant) for each in (OPERATOR, *listed.values())
+            ):
+                return False
+        return not self._lacks_the_end(text)
 
     def _deletion(self, secret: str) -> Key:
         generation = max(self.known.record(secret).generation, 1)
