@@ -5,6 +5,8 @@ tried, with its numbers and our wrong guesses. An entry tells of the code as it 
 top if a later one has overtaken it. Current results are in [the benchmarks](../docs/benchmarks.md), and [the
 architecture](../docs/architecture.md) is the best introduction.
 
+[The bugs](bugs/README.md) have an index of their own.
+
 ## Read these five first
 
 1. [The window protocol](window-protocol.md): how drafts stay in flight across four cities, and how a reject rolls back

@@ -102,8 +102,8 @@ accusations are ignored. It is replaced within 0.25 s of when a dead one would b
 
 `tests/simulator/test_never_slower.py` compares speculation with off, on cheap and dear rows, with 8 streams and 150. It
 found two misses at hops of 1 ms with 8 streams. A drafter that claims a half and is never right costs 70 wrong drafts
-before it is rested, which gave 0.88 of off over 48 tokens until it was rested sooner. The other still stands, and is marked as
-a known failure: with dear rows and a drafter whose noting costs a quarter of its stage, where the toy's costs 4%, the ring's
+before it is rested, which gave 0.88 of off over 48 tokens until it was rested sooner. The other then still stood, and was marked as
+a known failure, which has since been mended: with dear rows and a drafter whose noting costs a quarter of its stage, where the toy's costs 4%, the ring's
 total is 0.89 of off's. Nothing prices noting.
 
 On `thin`, on and off send the same rows at the same rate, and the first token's p99 is the largest tenant's wait for its

@@ -1,3 +1,75 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was mended, which test shows it, and what the fix cost.
+One file for each bug: how it showed, what caused it, how it was mended, which test shows it, and what the fix cost. Most were found at `bdec4ca`.
+The letter is the class, worst first: **L**ost data, a **W**rong answer, a **H**ang or an outage, **S**ecurity, speculation's **F**loor, other
+promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someone who did not write it has tried to break it.
+
+| bug | what happened | state | attacked |
+|---|---|---|---|
+| [L1](l1-keys-that-merge.md) | One gateway's missing `api-keys` erased every key, and deleted keys came back | mended |  |
+| [L2](l2-old-disk-acts-alone.md) | An early copy of `serve`'s disk acted alone | mended |  |
+| [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended |  |
+| [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended |  |
+| [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended |  |
+| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
+| [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended |  |
+| [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
+| [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended |  |
+| [W5](w5-turns-that-never-end.md) | The small Qwen3.5 folders never ended a turn, and `<think>` was lost | mended |  |
+| [W6](w6-shared-lexer.md) | Under a grammar, a reply's tokens depended on what other streams had done | mended |  |
+| [W7](w7-served-as-another-model.md) | Ten kinds of checkpoint were served as another model, without a word | mended |  |
+| [W8](w8-hub-picks-another-model.md) | A Hub id with `:Q8_0` could serve another model of the repository | mended |  |
+| [W9](w9-rounded-numbers.md) | 64-bit ids in a schema's `enum` came back rounded, as a success | mended | yes |
+| [W9](w9-strict-calls.md) | Strict or forced tool calls broke their schema, or called another tool | mended | yes |
+| [W10](w10-thinking-leaks.md) | A model's thoughts came back as its answer, and a call that it only considered was made | mended | yes |
+| [W11](w11-resume-joins.md) | An error's `committed` and the resumed reply did not join | mended | yes |
+| [W12](w12-drain-slow-reader.md) | SIGTERM cut a slow reader's reply with no error | mended | yes |
+| [W13](w13-client-drops-output.md) | Relay's own client dropped tool calls, and mixed a list of prompts into one stream | mended | yes |
+| [W14](w14-nameless-call.md) | In Kimi's format, a call with no name swallowed the model's text | mended | yes |
+| [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended |  |
+| [W16](w16-small-wrongs.md) | Four small wrong answers | mended | yes |
+| [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended |  |
+| [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended |  |
+| [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended |  |
+| [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | **partly mended** |  |
+| [H5](h5-scored-prompt-freezes-gateway.md) | The gateway froze for everyone when a prompt being scored no longer fitted | mended |  |
+| [H6](h6-stage-given-to-a-worse-machine.md) | A working stage was given to a machine that was still loading, or too small | mended |  |
+| [H7](h7-spare-passes-its-memory.md) | A small spare took 2.4 times its `--memory-gb`, and streams stalled on the mended ring | mended |  |
+| [H8](h8-crash-loops-of-models-and-drafters.md) | A drafter that could not be built, or a model that should have been refused, crashed nodes for ever | mended |  |
+| [H8](h8-stale-files.md) | A file that was deleted from the model's folder stayed on its joiners | mended |  |
+| [H9](h9-gateways-moved.md) | Gateways that had all changed address never met again | mended |  |
+| [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | **partly mended** |  |
+| [H11](h11-needless-repairs.md) | Sound stages are replaced again and again | **open** |  |
+| [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended |  |
+| [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended |  |
+| [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended |  |
+| [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended |  |
+| [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | **partly mended** |  |
+| [H17](h17-keys-and-no-home.md) | With keys and no home to write in, `relay up` ended its healthy cluster | mended |  |
+| [H17](h17-traceback-on-debian.md) | On Debian's Python, a removed machine ended in a traceback | mended |  |
+| [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended |  |
+| [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended |  |
+| [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
+| [S4](s4-spare-floods.md) | A spare evicted a healthy stage and took its place, with 2 MB of UDP | mended |  |
+| [S4](s4-spare-poisons-versions.md) | One record from a spare stopped the cluster when etcd next started afresh | mended |  |
+| [S5](s5-echoed-fields.md) | One tenant's `metadata` filled a gateway's memory | mended | yes |
+| [S6](s6-secrets-in-logs.md) | Tokens and API keys reached logs, and a stranger could fill them | mended |  |
+| [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended |  |
+| [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended |  |
+| [F1](f1-lopsided-split.md) | A drafter's file makes a ring of two lopsided | **open** |  |
+| [F2](f2-grammar-twice.md) | A JSON schema on one machine halves speculation's speed | **open** |  |
+| [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halves the speed | **open** |  |
+| [F4](f4-hard-stream-pays.md) | A stream that gains nothing pays for the drafts of others | **open** |  |
+| [F5](f5-memory-for-no-drafter.md) | Speculation takes memory for a drafter that is not there | **open** |  |
+| [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts are slower with a head or a sibling | **open** |  |
+| [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slows a busy ring | **open** |  |
+| [F8](f8-one-stage-overhead.md) | A small model on one stage is slower with speculation | **open** |  |
+| [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens were once much later with speculation | **open** |  |
+| [T1](t1-queue-bound.md) | `--max-queue-s` is wrong both ways | **open** |  |
+| [T2](t2-stored-pages-unused.md) | Stored pages are passed over, and a well-guessed answer is not cached | **open** |  |
+| [T3](t3-hedges-in-waves.md) | With twins, a lost stage can cost more than a second | **open** |  |
+| [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalls streams for up to a minute | **open** |  |
+| [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
+| [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended |  |
+| [T6](t6-suspects-wait.md) | A second fault during recovery stalls some of 300 streams for over 22 s | **open** |  |
+| [D2](d2-small-faults-of-commands.md) | Small faults of the commands | **partly mended** |  |

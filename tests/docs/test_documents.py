@@ -19,6 +19,7 @@ DOCUMENTS = [
     *sorted(ROOT.glob("docs/*.md")),
 ]
 ENTRIES = sorted(ROOT.glob("journal/*.md"))
+BUGS = sorted(ROOT.glob("journal/bugs/*.md"))
 
 
 def missing_files(text: str, folder: Path) -> list[str]:
@@ -64,7 +65,7 @@ def test_a_document_names_only_what_exists(document):
     assert unknown_options(text) == []
 
 
-@pytest.mark.parametrize("page", [*DOCUMENTS, *ENTRIES], ids=lambda path: str(path.relative_to(ROOT)))
+@pytest.mark.parametrize("page", [*DOCUMENTS, *ENTRIES, *BUGS], ids=lambda path: str(path.relative_to(ROOT)))
 def test_every_link_leads_somewhere(page):
     text = page.read_text().replace("`", "")  # An entry may name a source file that has since gone.
 
@@ -88,6 +89,14 @@ def test_the_journal_lists_every_entry():
     index = (ROOT / "journal/README.md").read_text()
 
     assert [entry.name for entry in ENTRIES if f"]({entry.name})" not in index] == ["README.md"]
+
+
+def test_every_bug_is_in_the_index_and_each_open_one_in_the_readme():
+    index, readme = (ROOT / "journal/bugs/README.md").read_text(), (ROOT / "README.md").read_text()
+    unmended = [bug for bug in BUGS if re.search("^State: (open|partly)", bug.read_text(), re.MULTILINE)]
+
+    assert [bug.name for bug in BUGS if f"]({bug.name})" not in index] == ["README.md"]
+    assert [bug.name for bug in unmended if f"](journal/bugs/{bug.name})" not in readme] == []
 
 
 def test_stale_names_are_noticed():

@@ -68,3 +68,19 @@ def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time()
     sim.run_for(12)
 
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
+
+
+@known_issue("T6")
+def test_a_second_fault_during_recovery_stalls_none_of_300_streams_for_over_22_seconds():
+    sim = cluster(55e-6, capacity_pages=40_000, checkpoint=tiny_checkpoint(1024), poison=False, disk_bytes=0)
+    rng = Random(0)
+    streams = [sim.submit_job(job(rng, f"t{n % 40}", 560, 300), n / 30) for n in range(300)]
+    sim.run_for(16)
+    sim.crash(sim.stage(1))
+    sim.run_for(2.6)
+    sim.crash(sim.stage(1))
+    sim.run_for(2.5)
+    before = [len(stream.tokens) for stream in streams]
+    sim.run_until(lambda: all(len(each.tokens) > count for each, count in zip(streams, before, strict=True)))
+
+    assert longest_gap_s(streams) <= 22
