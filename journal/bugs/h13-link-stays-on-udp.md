@@ -23,3 +23,7 @@ would be given up whenever a few probes were lost.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Only read, for a false fall-back on an idle link. That needs a whole window of packets to go unacknowledged.

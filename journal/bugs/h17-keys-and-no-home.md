@@ -23,3 +23,7 @@ process then needs an operator's key, as it did.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Only read. Nothing was found.

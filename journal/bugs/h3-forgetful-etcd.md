@@ -51,3 +51,10 @@ and one-way cuts; and in `tests/control/test_etcd.py`, the odd gateways and the 
 - If every gateway has restarted and etcd is empty, rings are formed anew, and layers may move. No stream is open then.
 - Upgrading most gateways of a running cluster to another fingerprint now puts the others out. It was never a rolling update.
 - Protocol: `Gossip.has_quorum` became `Gossip.etcd`. etcd has new keys under `relay/ballots/`.
+
+## Attempts to break it
+
+Fourteen drawn histories in the simulator mixed empty and old disks of etcd with replaced stages and restarts of gateways and
+workers. Each ring served and was mended afterwards. With real gateways, an early disk rejoined the others' etcd after a cut.
+
+By reading, two gateways that differ take turns for as long as neither has a ring. That ends once either's workers form one.

@@ -21,3 +21,7 @@ While any gateway is missing, gossip also dials the addresses in the machine's t
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Only read, and its test run again. Nothing was found.

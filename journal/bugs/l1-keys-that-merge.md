@@ -64,3 +64,6 @@ Two remain, in `tests/known_issues/test_keys.py`:
   what an operator writes to delete the newest keys. A closing line would tell them apart only if every writer kept it.
 - A new text of `--api-keys FILE` that lists a deleted key brings it back. It is the one way to undo a deletion, and a tool that
   writes the whole file can take it by accident.
+
+With real gateways, `echo >>`, `sed -i`, a move over the file, a rewrite beside a backup, CRLF and a swapped link, as Kubernetes
+makes, each took effect.

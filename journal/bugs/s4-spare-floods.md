@@ -28,3 +28,7 @@ does with its own spare's lists of pages. Each name has its own share, so whoeve
 ## Cost
 
 Two readings of the clock for each packet from a paced peer. Stages and gateways are not paced.
+
+## Attempts to break it
+
+Only read. Nothing was found.

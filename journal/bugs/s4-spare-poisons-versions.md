@@ -29,3 +29,7 @@ gateway defeats that, and restarting the workers mends it.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Only read. Nothing was found.

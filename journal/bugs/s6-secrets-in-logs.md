@@ -24,3 +24,7 @@ they are made. Refusals are limited in number and length, and lose any control c
 ## Cost
 
 After a restart, an operator reads the keys in their file, and runs `relay token` to add a spare.
+
+## Attempts to break it
+
+Only read. Nothing was found. Refusals for want of a worker's word, which are now told too, share the same limit.

@@ -22,3 +22,7 @@ out the machines once there are more than 2,000. A token still admits any number
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Only read, and its test run again. Nothing was found.
