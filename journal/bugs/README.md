@@ -6,19 +6,19 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 
 | bug | what happened | state | attacked |
 |---|---|---|---|
-| [L1](l1-keys-that-merge.md) | One gateway's missing `api-keys` erased every key, and deleted keys came back | mended |  |
-| [L2](l2-old-disk-acts-alone.md) | An early copy of `serve`'s disk acted alone | mended |  |
-| [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended |  |
-| [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended |  |
-| [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended |  |
+| [L1](l1-keys-that-merge.md) | One gateway's missing `api-keys` erased every key, and deleted keys came back | **partly mended** | yes |
+| [L2](l2-old-disk-acts-alone.md) | An early copy of `serve`'s disk acted alone | mended | yes |
+| [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended | yes |
+| [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
+| [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended |  |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
-| [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended |  |
-| [W5](w5-turns-that-never-end.md) | The small Qwen3.5 folders never ended a turn, and `<think>` was lost | mended |  |
+| [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended | yes |
+| [W5](w5-turns-that-never-end.md) | The small Qwen3.5 folders never ended a turn, and `<think>` was lost | mended | yes |
 | [W6](w6-shared-lexer.md) | Under a grammar, a reply's tokens depended on what other streams had done | mended |  |
-| [W7](w7-served-as-another-model.md) | Ten kinds of checkpoint were served as another model, without a word | mended |  |
-| [W8](w8-hub-picks-another-model.md) | A Hub id with `:Q8_0` could serve another model of the repository | mended |  |
+| [W7](w7-served-as-another-model.md) | Ten kinds of checkpoint were served as another model, without a word | mended | yes |
+| [W8](w8-hub-picks-another-model.md) | A Hub id with `:Q8_0` could serve another model of the repository | mended | yes |
 | [W9](w9-rounded-numbers.md) | 64-bit ids in a schema's `enum` came back rounded, as a success | mended | yes |
 | [W9](w9-strict-calls.md) | Strict or forced tool calls broke their schema, or called another tool | mended | yes |
 | [W10](w10-thinking-leaks.md) | A model's thoughts came back as its answer, and a call that it only considered was made | mended | yes |
@@ -26,36 +26,37 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W12](w12-drain-slow-reader.md) | SIGTERM cut a slow reader's reply with no error | mended | yes |
 | [W13](w13-client-drops-output.md) | Relay's own client dropped tool calls, and mixed a list of prompts into one stream | mended | yes |
 | [W14](w14-nameless-call.md) | In Kimi's format, a call with no name swallowed the model's text | mended | yes |
-| [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended |  |
+| [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended | yes |
 | [W16](w16-small-wrongs.md) | Four small wrong answers | mended | yes |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended |  |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended |  |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended |  |
-| [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | **partly mended** |  |
+| [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | **partly mended** | yes |
 | [H5](h5-scored-prompt-freezes-gateway.md) | The gateway froze for everyone when a prompt being scored no longer fitted | mended |  |
 | [H6](h6-stage-given-to-a-worse-machine.md) | A working stage was given to a machine that was still loading, or too small | mended |  |
 | [H7](h7-spare-passes-its-memory.md) | A small spare took 2.4 times its `--memory-gb`, and streams stalled on the mended ring | mended |  |
-| [H8](h8-crash-loops-of-models-and-drafters.md) | A drafter that could not be built, or a model that should have been refused, crashed nodes for ever | mended |  |
+| [H8](h8-crash-loops-of-models-and-drafters.md) | A drafter that could not be built, or a model that should have been refused, crashed nodes for ever | mended | yes |
 | [H8](h8-stale-files.md) | A file that was deleted from the model's folder stayed on its joiners | mended |  |
 | [H9](h9-gateways-moved.md) | Gateways that had all changed address never met again | mended |  |
 | [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | **partly mended** |  |
 | [H11](h11-needless-repairs.md) | Sound stages are replaced again and again | **open** |  |
 | [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended |  |
 | [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended |  |
-| [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended |  |
+| [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
 | [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended |  |
 | [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | **partly mended** |  |
 | [H17](h17-keys-and-no-home.md) | With keys and no home to write in, `relay up` ended its healthy cluster | mended |  |
 | [H17](h17-traceback-on-debian.md) | On Debian's Python, a removed machine ended in a traceback | mended |  |
-| [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended |  |
-| [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended |  |
+| [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
+| [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
+| [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
 | [S4](s4-spare-floods.md) | A spare evicted a healthy stage and took its place, with 2 MB of UDP | mended |  |
 | [S4](s4-spare-poisons-versions.md) | One record from a spare stopped the cluster when etcd next started afresh | mended |  |
 | [S5](s5-echoed-fields.md) | One tenant's `metadata` filled a gateway's memory | mended | yes |
 | [S6](s6-secrets-in-logs.md) | Tokens and API keys reached logs, and a stranger could fill them | mended |  |
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended |  |
-| [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended |  |
+| [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
 | [F1](f1-lopsided-split.md) | A drafter's file makes a ring of two lopsided | **open** |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halves speculation's speed | **open** |  |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halves the speed | **open** |  |

@@ -138,12 +138,16 @@ class Agent:
             with suppress(TimeoutError):
                 async with asyncio.timeout(DRAIN_LIMIT_S):
                     await self._gateway.drain(lambda: True)
+                    if self.services:
+                        self.services.gossiper.can_plan = False
                     await self._worker.drain(self._is_any_gateway_left)
         self._stop.set()
 
     def _is_any_gateway_left(self) -> bool:
         """Whether any gateway is left to give our stage to another machine."""
-        return bool(self.services.gossiper.answering) if self.services else not self._poller.is_cut_off
+        if self.services:
+            return any(each.can_plan for each in self.services.gossiper.answering.values())
+        return not self._poller.is_cut_off
 
 
 def _announcement(machine: Machine) -> str:
