@@ -1,7 +1,8 @@
 # H4: one request with a 6 KB grammar killed a stage again and again
 
 State: partly mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred. One who puts
-harmless requests between the harmful ones is still not found, though no request is now known to kill a stage.
+harmless requests between the harmful ones is still not found, though no request is now known to kill a stage. The helpers' memory
+is not counted in `--memory-gb`.
 
 ## How it showed
 
@@ -63,4 +64,9 @@ Four things broke, and were mended.
   take 40 s, and 200 would make a step of 38 s. All tenants together now have a share too, and those in debt divide one.
 - **Two unrelated deaths of a helper ended a stream,** if the second came while it was being rebuilt. Getting past a death now forgets it.
 - **Memory.** The helpers' parent kept 160 MiB that it had freed, with Gemma 3's vocabulary. And a machine that ran out would have ended the
-  stage, as its largest process. It now ends helpers first. What they take is still not counted in `--memory-gb`.
+  stage, as its largest process. It now ends helpers first. What they take is still not counted in `--memory-gb`, and a valid
+  pattern with a length can fill a megabyte with each of Gemma's tokens.
+
+These held. Large schemas, enums and patterns gave the same masks as before under Gemma 3's vocabulary. Under schemas, on two stages with no
+delay, speculation ran at 2.9 times the speed of none for one stream and 1.16 for 32. The tests fail if the pool, or the rebuilding of
+lost states, is taken out. `python -m tools attack ambiguous-grammar` now sends the original grammar.

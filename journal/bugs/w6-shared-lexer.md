@@ -28,3 +28,8 @@ knowing every place where llguidance is silent.
 
 A regex that llguidance used to give up on within milliseconds now runs until its process is ended: 2 s of processor time at a
 gateway, or twice 1 s at a stage. The reference decoder and the simulator have no such bound.
+
+## Attempts to break it
+
+It held. Under Gemma 3's vocabulary, six large schemas and patterns gave the masks of the code before the fix, for 300 tokens each, through
+helpers. A seventh, a Unicode pattern with a length, which used to fail midway at a token that its own mask had allowed, now goes on.

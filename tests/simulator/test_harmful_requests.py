@@ -9,6 +9,7 @@ from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.worker.loading import Loaded
+from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.simulation import RESTART_S
@@ -188,7 +189,7 @@ def test_a_sender_who_changes_its_harmful_request_each_time_is_barred_and_nobody
     assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
 
 
-@pytest.mark.xfail(strict=True, reason="H4: a harmless request between two harmful ones clears their sender")
+@known_issue("H4: a harmless request between two harmful ones clears their sender")
 def test_a_sender_who_mixes_harmless_requests_with_its_harmful_ones_is_barred():
     sim, dead = fragile_cluster(stages=2)
 

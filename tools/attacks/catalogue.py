@@ -100,6 +100,19 @@ def _costly_grammars() -> list[bytes]:
     ]
 
 
+def _ambiguous_grammar() -> list[bytes]:
+    """It forces nothing and its first masks are cheap, but it has 640 ways to read each dash."""
+    word, dash = (" | ".join([each] * 640) for each in ("c", '"-"'))
+    grammar = f"start: /[QZ]/ /[QZ]/ /[QZ]/ w*\nw: {word}\nc: {dash}"
+    (dashes,) = _tokenizer().encode("-" * 32).ids
+    return [post(prompt="#", max_tokens=100, grammar=grammar, logit_bias={dashes: 100})]
+
+
+def _echoed_metadata() -> list[bytes]:
+    """A gateway keeps it for as long as the answer takes, to send it back."""
+    return [post("/v1/responses", input="hi", ignore_eos=True, metadata={"note": "x" * (MIB - 200)})]
+
+
 def _many_tools() -> list[bytes]:
     def tools(seed: int, count: int) -> list[object]:
         parameters = {"properties": {f"p{seed}": {"type": "string", "maxLength": 200 + seed}}}
@@ -137,6 +150,8 @@ ATTACKS = {
     "template-kwargs": Attack(30, _nested_kwargs),
     "costly-schemas": Attack(40, _costly_schemas),
     "costly-grammars": Attack(16, _costly_grammars),
+    "ambiguous-grammar": Attack(4, _ambiguous_grammar),
+    "echoed-metadata": Attack(700, _echoed_metadata),
     "many-tools": Attack(40, _many_tools),
     "tiny-requests": Attack(1000, lambda: [post(prompt="a", max_tokens=1)]),
     "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close", key=OPERATORS_KEY)]),
