@@ -23,3 +23,7 @@ So it returns no tokens only after it has waited, or to a caller that has had so
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Each way out of `Stream.read` was read for one that neither waits, raises nor follows a token. There is none.

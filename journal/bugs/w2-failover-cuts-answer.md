@@ -17,8 +17,8 @@ The placer ended any stream that no present ring could hold, and the reader took
 A record keeps `room_slots`, the largest cache in its life. Only that is its context. A request that is still queued when the cache
 shrinks leaves the queue and waits as a lost stream does, so it holds up nobody.
 
-A gateway cannot know what context a resumed stream began with: it may itself have started after the cache shrank. An error
-beats a wrong answer, so a resumed stream that fills the cache always gets the error.
+A gateway cannot know what context a resumed stream began with: it may itself have started after the cache shrank. So each
+plan remembers the largest cache that its ring has had, and a resumed stream ends with `length` only on filling the largest of those.
 
 ## Test
 
@@ -27,5 +27,14 @@ run in which `length` comes short of the cache that was shown as the answer bega
 
 ## Cost
 
-A new error code. A stream that cannot go on waits 25 s before it hears so. (At first it waited all of `--stall-s`, and clients timed out.) A resumed stream that fills a cache which
-never shrank has every token, but an error in place of `length`.
+A new error code. A stream that cannot go on waits 25 s before it hears so. (At first it waited all of `--stall-s`, and clients timed out.) Once a cluster's cache has shrunk,
+a resumed stream that fills it gets the error even if it began afterwards. A plan has a new field, `earlier_pages`.
+
+## Attempts to break it
+
+One broke, and is mended. At first every resumed stream that filled the cache got the error, though nothing had shrunk, so its two parts
+did not join into the unbroken reply. `test_a_resumed_stream_ends_with_length_on_filling_a_cache_that_has_never_been_larger` shows it.
+The plans' memory is lost only if etcd and every gateway lose theirs together, which makes a new cluster.
+
+The API was read for another way to the same cut: it trims `max_tokens` to the model's context and never to the cache, so a resumed request keeps its limit.
+A request that is admitted after a shrink ends with `length` at the `max_model_len` that it was shown, as promised.

@@ -99,6 +99,19 @@ def test_a_stream_that_a_smaller_spare_cannot_hold_goes_on_once_the_cache_has_gr
     assert_exact(sim, stream, 50)
 
 
+def test_a_resumed_stream_ends_with_length_on_filling_a_cache_that_has_never_been_larger():
+    sim = cluster({}, stages=2)
+    stream = longest(sim, LARGE * PAGE_SLOTS - 60)
+    sim.run_until(lambda: len(stream.tokens) > 30)
+
+    sim.crash("gateway-0")
+    sim.restart("gateway-0")
+    sim.finish(limit_s=60)
+
+    assert stream.resumes and stream.is_out_of_room
+    assert stream.tokens == sim.unsplit(replace(stream.job, max_tokens=60))
+
+
 def test_a_stream_that_resumes_on_another_gateway_is_not_cut_short_by_a_cache_that_shrank_before():
     sim = cluster(SMALL_SPARES, stages=2, stall_s=10)
     stream = longest(sim, SMALL * PAGE_SLOTS - 60)

@@ -90,6 +90,12 @@ class Plan(Struct, frozen=True, tag=True):
     stages: Annotated[tuple[StageSpec, ...], Meta(max_length=MAX_STAGES)]
     capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
+    earlier_pages: Count = 0  # The largest capacity of its earlier generations.
+
+    @property
+    def most_pages(self) -> int:
+        """The largest KV cache that it has ever had."""
+        return max(self.capacity_pages, self.earlier_pages)
 
     @property
     def twin(self) -> int | None:

@@ -5,13 +5,13 @@ Whatever goes wrong with a placement, the remedy is to place the request again, 
 What must always hold: an open record is queued for admission, or is lost, or is on a ring.
 """
 
-import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import islice
 
 from msgspec.structs import replace
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer, Plan
 from relay.placement.admission import Queues, can_start, note_sharing, unread_tenants
 from relay.placement.isolation import Isolation
@@ -41,6 +41,7 @@ class Placer:
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
         self._versions: dict[int, int] = {}
+        self._most_slots_ever = 0  # In any ring, even before this gateway started.
         self._crowded: set[str] = set()  # Tenants whose lost streams want the room that a new one would take.
         self._reserved: set[tuple[Ring, Lane]] = set()  # Windows that lost streams are waiting for.
 
@@ -53,7 +54,8 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        record = Record(job, list(committed), now_s, now_s, math.inf if committed else self._most_slots)
+        room_slots = self._most_slots_ever if committed else self._most_slots
+        record = Record(job, list(committed), now_s, now_s, room_slots)
         if not (rings := self._hopeful_rings(record)):
             reason = Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
@@ -132,6 +134,7 @@ class Placer:
             if plan.version <= self._versions.get(plan.ring, 0):
                 continue
             self._versions[plan.ring], before = plan.version, self._rings.get(plan.ring)
+            self._most_slots_ever = max(self._most_slots_ever, plan.most_pages * PAGE_SLOTS)
             if before and plan.stages and before.plan.generation == plan.generation:
                 before.plan = plan
                 continue

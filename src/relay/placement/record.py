@@ -59,7 +59,7 @@ class Record:
     arrived_s: float
     advanced_s: float  # When it last gained a token, or was known to be waiting its turn.
     # The largest KV cache that a ring has had in its life. Only on filling that is an answer finished, so no
-    # failover shortens one. What a resumed stream began with is not known, and so it has no such ending.
+    # failover shortens one. A resumed stream may have begun at any time, so for it every earlier ring counts.
     room_slots: float = math.inf
     # These three are kept until the reader takes them.
     logprobs: list[Logprobs] = field(default_factory=list)

@@ -84,4 +84,4 @@ class Decision:
         old = self.view.plans.get(plan.ring)
         if old and old.work == plan.work:
             return replace(plan, version=version, generation=old.generation)
-        return replace(plan, version=version, generation=version)
+        return replace(plan, version=version, generation=version, earlier_pages=old.most_pages if old else 0)
