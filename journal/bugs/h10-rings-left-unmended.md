@@ -29,3 +29,14 @@ State: partly mended. A dead stage is replaced while the gateway's links flap, a
 ## Cost
 
 Taking in a late city may move several stages, each when the ring is idle.
+
+## Attempts to break it
+
+Three of 60 new seeds of the liveness mode never got a ring, beside enough sound machines. Both causes are mended, and the seeds are in `tests/simulator/test_seeds.py`.
+
+- **508 and 513.** A worker that reached etcd but heard no other node accused its sound neighbour for ever, so that neighbour could mend no ring.
+  An accuser that the gateway has not heard for 10 s is now blamed itself, if the gateway does hear the suspect.
+- **523.** Most workers were deaf for good, so the outage never ended, and it excused a stage that was long dead. It no longer excuses one that has no lease
+  and is long unheard, while some other worker is heard.
+
+After that, a ring formed within 35 s in each of 300 more such runs.

@@ -29,3 +29,10 @@ choice, order and split.
 
 Splitting again makes stages fetch other layers, which for a large model takes longer than a lost machine's reboot would have. The new split then
 stays. The search for an order is bounded, so above eight unlike machines it may miss a very tight fit.
+
+## Attempts to break it
+
+Machines were killed, drained and brought back with other memories in the simulator, with weights that take memory, slow loads, twins, up to three gateways and streams in flight.
+A ring formed whenever one could, plans came to rest, and every token was exact.
+
+One thing broke, and is mended. A ring that was split again without a named city forgot that city, which then never got a stage back. It now takes its homes from the names.

@@ -29,3 +29,10 @@ machine that died as it loaded comes last until it has loaded.
 
 A plan's stage has a new field, `successor`. A spare that is one covers no other stage meanwhile. A worker that is draining, or a straggler, stays until
 its successor has loaded. A stage stays away from a city that has only smaller machines.
+
+## Attempts to break it
+
+In [the same runs as for H2](h2-unequal-machines.md#attempts-to-break-it), no stage went to and fro, no successor waited for ever, and every draining worker left.
+
+One thing broke, and is mended. A straggler was kept beside a spare that could hold the ring's whole cache, only because the straggler had more memory still.
+A straggler that itself limits the context is still kept if every spare is smaller.

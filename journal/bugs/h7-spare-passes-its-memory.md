@@ -25,3 +25,7 @@ The last three of `tests/simulator/test_spares.py`, and `tests/agent/test_memory
 ## Cost
 
 A small spare holds fewer of its stage's pages, so more is recomputed when it takes over.
+
+## Attempts to break it
+
+It held in [the runs for H2](h2-unequal-machines.md#attempts-to-break-it), where spares of every size were named as successors and took over. No real container was tried.

@@ -233,3 +233,31 @@ def test_a_named_city_that_comes_after_the_ring_has_formed_gets_its_stage():
     idle(cluster)
 
     assert cluster.workers() == FIRST
+
+
+def test_a_named_city_gets_a_stage_again_after_the_layers_were_split_again_without_it():
+    cluster = Cluster(footprint=EVEN, context_pages=4096)
+    cluster.join(*FIRST, memory_bytes=5 * GB)
+    cluster.join("mel1", memory_bytes=GB + GB // 2)
+    cluster.decide()
+    del cluster.members["per0"]
+    settle(cluster)
+    assert cluster.workers()[2] == "mel1"
+
+    cluster.join("per0", memory_bytes=5 * GB)
+    idle(cluster)
+
+    assert cluster.workers() == FIRST
+
+
+def test_a_straggler_is_replaced_by_a_smaller_machine_that_holds_all_of_its_rings_cache():
+    cluster = Cluster(footprint=EVEN, context_pages=8192)
+    cluster.join("syd0", "per0", "bri0", memory_bytes=with_pages(4096))
+    cluster.join("mel0", memory_bytes=with_pages(6000))
+    cluster.decide()
+    cluster.join("mel1", memory_bytes=with_pages(5000))
+    cluster.see(answering=[0], stragglers=["mel0"])
+    cluster.decide()
+    idle(cluster)
+
+    assert (cluster.workers()[1], cluster.plans[0].capacity_pages) == ("mel1", 4096)

@@ -55,7 +55,7 @@ def split_again(
     kept, newcomers = {each.peer: each for each in survivors}, sorted(others, key=offered_bytes)
     places = [kept.get(spec.worker) or (newcomers.pop() if newcomers else None) for spec in old]
     workers = _fitting(decision, list(filter(None, places))[:stages], [*survivors, *others])
-    return _plan(ring, workers, decision.settings) if workers else None
+    return _with_named_homes(decision, _plan(ring, workers, decision.settings)) if workers else None
 
 
 def _fitting(
@@ -82,7 +82,7 @@ def _plan(ring: int, workers: Sequence[Member], settings: Settings) -> Plan:
 
 
 def _with_named_homes(decision: Decision, plan: Plan) -> Plan:
-    """If a city that the operator has named is late, the stages' homes are as if it had not been."""
+    """If a city that the operator has named is missing, the stages' homes are as if it were there."""
     stages, named = decision.settings.stages, decision.settings.sites
     present = {member.peer.site for member in decision.view.members.values() if member.role == "worker"}
     if present.issuperset(named[:stages]):

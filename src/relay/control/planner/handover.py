@@ -1,7 +1,8 @@
 """Replaces stages that still work: those that are draining, stragglers, too small, or away from their city.
 
 A stage that works goes only to a worker that has loaded its layers. One that has not is first named as its
-successor, which makes it load them. Unless the stage's own worker is leaving, the other is no smaller.
+successor, which makes it load them. Unless the stage's own worker is leaving, the other is no smaller, or in
+place of a straggler, at least has room for more than the ring's KV cache.
 
 A new generation ends every sequence on its ring. So a ring with a twin is first marked as draining,
 which has the gateways move its streams across, and the two twins take turns.
@@ -127,7 +128,8 @@ def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -
     spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
     is_as_quick = spare_s <= SLOW_RATIO * own_s
     if decision.liveness.is_straggler(spec.worker):
-        return is_as_quick and _is_as_large(decision, spare, plan, spec)
+        has_more_than_the_ring = affordable_pages(spare, spec.layers, decision.settings) > plan.capacity_pages
+        return is_as_quick and (has_more_than_the_ring or _is_as_large(decision, spare, plan, spec))
     if _limits_context(decision, plan, spec) and is_as_quick and _is_settled(decision, spare):
         pages = affordable_pages(spare, spec.layers, decision.settings)
         if pages >= min(_whole_context_pages(decision), plan.capacity_pages / ABOUT_AS_LARGE):

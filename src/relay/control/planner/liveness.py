@@ -21,7 +21,8 @@ class Outage:
 
     Silence then says nothing about any one of them. The time afterwards is for connections that have been
     backing off, and for writes that were on their way to etcd. Short outages may follow each other for ever,
-    so they do not excuse a worker that has also been unheard for long between them.
+    so they do not excuse a worker that has also been unheard for long between them. And one may never end, if
+    most workers have gone deaf, so it does not excuse a worker that is long gone while any other is heard.
     """
 
     def __init__(self, timing: Timing) -> None:
@@ -29,7 +30,7 @@ class Outage:
         self._clear_s = -math.inf  # When we last heard most workers.
         self._over_s = -math.inf
         self._seen_s = math.inf
-        self._missed_s: dict[Peer, float] = {}  # How long each has been unheard while most were heard.
+        self._missed_s: dict[Peer, float] = {}  # How long each has been unheard with no such excuse.
 
     def is_on(self, view: View, unheard_s: Mapping[Peer, float], now_s: float) -> bool:
         """Call at every decision."""
@@ -37,8 +38,12 @@ class Outage:
         # One that has lost its lease, and has long been unheard, is gone rather than cut off.
         workers |= {peer for peer, seconds in unheard_s.items() if seconds < self._timing.distrust_s}
         are_most_heard = 2 * len(workers & unheard_s.keys()) <= len(workers)
-        clear_for_s = now_s - self._clear_s if are_most_heard and self._clear_s == self._seen_s else 0
-        self._missed_s = {peer: self._missed_s.get(peer, 0) + clear_for_s for peer in unheard_s}
+        was_clear = are_most_heard and self._clear_s == self._seen_s
+        gone = unheard_s.keys() - workers if workers - unheard_s.keys() else set()
+        passed_s = max(now_s - self._seen_s, 0)
+        self._missed_s = {
+            peer: self._missed_s.get(peer, 0) + passed_s * (was_clear or peer in gone) for peer in unheard_s
+        }
         self._seen_s = now_s
         if are_most_heard or self._clear_s == -math.inf:
             self._clear_s = now_s
@@ -207,7 +212,10 @@ class Liveness:
         return self._timing.twin_grace_s
 
     def _is_deaf(self, accusation: _Accusation) -> bool:
-        """Whether the accuser is at fault itself: it now also accuses a replacement that is alive."""
+        """Whether the accuser is at fault itself, since the suspect is alive.
+
+        Either we have long been unable to hear the accuser, or it now also accuses a replacement.
+        """
         accuser, suspicion = accusation
         suspect = self.member(suspicion.suspect)
         if (
@@ -216,6 +224,8 @@ class Liveness:
             or suspect.version_seen < suspicion.generation
         ):
             return False
+        if self.seen.unheard_s.get(accuser, 0) >= self._timing.distrust_s:
+            return True
         return any(a.accuser == accuser and a.suspicion.suspect != suspect.peer for a in self._believed_s)
 
     def _remember(self, now_s: float) -> None:
