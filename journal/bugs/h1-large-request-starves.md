@@ -33,3 +33,9 @@ A first attempt let a new request's claim pass a lost stream of its own tenant. 
 
 Where the cache cannot hold a large request beside the small ones, they now take turns: chats that waited a second can wait half a minute. A request that is
 behind a long answer for over 12 minutes gets an error, where it would in the end have been served. `Submit` has a new field and `Admission` a new outcome.
+
+## Attempts to break it
+
+It held. Three to nine clients each asked again as soon as they were answered, with prompts from 1% to 92% of the cache, under shared, own and ever new tenants.
+Some runs had twins, two gateways, cancellations, kills or drains. No request failed, and none waited much over 40 s for a token. A prompt that takes nearly the whole
+cache does keep chats out for as long as it is read, and for a turn after. They cannot fit beside it, and preempting it was the bug.

@@ -24,3 +24,7 @@ The first four of `tests/simulator/test_after_a_fault.py`.
 ## Cost
 
 A stream may wait up to that deadline, and not `--stall-s`, for a replacement that never finishes loading.
+
+## Attempts to break it
+
+It held with replacements that took 20 s to load and were themselves killed or drained: every stream ended with the exact tokens.

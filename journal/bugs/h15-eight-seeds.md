@@ -34,3 +34,11 @@ requests that do not fit beside them, no stream may fail or wait 45 s for a toke
 ## Cost
 
 With under 32 pages free, draft trees have no room for branches near the end of an answer.
+
+## Attempts to break it
+
+The excuse for a lone stage was too wide. With a planted price that allows no draft at all, seed 5324 still passed, since a lone stage is always full at some time.
+Now only a lone stage with the dearest rows has that excuse, and the others have the old rule. Any lone stage that is excused must also see a reject when its
+rows are made cheap, with no excuse at all. `test_a_lone_stage_that_would_never_draft_is_not_excused_for_being_full` plants that bug.
+
+New seeds of the liveness mode found [two more ways](h10-rings-left-unmended.md#attempts-to-break-it) for a ring to stay down.

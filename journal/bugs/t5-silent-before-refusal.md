@@ -21,3 +21,7 @@ After `Timing.reply_s` a request is accepted, and so kept alive, if a ring that 
 ## Cost
 
 If its ring is down and is replaced 4 to 10 s after it came, a request now gets a 503, as one that came a little later always did.
+
+## Attempts to break it
+
+Each way in which a request can wait unaccepted was read: queued, sent to a ring, waiting for a larger one, or a suspect. All pass through the same check at every tick.

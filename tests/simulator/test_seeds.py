@@ -67,7 +67,7 @@ def test_a_tiny_cache_a_slow_stage_that_hangs_and_a_lone_stage_that_is_full_brea
     assert not isinstance(outcome := try_seed(seed), str), outcome
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 508, 513, 523])
 def test_a_core_of_sound_machines_serves_every_request_while_the_other_faults_stay(seed):
     assert not isinstance(outcome := try_seed(seed, liveness=True), str), outcome
 
@@ -85,13 +85,26 @@ def test_a_seed_replays_the_same_in_any_process():
     assert first == second
 
 
-@pytest.mark.parametrize("bug", PLANTED_BUGS)
-def test_a_planted_bug_is_caught(bug, tmp_path):
+def plant(folder: Path, file: str, right: str, wrong: str) -> None:
     warm()  # So that the copy brings its compiled kernels along.
-    file, right, wrong = PLANTED_BUGS[bug]
-    path = shutil.copytree(Path(relay.__file__).parent, tmp_path / "relay") / file
+    path = shutil.copytree(Path(relay.__file__).parent, folder / "relay") / file
     assert path.read_text().count(right) == 1, f"{file} has changed: plant this bug anew"
     path.write_text(path.read_text().replace(right, wrong))
+
+
+def test_a_lone_stage_that_would_never_draft_is_not_excused_for_being_full(tmp_path):
+    plant(tmp_path, "ring/token_budget.py", "return max(price, least, _MIN_PRICE)", "return 1e9")
+
+    report = python(
+        "-c", "from tools.simulator.seeds import try_seed; print(try_seed(5324))", source=tmp_path
+    )
+
+    assert "no reject" in report
+
+
+@pytest.mark.parametrize("bug", PLANTED_BUGS)
+def test_a_planted_bug_is_caught(bug, tmp_path):
+    plant(tmp_path, *PLANTED_BUGS[bug])
 
     report = python("-c", FIRST_FAILURE, source=tmp_path)
 

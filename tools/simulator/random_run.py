@@ -34,6 +34,7 @@ FAULTY_S = 10.0
 MAX_FAULTS, MAX_STREAMS = 10, 24
 RACED_STREAMS = 4
 PROVOKING_S = 120.0
+CHEAPEST_ROW_US, DEAREST_ROW_US = 20, 1500
 FULL_SHARE, FEW_DRAFTS = 0.9, 0.01  # Of a stage's time; for each token.
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
@@ -52,9 +53,17 @@ class Coverage(NamedTuple):
 
 
 def play_seed(seed: int, kinds: LayerKinds, tell: Callable[[str], object]) -> tuple[Coverage, int]:
-    """What the run saw, and its digest. One whose ring was too full to draft must also pass with drafts."""
+    """What the run saw, and its digest. One whose ring was too full to draft must also pass with drafts.
+
+    A lone stage is full whether or not it is right to send none, so it must also draft when rows are cheap.
+    """
     run = RandomRun(seed, tell, kinds)
     coverage = run.play()
+    if run.was_priced_out and run.sim.stages == 1:
+        cheap = RandomRun(seed, tell, kinds, dearer=CHEAPEST_ROW_US / run.sim.profile.layer_row_us)
+        cheap.provoke_rejects()
+        if cheap.was_priced_out:
+            raise SimulationError("a lone stage saw no reject even with cheap rows")
     if run.was_priced_out:
         coverage = RandomRun(seed, tell, kinds, speculation="fixed:1").play()
     return coverage, run.sim.clock.digest
@@ -91,7 +100,7 @@ class RandomRun:
     def play(self) -> Coverage:
         """Raises SimulationError, or whatever the code under test does."""
         sim = self.sim
-        self._provoke_rejects()
+        self.provoke_rejects()
         self._provoke_recovery()
         self._provoke_race()
         self._inject_faults()
@@ -124,7 +133,8 @@ class RandomRun:
             link_mbit_s=rng.choice([4, 1000]),
             jitter_ms=rng.choice([0, 10]),
             layer_step_ms=rng.choice([1, 5]),
-            layer_row_us=rng.choice([20, 400, 1500] if self._is_scarce else [20, 400]) * self._dearer,
+            layer_row_us=rng.choice([CHEAPEST_ROW_US, 400, *[DEAREST_ROW_US] * self._is_scarce])
+            * self._dearer,
         )
         drawn = rng.choice(["off", "fixed:1", "fixed:8", *["adaptive"] * 6])
         speculation = speculation or drawn
@@ -203,11 +213,12 @@ class RandomRun:
     def _is_priced_out(self) -> bool:
         """By the stages' own busy time, and not by the price alone, which might be wrong.
 
-        A lone stage waits for no trip. So one stream fills it, however idle it is between streams.
+        A lone stage waits for no trip. So if its rows are dear, one stream fills it, however idle it is
+        between streams.
         """
 
         def had_no_room(ring: RingStatus) -> bool:
-            if self.sim.stages > 1:
+            if self.sim.stages > 1 or self.sim.profile.layer_row_us < DEAREST_ROW_US:
                 return _is_full(ring) and not ring.tally.drafts
             return (
                 ring.generation in self._once_full and ring.tally.drafts <= FEW_DRAFTS * ring.tally.committed
@@ -215,7 +226,7 @@ class RandomRun:
 
         return self.sim.speculation.mode == "adaptive" and all(map(had_no_room, self.sim.statuses))
 
-    def _provoke_rejects(self) -> None:
+    def provoke_rejects(self) -> None:
         sim = self.sim
         sim.network.message_faults.chance = 0.1
         if sim.speculation.mode != "off":
