@@ -42,6 +42,15 @@ schemas, on a machine with more than twice as many runnable threads as cores, wh
 | SmolLM2's | 0.09 ms | 0.53 ms | 121 MiB | 1.2 s |
 | Gemma 3's | 0.18 ms | 0.68 ms | 519 MiB | 10 s |
 
+End to end, on 32 cores, three runs of `c3ef762` alternated with three of `bdec4ca`. These are the median request's tokens a second on `harbourline`,
+and every output was exact. Speculation keeps its floor, at 3.6 times off, but a schema's streams are half as fast as they were.
+
+| `relay bench --workload` | `bdec4ca` | `c3ef762` |
+|---|---|---|
+| `schemas`, speculation on | 35.50, 34.65, 29.84 | 17.48, 16.78, 16.08 |
+| `schemas`, off | 4.80, 4.76, 4.65 | 4.60, 4.55, 4.52 |
+| `steady`, on, which has no grammar | 13.53, 13.55, 12.64 | 13.69, 13.59, 12.89 |
+
 With the helper on the stage's own core, the round trip added 0.05 ms. Streams without a grammar make none. The helpers' parent starts
 beside the loading of layers, and helpers only when a grammar comes. Hostile grammars can grow each of four by 512 MiB.
 
