@@ -12,7 +12,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
 | [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
-| [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended |  |
+| [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
 | [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended | yes |
 | [W5](w5-turns-that-never-end.md) | The small Qwen3.5 folders never ended a turn, and `<think>` was lost | mended | yes |
@@ -28,22 +28,22 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W14](w14-nameless-call.md) | In Kimi's format, a call with no name swallowed the model's text | mended | yes |
 | [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended | yes |
 | [W16](w16-small-wrongs.md) | Four small wrong answers | mended | yes |
-| [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended |  |
-| [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended |  |
+| [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
+| [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
 | [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | **partly mended** | yes |
-| [H5](h5-scored-prompt-freezes-gateway.md) | The gateway froze for everyone when a prompt being scored no longer fitted | mended |  |
-| [H6](h6-stage-given-to-a-worse-machine.md) | A working stage was given to a machine that was still loading, or too small | mended |  |
-| [H7](h7-spare-passes-its-memory.md) | A small spare took 2.4 times its `--memory-gb`, and streams stalled on the mended ring | mended |  |
+| [H5](h5-scored-prompt-freezes-gateway.md) | The gateway froze for everyone when a prompt being scored no longer fitted | mended | yes |
+| [H6](h6-stage-given-to-a-worse-machine.md) | A working stage was given to a machine that was still loading, or too small | mended | yes |
+| [H7](h7-spare-passes-its-memory.md) | A small spare took 2.4 times its `--memory-gb`, and streams stalled on the mended ring | mended | yes |
 | [H8](h8-crash-loops-of-models-and-drafters.md) | A drafter that could not be built, or a model that should have been refused, crashed nodes for ever | mended | yes |
 | [H8](h8-stale-files.md) | A file that was deleted from the model's folder stayed on its joiners | mended |  |
 | [H9](h9-gateways-moved.md) | Gateways that had all changed address never met again | mended | yes |
-| [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | **partly mended** |  |
+| [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | **partly mended** | yes |
 | [H11](h11-needless-repairs.md) | Sound stages are replaced again and again | **open** |  |
-| [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended |  |
+| [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended | yes |
 | [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended | yes |
 | [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
-| [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended |  |
+| [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended | yes |
 | [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | **partly mended** |  |
 | [H17](h17-keys-and-no-home.md) | With keys and no home to write in, `relay up` ended its healthy cluster | mended | yes |
 | [H17](h17-traceback-on-debian.md) | On Debian's Python, a removed machine ended in a traceback | mended |  |
@@ -71,7 +71,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage can cost more than a second | **open** |  |
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalls streams for up to a minute | **open** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
-| [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended |  |
+| [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalls some of 300 streams for over 22 s | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | **partly mended** |  |
