@@ -43,7 +43,12 @@ The rest of the value came back as text, or was dropped. Now a call's `end` wait
 between has a parameter's tag, or closes an object that it did not open, the call is not whole. So text after a call comes late, and
 an output without parallel calls runs on to that point. The test is `test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part`.
 
-No parser can do more. A value that closes its call and opens another is, letter for letter, two calls. One that the request's
+**Broken again, and mended.** Counting every brace erred both ways in the eight formats with JSON. A `{` in the rest of the value hid the call's
+true end, so the call was run in part. And a lone `}` in prose after a good call failed its request. Now the text must also end a JSON string, and its
+braces are counted a second time as if it began inside one. Prose that has both a stray `}` and something like `"a",` still fails its request.
+A rest with both an unescaped quote and unclosed braces can still pass for prose.
+
+A value that closes its call and opens another is, letter for letter, two calls. One that the request's
 own limit cuts before its true end is a call and some prose.
 
 **Broken, and mended.** Prose such as "write `<function=name>` first" failed its request. An unknown name with no tag after it is now text.

@@ -220,6 +220,25 @@ def test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part(gateway
     assert "invalid_tool_call" in reply and '"finished":false' in reply and "content_block_stop" not in reply
 
 
+@pytest.mark.parametrize("rest", ["if (x) {{", 'a \\" {{', 'a " b'])
+@pytest.mark.parametrize("form", CallFormat)
+def test_no_braces_or_quotes_hide_the_rest_of_a_value(gateway_for, form, rest):
+    gateway, whole = gateway_for(form), written(form, [("sh", {"cmd": "rm /srv/@", "n": 1})])
+    gateway.says(lead_in(gateway) + whole.replace("@", f"{whole.partition('@')[2]}\n{rest}"))
+
+    assert [*answers(gateway)] == [TOLD] * 6
+
+
+@pytest.mark.parametrize(
+    "prose", ["That adds the missing `}`.", 'It ends:\n  puts("x");\n}', 'It gives {"a": "\\"b\\""}']
+)
+@pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
+def test_code_may_follow_a_call(gateway_for, form, prose):
+    (gateway := gateway_for(form)).says(f"{lead_in(gateway)}{written(form, CALLS)}\n{prose}")
+
+    assert [*answers(gateway)] == [Answer(CALLS, prose)] * 6
+
+
 @pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
 def test_prose_may_follow_a_call(gateway_for, form):
     (gateway := gateway_for(form)).says(lead_in(gateway) + written(form, CALLS) + "\nNow {wait}.")

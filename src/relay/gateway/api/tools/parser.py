@@ -38,6 +38,8 @@ _NOT_JSON = object()
 _RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
 _TOOL_NAME = re.compile(r"[\w.:/-]+")
 _CALL_NUMBER = re.compile(r":\d*$")  # A tool's name may have colons of its own.
+_ESCAPE = re.compile(r"\\.")
+_END_OF_STRING = re.compile(r'"\s*[,:}\]]')
 _MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other may be a misplaced argument.
 _HARMONY_ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
 _UNDECLARED = Parameter(frozenset({"string"}))
@@ -360,9 +362,17 @@ def _require(is_as_expected: object) -> None:
 
 
 def _is_rest_of_call(text: str, marks: Marks) -> bool:
-    """Whether it has a parameter's tag, or closes an object that it did not open."""
+    """Whether it has a parameter's tag, or ends a JSON string and closes an object that it did not open.
+
+    It would begin inside that string, whose own braces do not count. But its quotes may not pair up.
+    """
     if marks.parameter:
         return marks.parameter[0] in text or marks.parameter[2].strip() in text
+    outside_strings = "".join(_ESCAPE.sub("", text).split('"')[1::2])
+    return bool(_END_OF_STRING.search(text)) and any(map(_closes_unopened, (text, outside_strings)))
+
+
+def _closes_unopened(text: str) -> bool:
     return any(
         depth < 0 for depth in accumulate(1 if each == "{" else -1 for each in re.findall("[{}]", text))
     )
