@@ -1,6 +1,6 @@
 # W1: A faulty or cut tool call arrived as a valid call with other arguments
 
-State: mended. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
+State: partly mended, since a value that imitates its call's end can still hide it. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
 
 ## How it showed
 

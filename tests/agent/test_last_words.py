@@ -27,6 +27,7 @@ def test_nothing_is_raised_where_debians_python_would_wrap_it_in_a_group():
     assert raising == []
 
 
-def test_no_token_is_made_with_an_address_that_has_no_port():
+@pytest.mark.parametrize("address", ["relay.example", "https://relay.example:7401"])
+def test_no_token_is_made_with_what_is_not_a_host_and_a_port(address):
     with pytest.raises(UserError, match="is not HOST:PORT"):
-        CliRunner().invoke(build_app(), ["token", "--via=relay.example"], catch_exceptions=False)
+        CliRunner().invoke(build_app(), ["token", f"--via={address}"], catch_exceptions=False)

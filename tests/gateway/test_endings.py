@@ -18,6 +18,7 @@ from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
 from tests.gateway.test_families import FOLDER, FORMATS
+from tests.known_issues.marks import known_issue
 
 TAGGED, XML, BARE, *_ = CallFormat
 TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
@@ -225,6 +226,15 @@ def test_a_value_that_holds_its_calls_closing_marks_is_never_run_in_part(gateway
 def test_no_braces_or_quotes_hide_the_rest_of_a_value(gateway_for, form, rest):
     gateway, whole = gateway_for(form), written(form, [("sh", {"cmd": "rm /srv/@", "n": 1})])
     gateway.says(lead_in(gateway) + whole.replace("@", f"{whole.partition('@')[2]}\n{rest}"))
+
+    assert [*answers(gateway)] == [TOLD] * 6
+
+
+@known_issue("W1")
+def test_nor_do_unpaired_braces_and_quotes_together(gateway_for):
+    form = next(iter(CallFormat))
+    gateway, whole = gateway_for(form), written(form, [("sh", {"cmd": "rm /srv/@", "n": 1})])
+    gateway.says(lead_in(gateway) + whole.replace("@", whole.partition("@")[2] + '\n{{{{ " {{{{ " {{{{'))
 
     assert [*answers(gateway)] == [TOLD] * 6
 

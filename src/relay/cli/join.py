@@ -86,13 +86,14 @@ def token(
     from relay.agent import admin
     from relay.agent.state_folder import gateways_folder
     from relay.control.joining.token import parse_token
-    from relay.transport.tcp import is_loopback, split_address
+    from relay.transport.tcp import MAX_PORT, is_loopback, split_address
 
     for address in via or ():
-        try:
-            split_address(address)
-        except ValueError as error:
-            raise UserError(f"--via {error}; a registrar's port is one above its --node-port") from None
+        host, _, port = address.rpartition(":")
+        if not host or "/" in host or not port.isdecimal() or int(port) > MAX_PORT:
+            raise UserError(
+                f"--via {address!r} is not HOST:PORT; a registrar's port is one above its --node-port"
+            )
     folder = gateways_folder(state_dir)
     if revoke:
         admin.revoke(folder, parse_token(revoke))

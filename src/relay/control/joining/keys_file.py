@@ -150,12 +150,12 @@ class KeysFile(Struct, frozen=True):
         for key, tenant in parse(text.splitlines()[-1]).items():
             if not tenant and key not in listed and len(key) < max([UNGUESSABLE_CHARS, *map(len, listed)]):
                 return False
-            if tenant in listed.values():
-                return True
             if tenant and any(
                 each != tenant and each.startswith(tenant) for each in (OPERATOR, *listed.values())
             ):
                 return False
+            if tenant in listed.values():
+                return True
         return not self._lacks_the_end(text)
 
     def _deletion(self, secret: str) -> Key:
