@@ -1,0 +1,36 @@
+"""Each scenario is a function of a `Run`. It starts a cluster, loads it and harms it, and notes what it saw."""
+
+from scenarios import api, faults, loads, machines, neighbours, state
+
+SCENARIOS = {
+    each.__name__.replace("_", "-"): each
+    for each in (
+        api.api,
+        faults.stages,
+        faults.stages_300,
+        faults.no_spare,
+        faults.rings,
+        faults.gateways,
+        faults.twins,
+        faults.twins_300,
+        faults.random,
+        faults.hybrid,
+        faults.windowed,
+        machines.cities,
+        machines.cities_single,
+        machines.preempt,
+        machines.restart,
+        machines.restart_smollm2,
+        machines.disks,
+        machines.unequal,
+        state.key_files,
+        state.old_etcd,
+        neighbours.large_request,
+        neighbours.grammars,
+        loads.flood,
+        loads.flood_kill,
+        loads.flood_cold,
+        loads.flood_twins,
+        loads.speed,
+    )
+}

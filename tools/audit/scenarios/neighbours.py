@@ -1,0 +1,134 @@
+"""What one request may cost the others, and they it."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import resource
+
+from clusters import Machines, Up
+from replies import COMPLETIONS, readings
+from run import Run
+from scenarios.machines import COST, DISTANT, power_cut
+from workload import SCHEMA, excerpt, plain
+
+LARGE_S, ATTACK_S = 60, 60
+FIRST_TOKEN_S, ATTACKED_FIRST_TOKEN_S = 15, 2  # docs/overload.md, and docs/measuring.md, Attacks
+
+
+@contextlib.asynccontextmanager
+async def waits_of(run: Run, cluster, clients: int, make):
+    """A load, and afterwards how long each of its requests waited for its first token."""
+    waits_s, is_over = [], False
+
+    async def client() -> None:
+        while not is_over:
+            attempts = (request := await run.ask(cluster, make(run.rng)))["attempts"]
+            first = next((at for each in readings(request) for at, _ in each.arrivals), attempts[-1]["ended"])
+            waits_s.append(first - attempts[0]["sent"])
+
+    async with asyncio.TaskGroup() as group:
+        for _ in range(clients):
+            group.create_task(client())
+            await asyncio.sleep(4 / clients)
+        yield waits_s
+        is_over = True
+
+
+async def large_request(run: Run) -> None:
+    """Small requests never stop, and keep over half of the KV cache in use. A large one needs more than the rest."""
+    run.write("scenario", also=["P18"])
+
+    def noise(count: int) -> list[int]:
+        return run.rng.choices(range(300, 1500), k=count)
+
+    def small(rng) -> dict:
+        return plain(rng, prompt=noise(500), max_tokens=rng.randrange(40, 120))
+
+    async def large(what: str, prompt: int, output: int) -> None:
+        request = plain(run.rng, prompt=noise(prompt), max_tokens=output, temperature=0)
+        ends = [each.end for each in readings(await run.ask(cluster, request, hang_up_s=LARGE_S))]
+        run.saw("P3", f"the ends of {what}, within {LARGE_S} s", ends, ["complete"])
+
+    flags = *COST, "--memory-gb=0.43"  # As in `preempt`: about 12,000 tokens.
+    async with run.cluster(Machines, joiners=[*DISTANT, "perth"], node_flags=flags) as cluster:
+        async with waits_of(run, cluster, 14, small) as waits_s:
+            await large("a long prompt", 7000, 8)
+            await asyncio.gather(large("one of two", 7000, 8), large("the other of two", 7000, 8))
+            await large("a long answer", 6000, 200)
+        run.saw("P76", "a small request's longest first token, s", max(waits_s), at_most=FIRST_TOKEN_S)
+        async with run.load(cluster, 14, small):
+            asked = asyncio.create_task(large("a long answer, through a power cut", 6000, 120))
+            await asyncio.sleep(10)
+            run.saw("", "the long answer was open at the power cut", not asked.done())
+            await power_cut(run, cluster, None, "power cut of stage 2", cluster.machine_of(await cluster.stage(2)))
+            await asked
+
+
+def costly(dashes: int, number: int) -> dict[str, dict]:
+    """Each `number` gives other grammars, so that no stage has seen them before."""
+    ways, chain = 640 + number, 1500 + number
+    ambiguous = f"start: /[QZ]/ /[QZ]/ /[QZ]/ w*\nw: {' | '.join(['c'] * ways)}\nc: " + " | ".join(['"-"'] * ways)
+    deep = "start: t0\n" + "".join(f"t{at}: t{at + 1}\n" for at in range(chain)) + f't{chain}: "b"'
+    return {
+        "ambiguous": {"grammar": ambiguous, "logit_bias": {dashes: 100}},
+        "deep": {"grammar": deep},
+        "cubic": {"grammar": f'start: s\ns: s s | s s s | /[a-z ]/ | "{number}"', "min_tokens": 299},
+        "huge": {"guided_json": {"type": "string", "pattern": "^(a|b)*a(a|b){900}$", "minLength": 5000 + number}},
+    }
+
+
+@contextlib.contextmanager
+def unlimited_stack():
+    """Threads then get only 2 MB, so a stage's stack overflows before its gateway's does."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_STACK)
+    resource.setrlimit(resource.RLIMIT_STACK, (hard, hard))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_STACK, (soft, hard))
+
+
+async def grammars(run: Run) -> None:
+    """One tenant sends costly grammars. The others' requests, with a schema or without, must not notice."""
+    endings = collections.defaultdict(set)
+
+    def ordinary(rng) -> dict:
+        return plain(rng, prompt=excerpt(rng, 400), max_tokens=rng.randrange(40, 120))
+
+    def with_schema(rng) -> dict:
+        request = plain(
+            rng, prompt=excerpt(rng, 400), max_tokens=80, ignore_eos=False, structured_outputs={"json": SCHEMA}
+        )
+        return request | {"is_plain": False, "schema": SCHEMA}
+
+    async def attack(kind: str) -> None:
+        for number in itertools.count():
+            body = {"prompt": "#", "max_tokens": 300, "user": "attacker", **costly(dashes, number)[kind]}
+            status, answer, _ = await up.call(COMPLETIONS, body, limit_s=2 * ATTACK_S)
+            code = answer.get("error", {}).get("code")
+            endings[kind].add(str(status) if status in (200, 400, 429) else code or str(status))
+            await asyncio.sleep(0.5)
+
+    with unlimited_stack():
+        async with run.cluster(Up) as up:
+            (dashes,) = (await up.call("/tokenize", {"prompt": "-" * 32}))[1]["tokens"]
+            async with (
+                run.load(up, 4, with_schema),
+                waits_of(run, up, 8, ordinary) as waits_s,
+                run.fault(up, "attack", "costly grammars", []),
+            ):
+                attacks = [asyncio.create_task(attack(kind)) for kind in costly(dashes, 0)]
+                await asyncio.sleep(ATTACK_S)
+                for each in attacks:
+                    each.cancel()
+            run.saw("P96", "another tenant's longest first token, s", max(waits_s), at_most=ATTACKED_FIRST_TOKEN_S)
+            print(f"  they ended so: {dict(endings)}", flush=True)
+            run.saw("", "grammars that were found too costly", any(each - {"200", "429"} for each in endings.values()))
+            for kind, found in endings.items():
+                run.saw(
+                    "P97",
+                    f"other ends of {kind} grammars",
+                    sorted(found - {"200", "400", "429", "grammar_too_costly"}),
+                    [],
+                )

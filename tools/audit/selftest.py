@@ -1,0 +1,167 @@
+"""Shows that the judge can fail: plants one lie at a time in a true record, and expects its promise to be BROKEN.
+
+    python selftest.py RECORD...
+
+Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`
+and `stages` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
+"""
+
+import copy
+import json
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from judge import Judge, Verdicts  # noqa: E402
+from replies import CHAT, COMPLETIONS, LLAMA, MESSAGES, RESPONSES, readings  # noqa: E402
+
+
+def is_plain(request: dict, _attempt: dict) -> bool:
+    return request["is_plain"]
+
+
+def find(lines: list[dict], end: str = "complete", where=is_plain) -> dict:
+    """A streamed attempt that ended so."""
+    return next(
+        reading.attempt
+        for request in lines
+        if request["kind"] == "request" and request["body"]["stream"]
+        for reading in readings(request)
+        if reading.end == end
+        and where(request, reading.attempt)
+        and (end == "refused" or len(reading.attempt["data"]) > 6)
+    )
+
+
+def edit(attempt: dict, marker: str, change) -> None:
+    """Changes the first event that has the marker, which is JSON without spaces."""
+    piece = next(each for each in attempt["data"] if marker in each[1] and '"token_ids":[]' not in each[1])
+    change(event := json.loads(piece[1]))
+    piece[1] = json.dumps(event)
+
+
+def replace(attempt: dict, old: str, new: str) -> None:
+    piece = next(each for each in attempt["data"] if old in each[1])
+    piece[1] = piece[1].replace(old, new, 1)
+
+
+def tokens(change):
+    return lambda lines: edit(find(lines), '"token_ids":[', lambda event: change(event["choices"][0]["token_ids"]))
+
+
+def committed(change):
+    return lambda lines: edit(find(lines, "error"), '"committed"', lambda event: change(event["error"]["committed"]))
+
+
+def of(path: str, field: str = "seed"):
+    return lambda request, _: request["path"] == path and field in request["body"]
+
+
+def cut_short(attempt: dict, keep_done: bool = False, cut: str | None = None) -> None:
+    attempt["data"][3:] = attempt["data"][-1:] if keep_done else []
+    attempt |= {"cut": cut, "url": "http://unharmed"}
+
+
+def stop_early(lines: list[dict]) -> None:
+    """It drops a stream's last tokens, and still says that it has finished."""
+    data = find(lines)["data"]
+    last = next(each for each in data if '"finish_reason":"length"' in each[1])
+    event = json.loads(last[1])
+    event["choices"][0] |= {"token_ids": [], "text": ""}
+    last[1] = json.dumps(event)
+
+
+def repeat_on_resuming(lines: list[dict]) -> None:
+    attempt = find(lines, where=lambda request, attempt: request["is_plain"] and attempt["resume"])
+    last = attempt["resume"]["token_ids"][-1]
+    edit(attempt, '"token_ids":[', lambda event: event["choices"][0]["token_ids"].insert(0, last))
+
+
+def delay(lines: list[dict], seconds: float, everyone: bool) -> None:
+    """After the first fault that has a bound."""
+    at = next(each["at"] for each in lines if each["kind"] == "fault" and each["bound"])
+    attempts = [
+        attempt for each in lines if each["kind"] == "request" and each["is_plain"] for attempt in each["attempts"]
+    ]
+    caught = [each for each in attempts if each["data"] and each["data"][0][0] < at and each["ended"] > at + 2]
+    for attempt in caught if everyone else caught[:1]:
+        attempt["ended"] += seconds
+        for piece in attempt["data"]:
+            piece[0] += seconds * (piece[0] > at + 0.5)
+
+
+def stall_early(lines: list[dict]) -> None:
+    next(each for each in lines if "stall_s" in each)["stall_s"] += 5
+
+
+def first(lines: list[dict], kind: str, **having: object) -> dict:
+    return next(each for each in lines if each["kind"] == kind and having.items() <= each.items())
+
+
+def swap(old: str, new: str, end: str = "complete", where=is_plain):
+    return lambda lines: replace(find(lines, end, where), old, new)
+
+
+LIES = {
+    "a wrong token": ("P1", tokens(lambda ids: ids.append(ids.pop() ^ 1))),
+    "a dropped token": ("P1", tokens(list.pop)),
+    "a repeated token": ("P1", tokens(lambda ids: ids.append(ids[-1]))),
+    "a token repeated on resuming": ("P26", repeat_on_resuming),
+    "a token repeated after a fault": ("P2", repeat_on_resuming),
+    "a silent end": ("P3", lambda lines: cut_short(find(lines))),
+    "[DONE] with no finish_reason": ("P3", lambda lines: cut_short(find(lines), keep_done=True)),
+    "a finish_reason too soon": ("P3", stop_early),
+    "a connection broken for no reason": ("P3", lambda lines: cut_short(find(lines), cut="broken")),
+    "a stream that never goes on": ("P4", lambda lines: cut_short(find(lines), cut="gave up")),
+    "a committed prefix that is too short": ("P25", committed(lambda prefix: prefix["token_ids"].pop())),
+    "a committed prefix that is too long": ("P3", committed(lambda prefix: prefix["token_ids"].append(7))),
+    "a wrong committed text": ("P25", committed(lambda prefix: prefix.update(text=prefix["text"] + " "))),
+    "an error before --stall-s": ("P29", stall_early),
+    "an innocent request called harmful": ("P98", swap('"stalled"', '"harmful"', "error")),
+    "a refusal without Retry-After": ("P30", lambda lines: find(lines, "refused").update(retry_after=None)),
+    "one late stream": ("P42", lambda lines: delay(lines, 12, everyone=False)),
+    "a silence with no keep-alive": ("P28", lambda lines: delay(lines, 7, everyone=False)),
+    "every stream a little late": ("P41", lambda lines: delay(lines, 2.5, everyone=True)),
+    "wrong text for the right tokens": ("P13", swap('"text":"', '"text":"x')),
+    "wrong text in Responses": ("P1", swap('"delta":"', '"delta":"x', where=of(RESPONSES))),
+    "wrong text in Messages": ("P1", swap('a","text":"', 'a","text":"x', where=of(MESSAGES, "stop_sequences"))),
+    "a wrong token from /completion": ("P1", swap('"tokens":[', '"tokens":[7,', where=of(LLAMA))),
+    "a wrong log-probability": ("P13", swap('_logprobs":[-', '_logprobs":[', where=of(COMPLETIONS, "logprobs"))),
+    "another id for a tool call": ("P14", swap('"call_', '"call_x', where=of(CHAT, "tools"))),
+    "another seed": ("P15", lambda lines: edit(find(lines), '"seed"', lambda event: event.update(seed=0))),
+    "pages that were never freed": ("P34", lambda lines: first(lines, "fact", promise="P34").update(saw=False)),
+    "a cluster that never healed": ("P6", lambda lines: first(lines, "fault").update(is_whole=False)),
+    "a node that crashed unharmed": ("P10", lambda lines: first(lines, "fault", bound="stage").update(victims=[])),
+}
+
+
+def broken(lines: list[dict]) -> set[str]:
+    Judge(lines, verdicts := Verdicts()).judge()
+    return {*verdicts.breaches}
+
+
+def judged(records: list[tuple[list[dict], set[str]]], promise: str, plant) -> str:
+    for true, broken_anyway in records:
+        if promise in broken_anyway:
+            continue
+        try:
+            plant(lines := copy.deepcopy(true))
+        except StopIteration:
+            continue
+        return "caught" if promise in broken(lines) else "MISSED"
+    return "no place"
+
+
+def main() -> int:
+    records = [list(map(json.loads, Path(path).read_text().splitlines())) for path in sys.argv[1:] or sys.exit(__doc__)]
+    records, outcomes = [(lines, broken(lines)) for lines in records], []
+    for lie, (promise, plant) in LIES.items():
+        outcomes.append(judged(records, promise, plant))
+        print(f"{outcomes[-1]:10}{promise:5}{lie}", flush=True)
+    print(f"The judge caught {outcomes.count('caught')} of {len(LIES)} lies.")
+    return 1 if "MISSED" in outcomes else 2 if "no place" in outcomes else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
