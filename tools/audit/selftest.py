@@ -79,8 +79,8 @@ def repeat_on_resuming(lines: list[dict]) -> None:
 
 
 def delay(lines: list[dict], seconds: float, everyone: bool) -> None:
-    """After the first fault that has a bound."""
-    at = next(each["at"] for each in lines if each["kind"] == "fault" and each["bound"])
+    """After the first kill that has a bound."""
+    at = next(each["at"] for each in lines if each["kind"] == "fault" and each["bound"] and "kill" in each["what"])
     attempts = [
         attempt for each in lines if each["kind"] == "request" and each["is_plain"] for attempt in each["attempts"]
     ]
@@ -89,6 +89,12 @@ def delay(lines: list[dict], seconds: float, everyone: bool) -> None:
         attempt["ended"] += seconds
         for piece in attempt["data"]:
             piece[0] += seconds * (piece[0] > at + 0.5)
+
+
+def never_go_on(lines: list[dict]) -> None:
+    at = first(lines, "fault")["at"]
+    attempt = find(lines, where=lambda request, each: request["is_plain"] and each["sent"] < at < each["ended"])
+    cut_short(attempt, cut="gave up")
 
 
 def stall_early(lines: list[dict]) -> None:
@@ -113,7 +119,7 @@ LIES = {
     "[DONE] with no finish_reason": ("P3", lambda lines: cut_short(find(lines), keep_done=True)),
     "a finish_reason too soon": ("P3", stop_early),
     "a connection broken for no reason": ("P3", lambda lines: cut_short(find(lines), cut="broken")),
-    "a stream that never goes on": ("P4", lambda lines: cut_short(find(lines), cut="gave up")),
+    "a stream that never goes on": ("P4", never_go_on),
     "a committed prefix that is too short": ("P25", committed(lambda prefix: prefix["token_ids"].pop())),
     "a committed prefix that is too long": ("P3", committed(lambda prefix: prefix["token_ids"].append(7))),
     "a wrong committed text": ("P25", committed(lambda prefix: prefix.update(text=prefix["text"] + " "))),
