@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from experiments.scale.mix import KINDS, Mix
 from experiments.scale.outcomes import judge
-from relay.control.joining.token import parse_token
+from relay.control.joining.token import make_token, parse_token
 from relay.testbed.traffic.gateways import Gateways
 from relay.testbed.traffic.load import Load, start_traffic
+from relay.transport.certificates import Authority
 from tools.machines import Machines
 
 
@@ -21,7 +22,13 @@ def test_the_judge_passes_every_kind_of_request_and_catches_a_wrong_token(tmp_pa
         # As if the gateway that made the token had gone, and the worker came by the address that it adds.
         first.token()
         token = parse_token(first.token(f"--via={first.folder.roster.gateways[first.name].address}"))
-        worker = machines.join("worker", str(replace(token, addresses=("127.0.0.1:1", token.addresses[1]))))
+        # A gateway's address is signed, so the token is signed again.
+        authority, secret = first.folder.registrar_authority, Authority.at(first.folder.node_authority).secret
+        gone, expires_s = {first.name: "127.0.0.1:1"}, token.permission.expires_s
+        token = make_token(
+            gone, token.addresses[1:], Authority.at(authority).pem, secret, expires_s, gateway=False
+        )
+        worker = machines.join("worker", str(token))
         machines.wait_until(first.is_serving)
         assert set(first.nodes()) == {f"{first.name}-gateway", worker.name}
         with start_traffic(Gateways.at([first.url], None), Load(list(requests.values()))) as traffic:
