@@ -247,9 +247,10 @@ def test_keys_are_printed_when_they_are_made_and_never_again(tmp_path: Path) -> 
     assert [[key in str(said) for key in keys] for said in (first, second)] == [[True] * 2, [False] * 2]
 
 
-def test_a_line_that_is_cut_within_its_tenants_name_does_not_give_the_key_to_another_tenant() -> None:
+@pytest.mark.parametrize("before", ["first acme\n", "first acme\nsecond acme-corp\n"])
+def test_a_line_that_is_cut_within_its_tenants_name_gives_the_key_to_no_other_tenant(before: str) -> None:
     ours, text = Copy(), "first acme\nsecond acme-corp\n"
-    ours.save(text)
+    ours.save(before)
 
     assert ours.save(text + "third acme") == Flaw.UNFINISHED
     assert "third" not in ours.keys.shared

@@ -147,12 +147,11 @@ class KeysFile(Struct, frozen=True):
     def _ends_plausibly(self, text: str) -> bool:
         """Many editors add no line break, so a last line counts unless it could well be a part of one."""
         listed = self.listed
+        tenants = {OPERATOR, *listed.values(), *parse(text).values()}
         for key, tenant in parse(text.splitlines()[-1]).items():
             if not tenant and key not in listed and len(key) < max([UNGUESSABLE_CHARS, *map(len, listed)]):
                 return False
-            if tenant and any(
-                each != tenant and each.startswith(tenant) for each in (OPERATOR, *listed.values())
-            ):
+            if tenant and any(each != tenant and each.startswith(tenant) for each in tenants):
                 return False
             if tenant in listed.values():
                 return True
