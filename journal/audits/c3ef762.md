@@ -28,6 +28,8 @@ half during the floods, and 10 to 20% during `twins-300`. So a narrow miss is un
 
 `flood-twins` kept P74 and P75 (11.5 and 24.1 s, from 28.7 and 41.5), but nothing was mended there, so that is not to be relied on.
 The new `unequal`, `key-files`, `old-etcd`, `large-request` and `grammars` broke nothing.
+On `bdec4ca`, with four cores, the last four each broke promises, so they can fail. `unequal` was not tried there. `key-files`, `unequal` and part of
+`old-etcd` also had a trial with seed 7 on `faf71a6`, while they were being written. The judge caught all 29 lies planted in this run's records.
 
 ## Not checked
 
