@@ -2,7 +2,7 @@
 
 State: partly mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred. One who puts
 harmless requests between the harmful ones is still not found, though no request is now known to kill a stage. The helpers' memory
-is not counted in `--memory-gb`.
+counts within `--memory-gb`, and a gateway's helpers have a deadline.
 
 ## How it showed
 
@@ -52,12 +52,28 @@ and every output was exact. Speculation keeps its floor, at 3.6 times off, but a
 | `steady`, on, which has no grammar | 13.53, 13.55, 12.64 | 13.69, 13.59, 12.89 |
 
 With the helper on the stage's own core, the round trip added 0.05 ms. Streams without a grammar make none. The helpers' parent starts
-beside the loading of layers, and helpers only when a grammar comes. Hostile grammars can grow each of four by 512 MiB.
+beside the loading of layers, and helpers only when a grammar comes. Hostile grammars can grow each of four by up to 512 MiB.
 
 When a tenant's question is late or fatal, other tenants' states in that helper are rebuilt once. The ambiguous grammar now ends
 with `grammar_too_costly` after 20 s, while another tenant's slowest four-token request takes 0.3 s.
 
 A barred tenant's innocent requests are refused too, for 20 s to 600 s.
+
+## The helpers' memory, and a gateway's deadline
+
+Four helpers of 512 MiB and their parent were counted nowhere. Setting all of that aside would have barred every machine under 3 GB, so it goes
+the other way round: the planner keeps some memory from the KV cache, and a worker divides among its helpers whatever its layers and cache leave
+(`backend/grammar_memory.py`). The kernel holds each to its part. A machine that could hold its layers still can, since the least cache comes first.
+If that leaves too little for the vocabulary's index, it refuses grammars. The toy's fits in the 400 MB that every process is given, of which a worker uses 190.
+
+The kernel limits addresses, and with Gemma 3's vocabulary the parent's heap had 190 MiB of free ones, which each helper could fill unnoticed. The parent now
+takes them before it forks. Its own size is an estimate from its peak, which was 27, 75 and 504 MB with the three vocabularies above, for which 38, 123 and 528 are counted.
+
+A gateway's helpers were limited only in processor time, which one that is stopped or starved never uses. Each now has five times as long by the clock. Then it
+is killed, or its parent is if it was never forked, and a new one is asked. A second miss is a 503, as is a wait for a turn that takes a minute more.
+
+`tests/ring/test_grammar_memory.py` and the last tests of `tests/gateway/test_abuse.py` show these. The cost is up to an eighth of the KV cache at a ring's ends, or on a
+small machine 80 MB with SmolLM2's vocabulary and 490 with Gemma 3's. With under 256 MiB there is one helper, so a costly grammar delays other tenants' by its second.
 
 ## Attempts to break it
 
@@ -73,8 +89,8 @@ Four things broke, and were mended.
   take 40 s, and 200 would make a step of 38 s. All tenants together now have a share too, and those in debt divide one.
 - **Two unrelated deaths of a helper ended a stream,** if the second came while it was being rebuilt. Getting past a death now forgets it.
 - **Memory.** The helpers' parent kept 160 MiB that it had freed, with Gemma 3's vocabulary. And a machine that ran out would have ended the
-  stage, as its largest process. It now ends helpers first. What they take is still not counted in `--memory-gb`, and a valid
-  pattern with a length can fill a megabyte with each of Gemma's tokens.
+  stage, as its largest process. It now ends helpers first. A valid pattern with a length can fill a megabyte with each of Gemma's tokens,
+  so [their memory is now counted](#the-helpers-memory-and-a-gateways-deadline).
 
 These held. Large schemas, enums and patterns gave the same masks as before under Gemma 3's vocabulary. Under schemas, on two stages with no
 delay, speculation ran at 2.9 times the speed of none for one stream and 1.16 for 32. The tests fail if the pool, or the rebuilding of

@@ -135,7 +135,11 @@ class ComputeOptions:
     threads: Threads = None
     memory_gb: Annotated[
         float | None,
-        Option(min=0, help="Memory for weights and KV cache.", show_default=f"{MEMORY_SHARE:.0%} of all"),
+        Option(
+            min=0,
+            help="Memory for weights, KV cache and grammars.",
+            show_default=f"{MEMORY_SHARE:.0%} of all",
+        ),
     ] = None
     layer_step_ms: Annotated[
         float, Option(min=0, max=1e4, help="The modelled cost of a layer, for a step.")

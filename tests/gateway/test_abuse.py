@@ -19,6 +19,7 @@ from relay.gateway.api.send_buffer import ALL_REPLIES_BYTES, SendBuffer
 from relay.gateway.connections import MAX_HEAD_S
 from relay.gateway.errors import ApiError
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
+from tests.processes import have_ended
 from tools.attacks.catalogue import MIB, head, post
 
 
@@ -208,5 +209,41 @@ def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
         with pytest.raises(process_pool.TooCostly):
             await spinning
         assert await pool.run(b"who") == await pool.run(b"who") != b"%d" % os.getpid()
+
+    asyncio.run(story())
+
+
+def stop_or_tell(question: bytes) -> bytes:
+    if question == b"stop":
+        os.kill(os.getpid(), signal.SIGSTOP)
+    return b"%d" % os.getpid()
+
+
+@pytest.mark.long
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize("victim", ["helper", "parent"])
+def test_a_request_outlives_a_helper_or_its_parent_being_stopped(victim):
+    async def story():
+        pool = process_pool.ProcessPool(stop_or_tell)
+        helper = psutil.Process(int(await pool.run(b"who")))
+        stopped = helper if victim == "helper" else helper.parent()
+        stopped.suspend()
+        try:
+            await asyncio.wait_for(asyncio.gather(pool.run(b"who"), pool.run(b"who")), TIMEOUT_S)
+            assert have_ended([stopped])
+        finally:
+            with suppress(psutil.NoSuchProcess):
+                stopped.kill()
+
+    asyncio.run(story())
+
+
+@pytest.mark.long
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_request_that_no_helper_answers_ends():
+    async def story():
+        asking = asyncio.create_task(process_pool.ProcessPool(stop_or_tell).run(b"stop"))
+        await asyncio.wait([asking], timeout=TIMEOUT_S)
+        assert asking.done() and isinstance(asking.exception(), TimeoutError)
 
     asyncio.run(story())

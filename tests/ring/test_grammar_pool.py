@@ -13,11 +13,13 @@ import pytest
 
 from relay.backend.constraint import Clocks, Constraint, Constraints, Place
 from relay.backend.grammar import GrammarError, grammars_of, json_grammar, regex_grammar
-from relay.backend.grammar_pool import HELPERS, GrammarPool
+from relay.backend.grammar_memory import HELPERS
+from relay.backend.grammar_pool import GrammarPool
 from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.schemas import draw_schema
+from tests.processes import have_ended
 from tests.simulator.test_replay import TOKENIZER, TOY, walk
 
 pytestmark = pytest.mark.long
@@ -56,16 +58,6 @@ def parents(of: int | None = None) -> list[psutil.Process]:
         with suppress(psutil.Error):
             found += [each] * ("relay.backend.grammar_helper" in each.cmdline())
     return found
-
-
-def have_ended(processes: list[psutil.Process]) -> bool:
-    def has_ended(process: psutil.Process) -> bool:
-        try:
-            return process.status() == psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return True
-
-    return wait_until(lambda: all(map(has_ended, processes)), LIMIT_S)
 
 
 def reached(constraint: Constraint, text: list[int]) -> Place:

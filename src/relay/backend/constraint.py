@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
+import structlog
+
 from relay.backend.grammar import REPLAY_TOKENS, GrammarError, GrammarState, grammars_of
 from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.model.checkpoint import Checkpoint
@@ -28,6 +30,8 @@ JOINT_SHARE, MAX_JOINT_DEBT_S = 0.8, 0.5
 MAX_KEPT_S = 1.5
 
 _TOO_COSTLY = "following it takes too much time, memory or stack"
+
+log = structlog.get_logger()
 
 
 class Clocks(NamedTuple):
@@ -53,10 +57,13 @@ class Constraints:
         self._all_repaid_s = -math.inf
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
 
-    def prepare(self, layers: range) -> None:
-        """Indexing the vocabulary takes seconds and up to 150 MB, so only the ends of a ring do it."""
-        if layers.start == 0 or layers.stop == self._checkpoint.config.layers:
-            _ = self._pool.prepare() if self._pool else grammars_of(self._checkpoint)
+    def prepare(self, layers: range, room_bytes: float) -> None:
+        """Indexing the vocabulary takes seconds and much memory, so only the ends of a ring do it."""
+        is_an_end = layers.start == 0 or layers.stop == self._checkpoint.config.layers
+        if not self._pool:
+            _ = is_an_end and grammars_of(self._checkpoint)
+        elif not self._pool.prepare(room_bytes if is_an_end else 0) and is_an_end:
+            log.warning("these layers leave no memory for grammars: raise --memory-gb for structured output")
 
     def start(self, tenant: str, grammar: str) -> GrammarState:
         return (

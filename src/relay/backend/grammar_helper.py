@@ -5,6 +5,7 @@ socket that it is sent, so a new one takes milliseconds. When its own socket clo
 stage ends, it kills its process group: itself and every helper.
 """
 
+import ctypes
 import gc
 import os
 import resource
@@ -24,9 +25,9 @@ from relay.backend.grammar import GrammarError, Grammars, GrammarState, Vocabula
 from relay.processes import return_freed_memory
 
 MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.
-MAX_MEMORY_BYTES = 512 * 2**20  # For all of one helper's states.
 MAX_STACK_BYTES = 8 * 2**20
 LENGTH_BYTES = 4
+_PLUG_BYTES = (2**20, 2**16)
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
@@ -55,25 +56,38 @@ def packed(vocabulary: Vocabulary) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(vocabulary), 1)
 
 
-def _be_parent(stage: socket.socket) -> None:
+def _be_parent(stage: socket.socket, helper_bytes: int) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # That leaves no zombies.
     grammars = Grammars(msgspec.msgpack.decode(zlib.decompress(sys.stdin.buffer.read()), type=Vocabulary))
     return_freed_memory()
+    _plug_the_heap()
     gc.freeze()  # A collection would copy the pages that helpers share.
     while descriptors := socket.recv_fds(stage, 1, 1)[1]:
         with socket.socket(fileno=descriptors[0]) as connection:
             if os.fork() == 0:
                 stage.close()
-                _live_as_helper(grammars, connection)
+                _live_as_helper(grammars, connection, helper_bytes)
 
 
-def _live_as_helper(grammars: Grammars, stage: socket.socket) -> None:
+def _plug_the_heap() -> None:
+    """Take the heap's free addresses, and leave them untouched.
+
+    The kernel limits addresses, so each helper could otherwise fill these besides what it is allowed.
+    """
+    malloc, memory = ctypes.CDLL(None).malloc, psutil.Process().memory_info
+    for size in _PLUG_BYTES if sys.platform == "linux" else ():
+        mapped_bytes = memory().vms
+        while memory().vms == mapped_bytes:
+            malloc(size)
+
+
+def _live_as_helper(grammars: Grammars, stage: socket.socket, helper_bytes: int) -> None:
     try:
         with suppress(OSError):  # If memory runs out, Linux should end us, and not the larger stage.
             Path("/proc/self/oom_score_adj").write_text("1000")
         _limit(resource.RLIMIT_CORE, 0)
         _limit(resource.RLIMIT_STACK, MAX_STACK_BYTES)
-        _limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + MAX_MEMORY_BYTES)
+        _limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + helper_bytes)
         _serve(grammars, stage)
     except (ConnectionError, MemoryError):
         pass
@@ -115,7 +129,7 @@ def _answer(question: Question, grammars: Grammars, states: dict[int, GrammarSta
 
 if __name__ == "__main__":
     try:
-        _be_parent(socket.socket(fileno=int(sys.argv[1])))
+        _be_parent(socket.socket(fileno=int(sys.argv[1])), int(sys.argv[2]))
     except (ConnectionError, zlib.error):  # The stage ended before we had started.
         pass
     except BaseException:

@@ -6,12 +6,12 @@ late or dead holds up only the tenant whose question it had. The others' states 
 """
 
 import itertools
+import math
 import os
 import select
 import signal
 import socket
 import subprocess
-import sys
 import threading
 import time
 from collections import deque
@@ -24,9 +24,10 @@ import msgspec
 from relay.backend import grammar_helper
 from relay.backend.grammar import GrammarError, GrammarState, Vocabulary
 from relay.backend.grammar_helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
+from relay.backend.grammar_memory import helpers_within
 from relay.model.checkpoint import Checkpoint
+from relay.processes import PYTHON
 
-HELPERS = 4
 MAX_WAIT_S = 0.2  # Then the question is *late*: the step goes on, and a later one takes the answer.
 MAX_SILENCE_S = 10.0  # Then the helper is given up. Its own limit cannot end one that is paused.
 MAX_START_S = 60.0  # The same for one that has never answered, whose parent may still be starting.
@@ -111,12 +112,12 @@ class _Helper:
 class _Parent:
     """The process from which helpers are forked. Sockets sent to it before it is ready wait their turn."""
 
-    def __init__(self, vocabulary: bytes) -> None:
+    def __init__(self, vocabulary: bytes, helper_bytes: int) -> None:
         self._connection, theirs = socket.socketpair()
         self._connection.setblocking(False)
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", grammar_helper.__name__, str(theirs.fileno())],
+                [*PYTHON, "-m", grammar_helper.__name__, str(theirs.fileno()), str(helper_bytes)],
                 stdin=subprocess.PIPE,
                 pass_fds=[theirs.fileno()],
                 env={**os.environ, "TOKENIZERS_PARALLELISM": "false", "OPENBLAS_NUM_THREADS": "1"},
@@ -188,16 +189,26 @@ class GrammarPool:
         self._checkpoint, self.end_tokens = checkpoint, frozenset(checkpoint.config.end_of_text)
         self._vocabulary = b""
         self._parent: _Parent | None = None
-        self._seats = [_Seat() for _ in range(HELPERS)]
+        self._helpers = helpers_within(math.inf, checkpoint.config.vocabulary)
+        self._seats = [_Seat() for _ in range(self._helpers.seats)]
         self._numbers = itertools.count()
         self._outcomes: dict[_Key, GrammarState | str | None] = {}  # A state, an error, or a death.
         self._spent_s: dict[str, float] = {}
         self._waited_s = 0.0
 
-    def prepare(self) -> _Parent:
-        """Start the helpers' parent, without waiting for it. Raises OSError."""
+    def prepare(self, room_bytes: float) -> bool:
+        """Keep all processes within this from now on, and start their parent. False if it is too little."""
+        if (helpers := helpers_within(room_bytes, self._checkpoint.config.vocabulary)) != self._helpers:
+            self.close()
+            self._helpers, self._seats = helpers, [_Seat() for _ in range(helpers.seats)]
+        if self._seats:
+            self._started_parent()
+        return bool(self._seats)
+
+    def _started_parent(self) -> _Parent:
+        """It is not waited for. Raises OSError."""
         self._vocabulary = self._vocabulary or packed(Vocabulary.of(self._checkpoint))
-        self._parent = self._parent or _Parent(self._vocabulary)
+        self._parent = self._parent or _Parent(self._vocabulary, self._helpers.each_bytes)
         return self._parent
 
     def close(self) -> None:
@@ -214,6 +225,8 @@ class GrammarPool:
         return bill
 
     def start(self, tenant: str, grammar: str) -> GrammarState:
+        if not self._seats:
+            raise GrammarError("this worker has no memory for grammars")
         return self.ask(_Key(tenant, grammar, ()), None)
 
     def ask(self, key: _Key, holder: _Helper | None) -> GrammarState:
@@ -251,7 +264,7 @@ class GrammarPool:
 
     def _send(self, seat: _Seat, key: _Key) -> None:
         try:
-            seat.helper = seat.helper or self.prepare().fork()
+            seat.helper = seat.helper or self._started_parent().fork()
             seat.helper.send(_Asked(key, next(self._numbers), time.monotonic()))
         except OSError:
             if seat.helper:

@@ -42,7 +42,10 @@ _REASONS = {
         500,
         "The model gave a non-finite value for this request, each time that it was run.",
     ),
-    Reason.GRAMMAR_TOO_COSTLY: (400, "The schema or grammar became too costly to follow. Simplify it."),
+    Reason.GRAMMAR_TOO_COSTLY: (
+        400,
+        "The schema or grammar needs more time or memory than this ring has for it. Simplify it.",
+    ),
     Reason.HARMFUL: (400, "A stage failed each time that it ran this request. Do not send it again."),
     Reason.STALLED: (503, "The stream lost its ring, and no other took it up in time. It can be resumed."),
     Reason.SHUTDOWN: (503, "This gateway is shutting down. The stream can be resumed on another."),

@@ -4,10 +4,10 @@ Plans name one life of a process, so a worker that restarts has no place until i
 that wakes from a pause still believes in its old stage, but the others' generation has moved on.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
 from relay.worker.failure_detector import FailureDetector
@@ -22,6 +22,7 @@ class Shard(NamedTuple):
 
     layers: range
     capacity_pages: int
+    grammar_bytes: float = math.inf  # What they leave of its memory.
 
     def serves(self, wanted: "Shard") -> bool:
         return self.layers == wanted.layers and self.capacity_pages >= wanted.capacity_pages
@@ -69,7 +70,7 @@ class Assignments:
     def shard_to_hold(self, held: Shard | None) -> Shard | None:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
-            return self.assignment.shard
+            return self._shard_of(self.assignment, self.assignment.plan.capacity_pages)
         expected = self._find(lambda spec: spec.successor) or self._covered
         if expected and (shard := self._affordable(expected)):
             return shard
@@ -86,10 +87,14 @@ class Assignments:
 
     def _affordable(self, stage: Assignment) -> Shard | None:
         """Another's stage, with the cache that the planner would give us for it. None if it does not fit."""
+        pages = self._footprints(len(stage.plan.stages)).pages_in(self._memory_bytes, stage.spec.layers)
+        return self._shard_of(stage, min(pages, stage.plan.capacity_pages)) if pages > 0 else None
+
+    def _shard_of(self, stage: Assignment, pages: int) -> Shard:
         footprint, layers = self._footprints(len(stage.plan.stages)), stage.spec.layers
-        left_bytes = self._memory_bytes - footprint.fixed_bytes(layers)
-        pages = left_bytes // max(PAGE_SLOTS * footprint.slot_bytes(layers), 1)
-        return Shard(layers, min(pages, stage.plan.capacity_pages)) if pages > 0 else None
+        return Shard(
+            layers, pages, footprint.left_for_grammars(self._memory_bytes or math.inf, layers, pages)
+        )
 
     def is_in_ring(self, peer: Peer, ring: int) -> bool:
         """By the latest plan that we hold."""

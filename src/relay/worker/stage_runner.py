@@ -73,8 +73,8 @@ class StageRunner:
         if shard and not self.holds(shard):
             self._leave()
             self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
-            self._constraints.prepare(shard.layers)
-            self.loaded, self._shard = self._load(*shard), shard
+            self._constraints.prepare(shard.layers, shard.grammar_bytes)
+            self.loaded, self._shard = self._load(shard.layers, shard.capacity_pages), shard
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
             return_freed_memory()
 

@@ -13,10 +13,17 @@ from relay.backend.footprint import (
     slot_bytes,
     work_in_layers,
 )
+from relay.backend.grammar_memory import least_grammar_bytes, most_grammar_bytes
+from relay.backend.interface import PAGE_SLOTS
 from relay.model.checkpoint import Checkpoint, Config
 from relay.model.draft_model import DraftModel
 
 PROCESS_BYTES = 400 * 10**6
+GRAMMARS_IN_PROCESS_BYTES = (
+    110 * 10**6
+)  # This much of that is for grammars. A small vocabulary needs no more.
+GRAMMAR_SHARE = 1 / 8  # Of what a ring's end has left after its weights.
+LEAST_PAGES = 512  # A worker with room for fewer is not used.
 DRAFTING_SHARE = 0.2  # Of an even stage's work: a distilled drafter and the draft trees.
 DRAFT_RUNS = (
     1.5  # Of a trained drafter, for each row of a stage: it runs accepted rows again, and in small passes.
@@ -45,6 +52,7 @@ class Footprint(NamedTuple):
     first: End = End()  # The embedding and the drafter.
     last: End = End()  # The output matrix.
     scheduling_layers: float = 0  # The first stage's work even when it does not draft.
+    grammar_bytes: tuple[int, int] = (0, 0)  # The least that grammars need, and the most that they can use.
 
     def fixed_bytes(self, layers: range) -> int:
         """All but the KV cache."""
@@ -54,6 +62,30 @@ class Footprint(NamedTuple):
     def slot_bytes(self, layers: range) -> int:
         ends = sum(end.slot_bytes for end in self._ends(layers))
         return sum(self.layer_slot_bytes[layers.start : layers.stop]) + self.stage_slot_bytes + ends
+
+    def pages_in(self, memory_bytes: int, layers: range) -> int:
+        """The KV cache that fits. A ring's ends keep memory for grammars, if that leaves them enough."""
+        left_bytes = memory_bytes - self.fixed_bytes(layers)
+        page_bytes = max(PAGE_SLOTS * self.slot_bytes(layers), 1)
+        spare_bytes = left_bytes - LEAST_PAGES * page_bytes
+        if self._ends(layers) and spare_bytes >= self._kept_for_grammars(0):
+            left_bytes -= min(self._kept_for_grammars(left_bytes), spare_bytes)
+        return left_bytes // page_bytes
+
+    def with_grammars(self) -> "Footprint":
+        """As if the least that grammars need were weights, which a stage cannot do without."""
+        kept_bytes, ends = self._kept_for_grammars(0), (self.first, self.last)
+        first, last = (end._replace(weight_bytes=end.weight_bytes + kept_bytes) for end in ends)
+        return self._replace(first=first, last=last)
+
+    def _kept_for_grammars(self, left_bytes: int) -> int:
+        least_bytes, most_bytes = self.grammar_bytes
+        wanted_bytes = min(max(int(GRAMMAR_SHARE * left_bytes), least_bytes), most_bytes)
+        return max(wanted_bytes - GRAMMARS_IN_PROCESS_BYTES, 0)
+
+    def left_for_grammars(self, memory_bytes: float, layers: range, pages: int) -> float:
+        used_bytes = self.fixed_bytes(layers) + pages * PAGE_SLOTS * self.slot_bytes(layers)
+        return max(memory_bytes - used_bytes, 0) + GRAMMARS_IN_PROCESS_BYTES
 
     def work_in_layers(self, layers: range) -> float:
         ends = sum(end.work_in_layers for end in self._ends(layers))
@@ -91,6 +123,7 @@ def footprint_of(
         first=first,
         last=last,
         scheduling_layers=0 if is_tiny else SCHEDULING_WEIGHTS / multiplied_weights(config),
+        grammar_bytes=(least_grammar_bytes(config.vocabulary), most_grammar_bytes(config.vocabulary)),
     )
 
 

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from relay.control.plan import LEAST_HORIZON
-from relay.control.planner.footprint import Footprint
+from relay.control.planner.footprint import LEAST_PAGES, Footprint
 from relay.placement.timing import Timing
 
 
@@ -19,7 +19,7 @@ class Settings:
     # Fixed by a distilled drafter, which reads the first stage's output.
     first_stage_layers: int | None = None
     capacity_pages: int = 75_000  # Less if memory demands.
-    least_pages: int = 512  # A worker with room for fewer is not used.
+    least_pages: int = LEAST_PAGES
     context_pages: int = 2**31  # The longest sequence's.
     version_horizon: int = LEAST_HORIZON  # See `View.seen_by_stages`.
     timing: Timing = field(default_factory=Timing)

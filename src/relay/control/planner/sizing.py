@@ -42,9 +42,7 @@ class _Split(NamedTuple):
 def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
     if not worker.memory_bytes:
         return settings.capacity_pages
-    left_bytes = worker.memory_bytes - settings.footprint.fixed_bytes(layers)
-    page_bytes = PAGE_SLOTS * settings.footprint.slot_bytes(layers)
-    return min(settings.capacity_pages, left_bytes // max(1, page_bytes))
+    return min(settings.capacity_pages, settings.footprint.pages_in(worker.memory_bytes, layers))
 
 
 def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
@@ -58,8 +56,9 @@ def spec_for(worker: Member, layers: range) -> StageSpec:
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
     """The ranges that make the slowest stage quickest, or None if the model does not fit."""
-    for pages in (ROOMY_CAPACITY_PAGES, settings.least_pages):
-        if not (best := _best_split(_machines(workers), settings, pages)).missing_bytes:
+    whole, least = replace(settings, footprint=settings.footprint.with_grammars()), settings.least_pages
+    for wanted, pages in ((whole, ROOMY_CAPACITY_PAGES), (whole, least), (settings, least)):
+        if not (best := _best_split(_machines(workers), wanted, pages)).missing_bytes:
             return list(best.ranges)
     return None
 

@@ -15,7 +15,7 @@ from starlette.requests import ClientDisconnect, Request
 
 from relay.gateway.api.fairness import Ledger, Turns
 from relay.gateway.api.parsed_request import DirectReply, ParsedRequest
-from relay.gateway.api.process_pool import ProcessPool, TooCostly
+from relay.gateway.api.process_pool import ProcessPool, TooCostly, longest_s
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 
@@ -97,11 +97,14 @@ class Preprocessor:
     ) -> ParsedRequest | DirectReply:
         is_long = len(content) > SHORT_BODY_BYTES
         lane = _Lane(tenant if tenant is not None or is_long else _claimed_user(content), is_long)
-        async with self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1):
-            try:
+        turn = self._turns.take(lane, HELPERS_FOR_A_LANE if is_long else 1)
+        try:
+            async with asyncio.timeout(longest_s(len(content))), turn:
                 reply = await self._pool.run(msgspec.msgpack.encode((route, tenant, content)))
-            except TooCostly:
-                raise ApiError(*_TOO_COSTLY) from None
+        except TooCostly:
+            raise ApiError(*_TOO_COSTLY) from None
+        except TimeoutError:
+            raise ApiError(503, "unavailable", "This gateway is too slow just now. Try again.") from None
         answer: ParsedRequest | DirectReply | _Refusal = _decode_answer(reply)
         if isinstance(answer, _Refusal):
             raise ApiError(answer.status, answer.code, answer.message, answer.param)

@@ -1,7 +1,8 @@
 """A pool of *helper* processes, for work whose cost a client chooses, such as templates and tokenizing.
 
 A thread would share the GIL with every stream, and could not be stopped. A helper has limits of processor
-time and memory, and the kernel ends it if it passes one.
+time and memory, and the kernel ends it if it passes one. One that is stopped or starved passes none, so the
+gateway also gives it a deadline, and then asks a new one.
 
 Helpers are forked from one idle parent, itself forked as the gateway starts. So a new one takes milliseconds,
 and shares the tokenizer's memory. Each of these processes exits when its socket to the gateway closes.
@@ -16,6 +17,7 @@ import socket
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
@@ -27,8 +29,10 @@ CPU_S_PER_BYTE = 3 / 2**20
 BASE_MEMORY_BYTES = 256 * 2**20
 MEMORY_PER_BYTE = 256  # Tokenizing takes nearly 200 times a text's size.
 MAX_GROWTH_BYTES = 32 * 2**20  # A helper that has grown by more is replaced, which gives its memory back.
+PATIENCE = 5.0  # A helper is waited for this many times as long as it may compute.
+MAX_WAIT_S = 60.0  # For a turn. It is added to the time that the work itself may take.
 
-_LENGTH_BYTES = 4
+_LENGTH_BYTES = _PID_BYTES = 4
 
 Work = Callable[[bytes], bytes]
 
@@ -37,9 +41,39 @@ class TooCostly(Exception):
     """The work passed a helper's limits."""
 
 
-class _Helper(NamedTuple):
+class _Parent(NamedTuple):
+    pid: int
+    connection: socket.socket
+
+
+@dataclass(slots=True)
+class _Helper:
+    parent: _Parent
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
+    pid: int | None = None  # It is the first thing that a helper says.
+
+    async def ask(self, question: bytes) -> tuple[bytes, bool]:
+        """Also returns whether it stays for another."""
+        self.writer.writelines([len(question).to_bytes(_LENGTH_BYTES), question])
+        self.pid = self.pid or int.from_bytes(await self.reader.readexactly(_PID_BYTES))
+        stays, *length = await self.reader.readexactly(1 + _LENGTH_BYTES)
+        return await self.reader.readexactly(int.from_bytes(length)), bool(stays)
+
+    def kill(self) -> None:
+        if self.pid and not self.writer.is_closing() and not self.reader.at_eof():  # So the id is still its.
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+        self.writer.transport.abort()
+
+
+def _cpu_s(question_bytes: int) -> float:
+    return BASE_CPU_S + CPU_S_PER_BYTE * question_bytes
+
+
+def longest_s(question_bytes: int) -> float:
+    """A deadline for a wait for a turn, and then for both tries of `ProcessPool.run`."""
+    return MAX_WAIT_S + 2 * PATIENCE * _cpu_s(question_bytes)
 
 
 class ProcessPool:
@@ -50,53 +84,69 @@ class ProcessPool:
         self._vacancies = asyncio.Semaphore(HELPERS)
 
     async def run(self, question: bytes) -> bytes:
+        """Raises TooCostly, or TimeoutError if a new helper does not answer in time either."""
         async with self._vacancies:
-            helper = await self._find()
-            try:
-                helper.writer.writelines([len(question).to_bytes(_LENGTH_BYTES), question])
-                stays, *length = await helper.reader.readexactly(1 + _LENGTH_BYTES)
-                answer = await helper.reader.readexactly(int.from_bytes(length))
-            except (asyncio.IncompleteReadError, ConnectionError):
-                stays = False
-                raise TooCostly from None
-            except BaseException:
-                stays = False
-                raise
-            finally:
-                if stays:
-                    self._idle.append(helper)
-                else:
-                    helper.writer.close()
-            return answer
+            with suppress(TimeoutError):
+                return await self._ask(self._find_idle() or await self._fork_helper(), question)
+            return await self._ask(await self._fork_helper(), question)
 
-    async def _find(self) -> _Helper:
+    async def _ask(self, helper: _Helper, question: bytes) -> bytes:
+        try:
+            async with asyncio.timeout(PATIENCE * _cpu_s(len(question))):
+                answer, stays = await helper.ask(question)
+        except (asyncio.IncompleteReadError, ConnectionError):
+            helper.writer.close()
+            if helper.pid is None:  # It was never born, so this is not the question's doing.
+                raise TimeoutError from None
+            raise TooCostly from None
+        except BaseException as error:
+            helper.kill()
+            if isinstance(error, TimeoutError) and helper.pid is None and helper.parent is self._parent:
+                self._replace_parent()
+            raise
+        if stays:
+            self._idle.append(helper)
+        else:
+            helper.writer.close()
+        return answer
+
+    def _find_idle(self) -> _Helper | None:
         while self._idle:
             helper = self._idle.pop()
             if not helper.reader.at_eof():
                 return helper
             helper.writer.close()
+        return None
+
+    async def _fork_helper(self) -> _Helper:
         ours, theirs = socket.socketpair()
         with theirs:
             try:
-                socket.send_fds(self._parent, [b"+"], [theirs.fileno()])
-            except ConnectionError:  # Somebody killed the parent.
-                self._parent.close()
-                self._parent = _fork_parent(self._work)
-                socket.send_fds(self._parent, [b"+"], [theirs.fileno()])
-        return _Helper(*await asyncio.open_connection(sock=ours, limit=2**20))
+                socket.send_fds(self._parent.connection, [b"+"], [theirs.fileno()])
+            except (ConnectionError, BlockingIOError):  # Somebody has killed the parent, or stopped it.
+                self._replace_parent()
+                socket.send_fds(self._parent.connection, [b"+"], [theirs.fileno()])
+        return _Helper(self._parent, *await asyncio.open_connection(sock=ours, limit=2**20))
+
+    def _replace_parent(self) -> None:
+        """Its helpers live on."""
+        with suppress(ProcessLookupError):
+            os.kill(self._parent.pid, signal.SIGKILL)
+        self._parent.connection.close()
+        self._parent = _fork_parent(self._work)
 
 
-def _fork_parent(work: Work) -> socket.socket:
+def _fork_parent(work: Work) -> _Parent:
     ours, theirs = socket.socketpair()
+    ours.setblocking(False)
     with theirs:
-        _fork(partial(_be_parent, work), theirs)
-    return ours
+        return _Parent(_fork(partial(_be_parent, work), theirs), ours)
 
 
-def _fork(life: Callable[[socket.socket], None], connection: socket.socket) -> None:
+def _fork(life: Callable[[socket.socket], None], connection: socket.socket) -> int:
     """Run `life` in a child that holds no other file of ours, least of all the listening socket."""
-    if os.fork():
-        return
+    if pid := os.fork():
+        return pid
     try:
         gc.freeze()  # Collecting an inherited object would close a descriptor that is no longer its own.
         signal.set_wakeup_fd(-1)
@@ -124,11 +174,12 @@ def _be_parent(work: Work, gateway: socket.socket) -> None:
 def _be_helper(work: Work, gateway: socket.socket) -> None:
     memory = psutil.Process().memory_info
     at_birth, stays = memory(), True
+    gateway.sendall(os.getpid().to_bytes(_PID_BYTES))
     with gateway.makefile("rb") as questions:
         while stays and (length := int.from_bytes(questions.read(_LENGTH_BYTES))):
             _limit_memory(at_birth.vms + BASE_MEMORY_BYTES + MEMORY_PER_BYTE * length)
             # Processor time, so that a busy machine does not make a request look costly. Its signal is fatal.
-            signal.setitimer(signal.ITIMER_PROF, BASE_CPU_S + CPU_S_PER_BYTE * length)
+            signal.setitimer(signal.ITIMER_PROF, _cpu_s(length))
             answer = work(questions.read(length))
             stays = memory().rss - at_birth.rss < MAX_GROWTH_BYTES
             gateway.sendall(bytes([stays]) + len(answer).to_bytes(_LENGTH_BYTES) + answer)
