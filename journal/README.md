@@ -5,7 +5,7 @@ tried, with its numbers and our wrong guesses. An entry tells of the code as it 
 top if a later one has overtaken it. Current results are in [the benchmarks](../docs/benchmarks.md), and [the
 architecture](../docs/architecture.md) is the best introduction.
 
-[The bugs](bugs/README.md) have an index of their own. [The audit at `c3ef762`](audits/c3ef762.md) checks each promise from outside.
+[The bugs](bugs/README.md) have an index of their own, and [some limits](limits.md) have no fix. [The audit at `c3ef762`](audits/c3ef762.md) checks each promise from outside.
 
 ## Read these five first
 

@@ -11,7 +11,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended | yes |
 | [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
 | [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
-| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
+| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
 | [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended | yes |
@@ -74,4 +74,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalls some of 300 streams for over 22 s | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
-| [D2](d2-small-faults-of-commands.md) | Small faults of the commands | **partly mended** |  |
+| [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |

@@ -1,10 +1,10 @@
 # D1: The documents said what was not so
 
-State: partly mended. `--drain-s`, the key that `relay status` needs under systemd, the version in `/openapi.json` and a test that is gone are corrected.
+State: partly mended. `--drain-s`, the keys that `relay status` under systemd and `distill --url` need, the version in `/openapi.json` and a test that is gone are corrected.
 
 ## How it showed
 
-By following them. Still open: `docs/drafters.md` gives an old hit rate for the toy after another split, and does not say which key `distill --url` wants.
+By following them. The toy's hit rates in `docs/drafters.md` were thought old, but measure 0.741 after two layers and 0.625 after three, as it says.
 Some promises were narrowed after a failing run (D3). Those of W2, W3, W11, H9, L1 and T4 are restored, or are known issues; the rest wait for T1, T2 and H10.
 
 ## Cause

@@ -1,7 +1,7 @@
 # L1: One gateway's missing `api-keys` erased every key, and deleted keys came back
 
 State: partly mended. Each key is a record of its own, and only a whole text of a file deletes one. Two kinds of text that
-were not meant as an edit still count as one: see the last section.
+were not meant as an edit still count as one, and cannot be told from one: see the last section.
 
 ## How it showed
 
@@ -58,12 +58,20 @@ These broke, and were mended. Their tests are in `test_keys_file.py`.
 - NFS 4 refuses a lease unless its server has delegated the file, so the file would have seemed open for ever, and no key could
   be deleted. This is from the kernel's source, and was not run. Leases are now believed only on local file systems.
 
+- An editor's old buffer, saved after another gateway had replaced a key, deleted the new key for good. The deleted key in such a text shows its age.
+  It now deletes no key that Relay wrote into the file and no edit has listed since. The terminal says so, and the next edit of the real file can.
+
 Two remain, in `tests/known_issues/test_keys.py`:
 
 - A text that only lacks keys, from a cut at a line's end or a plain copy of a backup, deletes them for good. It is byte for byte
   what an operator writes to delete the newest keys. A closing line would tell them apart only if every writer kept it.
 - A new text of `--api-keys FILE` that lists a deleted key brings it back. It is the one way to undo a deletion, and a tool that
   writes the whole file can take it by accident.
+
+**An attempt to mend both failed.** We let no earlier text, and no text that is the start of the last one, delete anything, and let no text bring a key back.
+Three of the six reproductions then could not even begin. In two, an operator took a leaked key out by writing what the file had said before, and the key went on
+working. In the third, an operator listed a key again, and nothing happened. The meant and the unmeant have the same bytes and the same times, so one
+of them must be misread. A key that is deleted by mistake is seen at once, and can be replaced. One that is kept by mistake is not seen at all.
 
 With real gateways, `echo >>`, `sed -i`, a move over the file, a rewrite beside a backup, CRLF and a swapped link, as Kubernetes
 makes, each took effect.

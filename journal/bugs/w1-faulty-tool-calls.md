@@ -1,6 +1,6 @@
 # W1: A faulty or cut tool call arrived as a valid call with other arguments
 
-State: partly mended, since a value that imitates its call's end can still hide it. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
+State: mended, but for outputs that are letter for letter those of a good call. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
 
 ## How it showed
 
@@ -46,10 +46,14 @@ an output without parallel calls runs on to that point. The test is `test_a_valu
 **Broken again, and mended.** Counting every brace erred both ways in the eight formats with JSON. A `{` in the rest of the value hid the call's
 true end, so the call was run in part. And a lone `}` in prose after a good call failed its request. Now the text must also end a JSON string, and its
 braces are counted a second time as if it began inside one. Prose that has both a stray `}` and something like `"a",` still fails its request.
-A rest with both an unescaped quote and unclosed braces can still pass for prose.
 
-A value that closes its call and opens another is, letter for letter, two calls. One that the request's
-own limit cuts before its true end is a call and some prose.
+**Broken a third time, and mended.** A rest with both an unescaped quote and unclosed braces passed for prose. Any count of what opens can be
+fooled, so the parser now also asks whether the call could end a second time: at the end of a string, then `}` and its format's closing mark. Where
+there is no such mark, enough `}` will do. `test_nor_does_any_short_rest` tries every rest of four awkward pieces, in each format. It costs the
+formats without a mark some prose: after a Mistral call, any that holds `"a"}` fails its request, as does any with two such braces after Llama's.
+
+**What cannot be mended.** A value that closes its call and opens another is, letter for letter, two calls. One that never reaches its true end,
+since the request's own limit or the model ends the output, is a call and some prose. No reader can refuse these and accept their twins.
 
 **Broken, and mended.** Prose such as "write `<function=name>` first" failed its request. An unknown name with no tag after it is now text.
 

@@ -58,10 +58,11 @@ class Client:
         *,
         patience_s: float = PATIENCE_S,
         trust_env: bool = True,
+        verify: bool = True,
     ) -> None:
         """A broken stream is given up once no gateway has taken it further for `patience_s`.
 
-        With `trust_env`, proxies that the environment names are used, as in httpx.
+        `trust_env` and `verify` are as in httpx.
         """
         self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
         # After the first, each client has its own order, so a lost gateway's clients spread over the rest.
@@ -75,6 +76,7 @@ class Client:
             timeout=httpx.Timeout(SILENCE_S, connect=CONNECT_S),
             limits=httpx.Limits(max_connections=None),
             trust_env=trust_env,
+            verify=verify,
         )
 
     def __enter__(self) -> Self:

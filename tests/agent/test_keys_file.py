@@ -182,6 +182,35 @@ def test_an_editors_old_buffer_does_not_bring_a_key_back() -> None:
     assert ours.hear(theirs) == "first alice\nthird carol\n"
 
 
+@pytest.mark.parametrize(
+    "steps", [["first alice\nnew bob\n"], [BOTH + "new bob\n", "first alice\nnew bob\n"]]
+)
+def test_nor_does_it_delete_the_key_that_replaced_that_one(steps: list[str]) -> None:
+    theirs, ours = pair()
+    for text in steps:
+        theirs.save(text)
+        ours.hear(theirs)
+
+    for _ in range(2):
+        ours.save("second bob\nthird carol\n")
+        assert ours.hear(theirs) == "third carol\nnew bob\n"
+
+    ours.save("third carol\n")
+    assert ours.keys.shared == {"third": "carol"}
+
+
+def test_a_tool_that_still_lists_a_deleted_key_deletes_any_that_it_has_listed() -> None:
+    theirs, ours = pair()
+    theirs.save("first alice\nnew bob\n")
+    ours.hear(theirs)
+
+    for text in (BOTH + "new bob\n", "# Again.\n" + BOTH):
+        ours.save(text)
+        ours.hear(theirs)
+
+    assert ours.keys.shared == {"first": "alice"}
+
+
 def test_an_operators_own_file_brings_a_key_back_only_if_it_is_written_anew() -> None:
     ours, theirs = pair(Kind.SERVE)
     theirs.save("first alice\n")

@@ -27,7 +27,7 @@ def test_nothing_is_raised_where_debians_python_would_wrap_it_in_a_group():
     assert raising == []
 
 
-@pytest.mark.parametrize("address", ["relay.example", "https://relay.example:7401"])
+@pytest.mark.parametrize("address", ["relay.example", "https://relay.example:7401", "fd00::1", "relay:0"])
 def test_no_token_is_made_with_what_is_not_a_host_and_a_port(address):
     with pytest.raises(UserError, match="is not HOST:PORT"):
         CliRunner().invoke(build_app(), ["token", f"--via={address}"], catch_exceptions=False)

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 from functools import cache
+from itertools import product
 from typing import NamedTuple
 
 import anthropic
@@ -12,13 +13,13 @@ import pytest
 from openai.lib.streaming.chat import ChatCompletionStreamState
 
 from relay.gateway.api.served_model import ServedModel
-from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.gateway.api.tools.parser import Call, OutputParser
+from relay.gateway.api.tools.syntax import MARKS, CallFormat, Syntax
 from relay.gateway.errors import ApiError
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
 from tests.gateway.test_families import FOLDER, FORMATS
-from tests.known_issues.marks import known_issue
 
 TAGGED, XML, BARE, *_ = CallFormat
 TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
@@ -230,13 +231,30 @@ def test_no_braces_or_quotes_hide_the_rest_of_a_value(gateway_for, form, rest):
     assert [*answers(gateway)] == [TOLD] * 6
 
 
-@known_issue("W1")
-def test_nor_do_unpaired_braces_and_quotes_together(gateway_for):
-    form = next(iter(CallFormat))
+@pytest.mark.parametrize("form", CallFormat)
+def test_nor_do_unpaired_braces_and_quotes_together(gateway_for, form):
     gateway, whole = gateway_for(form), written(form, [("sh", {"cmd": "rm /srv/@", "n": 1})])
     gateway.says(lead_in(gateway) + whole.replace("@", whole.partition("@")[2] + '\n{{{{ " {{{{ " {{{{'))
 
     assert [*answers(gateway)] == [TOLD] * 6
+
+
+@pytest.mark.parametrize("arguments", [{"cmd": "rm @"}, {"env": {"x": ["@"]}, "n": 1}])
+@pytest.mark.parametrize("form", CallFormat)
+def test_nor_does_any_short_rest(form, arguments):
+    whole = written(form, [("sh", arguments)])
+    syntax = Syntax(reasoning="harmony" if form is CallFormat.HARMONY else None, calls=form, tools={"sh": {}})
+    assert len(finished(syntax, whole)) == 1
+
+    for rest in product(["{{{", "}", '"', "\\", "\n", "["], repeat=4):
+        text = whole.replace("@", f"{whole.partition('@')[2]}\nold{''.join(rest)}")
+
+        assert not finished(syntax, text), text
+
+
+def finished(syntax: Syntax, text: str) -> list[Call]:
+    (parser := OutputParser(syntax)).feed(text, is_last=True)
+    return parser.finished
 
 
 @pytest.mark.parametrize(
@@ -245,8 +263,9 @@ def test_nor_do_unpaired_braces_and_quotes_together(gateway_for):
 @pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
 def test_code_may_follow_a_call(gateway_for, form, prose):
     (gateway := gateway_for(form)).says(f"{lead_in(gateway)}{written(form, CALLS)}\n{prose}")
+    could_end_the_call = form is CallFormat.MISTRAL and prose.endswith('"}')  # Which has no other mark.
 
-    assert [*answers(gateway)] == [Answer(CALLS, prose)] * 6
+    assert [*answers(gateway)] == [TOLD if could_end_the_call else Answer(CALLS, prose)] * 6
 
 
 @pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])

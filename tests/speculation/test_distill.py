@@ -1,8 +1,13 @@
 """Distilling: its hand-written gradient is the loss's, and the command makes a drafter that serves."""
 
+import os
+import signal
+import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 import torch
 from safetensors.numpy import load_file
@@ -12,6 +17,7 @@ from relay.backend.layers import LayerRange
 from relay.cli import build_app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
+from relay.processes import RELAY, wait_until
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.drafters.distilled.training.agreement import (
@@ -128,3 +134,37 @@ def test_distill_leaves_a_trained_drafter_where_a_worker_finds_it(tmp_path: Path
     assert stored_weights <= WEIGHT_LIMIT * checkpoint.config.weights
     assert file.tensors["block0.down"].any(), "it starts at zero"
     DistilledDrafter(file, LayerRange(checkpoint, range(7), 64, for_drafter=True))
+
+
+@pytest.mark.long
+def test_ctrl_c_ends_it_and_its_stages_without_a_traceback(tmp_path: Path) -> None:
+    folder = write_random_checkpoint(tmp_path / "model", layers=20, width=128, vocabulary=4100, context=1024)
+    (corpus := tmp_path / "corpus.txt").write_text(CORPUS)
+    command = [*RELAY, "distill", f"--model={folder}", f"--corpus={corpus}", "--stages=2", "--cores=1"]
+
+    with subprocess.Popen(
+        command,
+        stderr=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+        preexec_fn=lambda: signal.signal(
+            signal.SIGINT, signal.SIG_DFL
+        ),  # A job in the background ignores it.
+    ) as process:
+        try:
+            wait_until(
+                lambda: len(list(filter(has_loaded, psutil.Process(process.pid).children()))) == 2, 300
+            )
+            os.killpg(process.pid, signal.SIGINT)
+            _, complaints = process.communicate(timeout=300)  # Until every process has closed the pipe.
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+    assert (process.returncode, "Traceback" in complaints) == (130, False), complaints
+
+
+def has_loaded(process: psutil.Process) -> bool:
+    with suppress(psutil.Error):
+        return any("numpy" in each.path for each in process.memory_maps())
+    return False

@@ -24,6 +24,7 @@ from relay.testbed.cluster.local import START_TIMEOUT_S, LocalCluster, local_clu
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
 from relay.testbed.traffic.gateways import Gateways
+from tools.certificates import issue
 from tools.chaos.targets import Targets
 
 WAIT_S = 120
@@ -256,6 +257,15 @@ def test_with_keys_and_no_home_it_sees_its_cluster_serve(tmp_path: Path) -> None
         wait_until(lambda: "Serving at" in log.read_text() or up.poll() is not None, START_TIMEOUT_S)
 
         assert "Serving at" in log.read_text()
+
+
+def test_the_demonstration_works_with_a_certificate_that_nobody_trusts(tmp_path: Path) -> None:
+    site, console = issue(tmp_path, "site", ["relay.example"]), Console(record=True)
+
+    with local_cluster(replace(SMALLEST, ssl_certfile=site.certificate, ssl_keyfile=site.key)) as cluster:
+        demo.show(console, cluster.url, api_keys=None)
+
+    assert "The same tokens" in console.export_text()
 
 
 def test_no_log_holds_a_token(cluster: LocalCluster) -> None:

@@ -129,6 +129,11 @@ class WatchedKeys:
             self._say(
                 f"{self._path} has a deleted key, which stays deleted; give {tenant or 'its owner'} a new one"
             )
+        for tenant in edit.spared:
+            self._say(
+                f"{self._path} was edited from an old copy, so it deletes no key that another gateway added; "
+                f"to delete that of {tenant or 'no tenant'}, open it again"
+            )
 
     def _write_back(self, contents: Contents, flaw: Flaw | None) -> None:
         """Show the operator what other gateways have changed, unless they are in the middle of a line."""

@@ -86,11 +86,10 @@ def token(
     from relay.agent import admin
     from relay.agent.state_folder import gateways_folder
     from relay.control.joining.token import parse_token
-    from relay.transport.tcp import MAX_PORT, is_loopback, split_address
+    from relay.transport.tcp import is_loopback, split_address
 
     for address in via or ():
-        host, _, port = address.rpartition(":")
-        if not host or "/" in host or not port.isdecimal() or int(port) > MAX_PORT:
+        if not _can_be_dialled(address):
             raise UserError(
                 f"--via {address!r} is not HOST:PORT; a registrar's port is one above its --node-port"
             )
@@ -115,3 +114,13 @@ def remove(
     typer.echo(
         f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
     )
+
+
+def _can_be_dialled(address: str) -> bool:
+    from relay.transport.tcp import split_address
+
+    try:
+        host, port = split_address(address)
+    except ValueError:
+        return False
+    return port > 0 and "/" not in host and (":" not in host or address.startswith("["))

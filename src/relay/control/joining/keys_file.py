@@ -5,10 +5,12 @@ So it touches no other key, and means the same if an old disk makes it again. On
 """
 
 import re
+from collections.abc import Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from relay.control.joining.keyring import OPERATOR, Key, Keyring, digest_of, lines_for, parse
 
@@ -45,6 +47,7 @@ class Edit(NamedTuple):
     taken: "KeysFile"  # To remember, once the change is on disk.
     flaw: Flaw | None
     refused: list[str]  # The tenants of deleted keys that it tried to bring back.
+    spared: Sequence[str] = ()  # The tenants of keys that it lacks, but may be older than.
 
 
 class KeysFile(Struct, frozen=True):
@@ -54,6 +57,7 @@ class KeysFile(Struct, frozen=True):
     written_ns: int = 0
     known: Keyring = Keyring()  # The cluster's keys, when the file was last seen to hold this text.
     versions: tuple[str, ...] = ()  # Digests of the texts that it has held. Empty until it is first read.
+    unseen: frozenset[str] = frozenset()  # Digests of keys that Relay wrote in, and no edit has listed since.
 
     @property
     def listed(self) -> dict[str, str]:
@@ -69,6 +73,9 @@ class KeysFile(Struct, frozen=True):
         if flaw:
             added = {key: name for key, name in _listed(_whole_lines(text)).items() if key not in before}
             text, written_ns = _extended(self.text, lines_for(added)), self.written_ns
+        unseen = self.unseen if flaw else self.unseen - set(map(_short, _listed(text)))
+        spared = self._newer_than(text)
+        text = _extended(text, lines_for(spared))
         after = _listed(text)
         if kind == Kind.SERVE and self._was_shared_by_last_version(written_ns):
             before = after
@@ -81,11 +88,14 @@ class KeysFile(Struct, frozen=True):
             elif record := self._addition(key, after[key], kind):
                 records[key] = record
         change = Keyring(records={digest_of(key): record for key, record in records.items()})
-        return Edit(change, self.holding(text, written_ns, self.known.merge(change)), flaw, refused)
+        taken = replace(self.holding(text, written_ns, self.known.merge(change)), unseen=unseen)
+        return Edit(change, taken, flaw, refused, list(spared.values()))
 
     def holding(self, text: str, written_ns: int, known: Keyring) -> "KeysFile":
         versions = tuple(dict.fromkeys([_short(text), *self.versions]))[:VERSIONS_REMEMBERED]
-        return KeysFile(text, written_ns, known, versions)
+        before, after = set(map(_short, self.listed)), set(map(_short, _listed(text)))
+        unseen = (self.unseen & after) | (after - before) if self.text else frozenset()
+        return KeysFile(text, written_ns, known, versions, unseen)
 
     def rewritten(self, keys: Keyring) -> str:
         """The text with exactly these keys. Comments stay, and so does the order."""
@@ -100,6 +110,13 @@ class KeysFile(Struct, frozen=True):
         """What to append to an operator's own file. Each note cancels the line of a deleted key."""
         notes = "".join(f"{NOTE}{_short(key)}\n" for key in self.listed if keys.record(key).is_deleted)
         return _extended(self.text, notes).removeprefix(self.text)
+
+    def _newer_than(self, text: str) -> dict[str, str]:
+        """A text with a deleted key is from an old buffer, which may predate other gateways' keys."""
+        before, after = self.listed, _listed(text)
+        if not any(self.known.record(key).is_deleted for key in after):
+            return {}
+        return {key: name for key, name in before.items() if key not in after and _short(key) in self.unseen}
 
     def _was_shared_by_last_version(self, written_ns: int) -> bool:
         """Then any of its keys that the cluster lacks was deleted on another gateway."""

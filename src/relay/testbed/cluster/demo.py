@@ -26,7 +26,9 @@ REQUEST = {"max_tokens": 48, "temperature": 0.7, "seed": 1, "ignore_eos": True}
 
 
 def show(console: Console, url: str, api_keys: Path | None) -> None:
-    with Client(url, probes.first_key(api_keys), patience_s=TIMEOUT_S, trust_env=False) as client:
+    key = probes.first_key(api_keys)
+    # The gateway is our own process, and its certificate is for the name that others know it by.
+    with Client(url, key, patience_s=TIMEOUT_S, trust_env=False, verify=False) as client:
         off_tokens, off_rate = _complete(console, client, "off")
         on_tokens, on_rate = _complete(console, client, "on")
     verdict = "The same tokens" if on_tokens == off_tokens else "[red]DIFFERENT tokens[/red]"

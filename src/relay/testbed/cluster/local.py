@@ -98,7 +98,7 @@ def local_cluster(options: Options) -> Iterator[LocalCluster]:
         group = stack.enter_context(closing(ProcessGroup()))
         process = group.spawn([*RELAY, "up", *options.arguments()], state_dir / "logs" / "up.log")
         stack.callback(_stop, process)
-        cluster = LocalCluster(f"http://{LOOPBACK}:{port}", options, state_dir, process)
+        cluster = LocalCluster(options.url(port, LOOPBACK), options, state_dir, process)
         cluster.wait_until(cluster.is_whole, START_TIMEOUT_S)
         yield cluster
 

@@ -65,5 +65,9 @@ class Gateways:
         return max(views, key=lambda view: (sum(r.generation for r in view.rings), view.ready), default=None)
 
     def _get(self, url: str, timeout_s: float, headers: dict[str, str] | None = None) -> Any:
-        reply = httpx.get(url, headers=headers or self.headers, timeout=timeout_s, trust_env=False)
+        # The environment names authorities, as it does for the streams, but no proxy.
+        authorities = httpx.create_ssl_context() if url.startswith("https:") else False
+        reply = httpx.get(
+            url, headers=headers or self.headers, timeout=timeout_s, trust_env=False, verify=authorities
+        )
         return reply.raise_for_status().json()

@@ -362,14 +362,22 @@ def _require(is_as_expected: object) -> None:
 
 
 def _is_rest_of_call(text: str, marks: Marks) -> bool:
-    """Whether it has a parameter's tag, or ends a JSON string and closes an object that it did not open.
-
-    It would begin inside that string, whose own braces do not count. But its quotes may not pair up.
-    """
+    """Whether the call could as well end in this text, which would then begin inside one of its values."""
     if marks.parameter:
         return marks.parameter[0] in text or marks.parameter[2].strip() in text
+    if not (end_of_string := _END_OF_STRING.search(text)):
+        return False
     outside_strings = "".join(_ESCAPE.sub("", text).split('"')[1::2])
-    return bool(_END_OF_STRING.search(text)) and any(map(_closes_unopened, (text, outside_strings)))
+    lacks_its_marks = any(map(_closes_unopened, (text, outside_strings)))
+    return lacks_its_marks or _has_end_of_call(text[end_of_string.start() :], marks)
+
+
+def _has_end_of_call(text: str, marks: Marks) -> bool:
+    """It counts nothing that opens, since a faulty value's quotes and braces need not pair up."""
+    if marks.end_call:
+        closing = "|".join(map(re.escape, _lines(marks.end_call, marks.end)))
+        return bool(re.search(rf"}}\s*({closing})", text))
+    return text.count("}") >= (2 if marks.named is None else 1)
 
 
 def _closes_unopened(text: str) -> bool:

@@ -15,7 +15,7 @@ from relay.backend.footprint import max_sequences
 from relay.backend.interface import Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import open_checkpoint
-from relay.speculation.drafters.distilled.training.orphans import end_with_parent
+from relay.speculation.drafters.distilled.training.orphans import deaf_to_ctrl_c, end_with_parent
 from relay.speculation.drafters.distilled.training.samples import ROWS, Sample, States
 
 Result = TypeVar("Result")
@@ -72,7 +72,8 @@ def _call(method: Callable[..., Result], *arguments: Any) -> Result:
 class StageProcess:
     def __init__(self, model: Path, layers: range, capacity_slots: int, threads: int) -> None:
         self._pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
-        self._loaded = self._pool.submit(_load, model, layers, capacity_slots, threads)
+        with deaf_to_ctrl_c():
+            self._loaded = self._pool.submit(_load, model, layers, capacity_slots, threads)
 
     def call(self, method: Callable[..., Result], *arguments: Any) -> Result:
         """Run one of `StageRun`'s methods there."""

@@ -21,7 +21,7 @@ from relay.speculation.drafters.distilled.training.examples import draw_example
 from relay.speculation.drafters.distilled.training.loss import Loss
 from relay.speculation.drafters.distilled.training.muon import Muon
 from relay.speculation.drafters.distilled.training.network import TorchDrafter, Weights
-from relay.speculation.drafters.distilled.training.orphans import end_with_parent
+from relay.speculation.drafters.distilled.training.orphans import deaf_to_ctrl_c, end_with_parent
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128
@@ -79,7 +79,8 @@ def train(
     threads = max(cores // CORES_A_THREAD, 1)
     torch.set_num_threads(threads)
     workers = max(cores - threads + 1, 1)
-    team = start_processes(_work, (spec, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
+    with deaf_to_ctrl_c():
+        team = start_processes(_work, (spec, shared), workers, join=False, daemon=True)  # type: ignore[no-untyped-call]
     gradient, end_s, started_s = torch.zeros_like(vector), time.monotonic() + seconds, None
     optimizer = _Optimizer(_trainable(spec.views(vector), spec.views(gradient)), spec)
     try:

@@ -1,4 +1,4 @@
-"""Small faults of the commands."""
+"""How the benchmark reaches a gateway."""
 
 import ssl
 import threading
@@ -7,7 +7,6 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from relay.errors import UserError
 from relay.testbed.traffic.gateways import Gateways
-from tests.known_issues.marks import known_issue
 from tools.certificates import issue
 
 
@@ -17,7 +16,6 @@ class Models(BaseHTTPRequestHandler):
         self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
 
 
-@known_issue("D2")
 def test_the_benchmark_trusts_the_authority_that_the_environment_names(tmp_path, monkeypatch):
     site, context = issue(tmp_path, "site", ["127.0.0.1"]), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(site.certificate, site.key)

@@ -1,0 +1,48 @@
+# Limits that have no fix here
+
+Each of these breaks something that a user might hope for. For each, this entry says why we did not mend it, or what an attempt found.
+
+## A flipped bit that leaves a finite number
+
+A checksum finds damage to bytes that should not change, so links, stored pages and weights on disk have one. But a step whose input was hit just after
+its check, or whose processor erred, gives the right answer to another question, and nothing in that answer shows it. Only computing everything twice
+on separate machines would, and a token would have to wait for both. That doubles the machines, and with one twin lost nothing could be served.
+Checking weights and pages before each step would read them twice, in a step that is bound by reading them, and would still miss the processor.
+Memory with error correction does that part for nothing.
+
+## An old disk with no surviving witness
+
+Take two histories. In one, a cluster stops and starts again. In the other, it goes on to delete a key, and then every machine that heard of that is lost
+or is put back to its earlier disk. The machines that start have the same bytes in both, and hear the same messages. Serving in the first, as they
+must, they serve in the second. So a gateway waits for every other that it knows of, and for any that a worker knows of
+([L2](bugs/l2-old-disk-acts-alone.md)), and can do no more. A counter in hardware or in an outside service would be a witness, and Relay has neither.
+
+## A file of keys that looks just like an edit
+
+A text that only lacks the newest keys is what an operator writes to delete them. It is also what `cp` of a backup leaves, or a writer that is killed at the end of a
+line. [L1](bugs/l1-keys-that-merge.md) has the attempt to refuse it, after which keys that were meant to be deleted went on working.
+
+## A removed gateway keeps the authority's key
+
+Any gateway must be able to admit and renew machines when the others are lost, so each has the key, and nobody can be made to forget one.
+A new authority could be made at each removal, but would not help. Until then that gateway could admit any number of others, which nothing tells from honest ones, and it
+has read every API key. So the operator must vouch for each machine again and replace each key, which is what starting a new cluster is.
+A gateway that is only lost or retired needs none of this.
+
+## A forged `user` where there are no keys
+
+With no secret, two callers can send the same bytes, and behind a proxy from the same address. Nothing can tell them apart. So Relay demands keys beyond
+loopback, unless it is given `--allow-unauthenticated`, and a key's tenant always outranks `user`.
+
+## One tenant's stored pages evict another's
+
+A full store drops the pages that were used longest ago, whoever's they are. That costs the loser time, and never a token. No finite store can avoid it
+for any number of tenants. A share for each would bound it, and we did not try one: a worker's files bear no mark of their tenant, so that whoever reads
+the disk cannot tell whose they are or how much each has sent, and shares would need that mark. `--kv-disk-gb` should hold every tenant's working set.
+
+## etcd 3.5.1
+
+Its makers advise against it, since a crash can leave its members disagreeing. It is the newest that installs with pip, and Relay installs with pip alone.
+So nothing that matters rests on it alone. Keys, admissions and removals are in each gateway's roster, plans are remembered and written back, and an etcd that is
+old, empty or broken is founded afresh ([H3](bugs/h3-forgetful-etcd.md)). It listens only on loopback. A newer one on the path is used instead.
+We have not provoked that disagreement itself.
