@@ -76,8 +76,9 @@ def test_timings_move_no_layer():
     assert counts(split(timed, model(12))) == [3, 3, 3, 3]
 
 
-def test_a_drafter_fixes_the_first_stage_unless_memory_forbids():
-    fitted = replace(model(12), first_stage_layers=2)
+def test_a_drafter_fixes_the_first_stage_unless_memory_or_the_load_forbids():
+    fitted = replace(model(11), first_stage_layers=2)
 
-    assert counts(split(workers(9, 9, 9, 9), fitted)) == [2, 4, 3, 3]
-    assert counts(split(workers(3.1, 3.1, 3.1, 3.1), fitted)) == [3, 3, 3, 3]
+    assert counts(split(workers(9, 9, 9, 9), fitted)) == [2, 3, 3, 3]
+    assert counts(split(workers(3.1, 3.1, 3.1, 2.1), fitted)) == [3, 3, 3, 2]
+    assert counts(split(workers(9, 9, 9, 9), replace(model(12), first_stage_layers=2))) == [3, 3, 3, 3]

@@ -10,16 +10,11 @@ import pytest
 from relay.backend.constraint import Constraint
 from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
-from relay.control.plan import Member, Peer
-from relay.control.planner.footprint import footprint_of
-from relay.control.planner.settings import Settings
-from relay.control.planner.sizing import affordable_pages, default_split
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters import draft_model
-from relay.speculation.drafters.distilled.file import fitted_layers
 from relay.speculation.tree.forest import Forest
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
@@ -92,17 +87,6 @@ def calls(monkeypatch, kind: type, method: str, job: Job) -> Counter[str]:
     return counts
 
 
-@known_issue("F1")
-def test_a_drafters_file_does_not_make_a_ring_lopsided():
-    toy = open_checkpoint()
-    fitted = fitted_layers(toy, None)
-    settings = Settings(
-        layers=8, fingerprint="", stages=2, footprint=footprint_of(toy, 2), first_stage_layers=fitted
-    )
-
-    assert max(map(len, default_split(settings))) == 4
-
-
 @known_issue("F2")
 def test_one_machine_follows_a_grammar_once(monkeypatch):
     job = Job("tenant", (1, 2, 3), 60, Sampling(1, 2.0, grammar=regex_grammar("[a-z ]{500}")))
@@ -119,19 +103,6 @@ def test_a_sibling_keeps_up_on_a_ring_with_a_small_cache(on_over_off):
 @known_issue("F4")
 def test_a_stream_that_gains_nothing_does_not_pay_for_the_drafts_of_others(on_over_off):
     assert on_over_off("head", 0.8, streams=8, tokens=64, hard=[0]) >= FLOOR
-
-
-@known_issue("F5")
-def test_no_memory_is_kept_for_a_drafter_that_is_not_there(tmp_path):
-    model = open_checkpoint(write_random_checkpoint(tmp_path, layers=8, width=128, vocabulary=32768))
-    worker = Member(Peer("a", 0, "here", "nowhere:1"), "worker", 0, "", memory_bytes=470 * 10**6)
-    footprints = (footprint_of(model, 2, speculating=each) for each in (True, False))
-    on, off = (
-        affordable_pages(worker, range(4), Settings(layers=8, fingerprint="", footprint=each))
-        for each in footprints
-    )
-
-    assert on >= FLOOR * off
 
 
 @known_issue("F6")

@@ -1,8 +1,9 @@
-"""The room that each slot of a first stage's KV cache has for a distilled drafter's memory."""
+"""The room that each slot of a first stage's KV cache has for the memory of a drafter."""
 
 from relay.model.config import Config
 
 HEAD_WIDTH, QUERIES_A_HEAD = 64, 2
+MAX_SKETCH_WORDS, WORD_BITS = 32, 32
 
 
 def attention_heads(config: Config) -> int:
@@ -23,3 +24,8 @@ def slot_words(config: Config) -> tuple[int, int]:
     """The words of keys, and of values, that a drafter keeps for each slot."""
     head_words = attention_heads(config) * HEAD_WIDTH // 2
     return head_words + correction_key_width(config) // 2 + 1, head_words * 3 // 2 + error_words(config)
+
+
+def sketch_slot_words(config: Config) -> int:
+    """Retrieval uses only this many of the words of keys: for the row's token, and for its sketch."""
+    return 1 + min(-(-config.width // WORD_BITS), MAX_SKETCH_WORDS)

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from relay.backend import wire_rows
 from relay.backend.attachments import Attachments
-from relay.backend.drafter_slots import slot_words
+from relay.backend.drafter_slots import sketch_slot_words, slot_words
 from relay.backend.footprint import head_bytes, number_bytes, page_heads, row_bytes, slot_bytes
 from relay.backend.formats import Bytes
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
@@ -46,6 +46,7 @@ class PagedCache:
     capacity_slots: int
     poison: bool  # For tests: fill with NaN what must not be read.
     outputs: int  # How many layers' outputs a slot keeps.
+    sketches_only: bool = False  # Of a drafter's memory, it has room only for retrieval's.
     attachments: Attachments | None = None  # Of the caches that extend this one.
 
     def __post_init__(self) -> None:
@@ -57,6 +58,11 @@ class PagedCache:
             config, sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in layers)
         )
         key_words, value_words = slot_words(config) if for_drafter else (0, 0)
+        # Sketches come first in a drafter's memory, and that last in a page. So pages travel at their whole
+        # size, and a twin with more memory, or less, can take them.
+        lacking_words = key_words + value_words - sketch_slot_words(config) if self.sketches_only else 0
+        if self.sketches_only:
+            key_words, value_words = sketch_slot_words(config), 0
         self.slots = Slots(
             kv=reserve((pages, heads, 2, PAGE_SLOTS * head_bytes(config)), np.uint8),
             outputs=reserve((pages, PAGE_SLOTS, self.outputs * row_bytes(config)), np.uint8),
@@ -69,7 +75,7 @@ class PagedCache:
             window_kv=np.empty((0, 0, 0, 0), np.uint8),
             window_tables=np.zeros((1, 1), np.int32),
         )
-        self.page_bytes = sum(part.shape[1] for part in self._contents)
+        self.page_bytes = sum(part.shape[1] for part in self._contents) + 4 * PAGE_SLOTS * lacking_words
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
         self._open: dict[int, _Sequence] = {}
         self._closed: list[int] = []
@@ -173,7 +179,7 @@ class PagedCache:
 
     def _export(self, key: bytes) -> bytes | None:
         if (page := self.pool.find(key)) is not None:
-            return b"".join(part[page].tobytes() for part in self._travelling)
+            return b"".join(part[page].tobytes() for part in self._travelling).ljust(self.page_bytes, b"\0")
         return self.attachments.export_piece(key) if self.attachments else None
 
     def import_pages(self, keys: Sequence[bytes], contents: bytes) -> None:

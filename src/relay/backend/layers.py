@@ -34,8 +34,9 @@ _DOUBLING_SLOTS = 1024  # Attention over this many is taken to double a row's co
 class LayerRange:
     """See `Layers` for what each method promises.
 
-    If it is `for_drafter`, each slot of its KV cache has room for a drafter's memory too. Of the `taps`,
-    it keeps those that are its own. A drafter's own layers have no ends: no embedding, and no sampler.
+    If it is `for_drafter`, each slot of its KV cache has room for a drafter's memory too, or with
+    `sketches_only` for retrieval's alone. Of the `taps`, it keeps those that are its own. A drafter's own
+    layers have no ends: no embedding, and no sampler.
     """
 
     def __init__(
@@ -45,6 +46,7 @@ class LayerRange:
         capacity_slots: int,
         *,
         for_drafter: bool = False,
+        sketches_only: bool = False,
         taps: Sequence[int] = (),
         has_ends: bool = True,
         poison: bool = False,
@@ -52,6 +54,7 @@ class LayerRange:
     ) -> None:
         config = checkpoint.config
         assert 0 <= layers.start < layers.stop <= config.layers and layers.step == 1, layers
+        assert for_drafter or not sketches_only
         self.checkpoint, self.layers, self.for_drafter = checkpoint, layers, for_drafter
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
@@ -61,7 +64,9 @@ class LayerRange:
         self._kept = list(dict.fromkeys([layers[-1], *self.taps]))
         self.weights, self._matrices = load_weights(checkpoint, layers, self._kept, processor)
         cache = _kind_of_cache(config, layers)
-        self.cache = cache(config, layers, for_drafter, capacity_slots, poison, len(self._kept))
+        self.cache = cache(
+            config, layers, for_drafter, capacity_slots, poison, len(self._kept), sketches_only
+        )
         self.page_bytes = self.cache.page_bytes
         self.max_sequences = max_sequences(config, capacity_slots)
         self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}

@@ -281,6 +281,7 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         raise UserError(f"this model has {config.layers} layers: give --stages no more than that")
     speculating = serving.speculation != "off"
     draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.warning)
+    fitted = fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,
@@ -291,6 +292,8 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
         timing=Timing(serving.suspect_after_s, serving.stall_s, serving.max_queue_s),
         version_horizon=LEAST_HORIZON + time.time_ns() // 1000,
         context_pages=pages_for(config.context),
-        footprint=footprint_of(checkpoint, settings.stages, speculating=speculating, draft_model=draft),
-        first_stage_layers=fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None,
+        footprint=footprint_of(
+            checkpoint, settings.stages, speculating=speculating, draft_model=draft, is_distilled=bool(fitted)
+        ),
+        first_stage_layers=fitted,
     )

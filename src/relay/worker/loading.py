@@ -25,6 +25,7 @@ from relay.speculation.drafters.retrieval import RetrievalDrafter
 from relay.speculation.interface import Drafter
 
 _DEFAULTS = ServingOptions()
+_NO_ROOM = "the KV cache needs this machine's memory"
 _TIMED_ROWS = 128
 _MIN_TIMINGS, _TIMING_S = 5, 0.3
 # Multiply-adds a second on one thread, by the best instructions that it has: journal/quantized-kernels.md.
@@ -49,8 +50,12 @@ def load(
     serving: ServingOptions = _DEFAULTS,
     *,
     poison: bool = False,
+    has_room: bool = True,
 ) -> Loaded:
-    """Load a stage. `file` is the model's distilled drafter, if it has one."""
+    """Load a stage. `file` is the model's distilled drafter, if it has one.
+
+    Unless it `has_room` for a drafter beside its KV cache, it drafts only in the ways that need none.
+    """
     config = checkpoint.config
     speculates = len(layers) < config.layers and serving.speculation == "adaptive"
     drafts = speculates and layers.start == 0
@@ -58,10 +63,19 @@ def load(
     if speculates and not serving.drafter:
         draft = usable_draft_model(serving.draft_model, checkpoint, log.warning, checks_tokens=drafts)
     for_drafter = drafts and not draft  # A draft model has a KV cache of its own.
+    if draft and not has_room:
+        log.warning(f"passing over the draft model: {_NO_ROOM}")
+        draft, drafts = None, False
     checkpoint.supply(sorted(unpacked_extents(checkpoint, config.shapes_of(layers))))
     taps = draft.taps if draft else (config.layers - 1,)  # A distilled drafter may come at any time.
     loaded = LayerRange(
-        checkpoint, layers, capacity_pages * PAGE_SLOTS, for_drafter=for_drafter, taps=taps, poison=poison
+        checkpoint,
+        layers,
+        capacity_pages * PAGE_SLOTS,
+        for_drafter=for_drafter,
+        sketches_only=for_drafter and not has_room,
+        taps=taps,
+        poison=poison,
     )
     return Loaded(loaded, make_drafter(draft, loaded, file) if drafts else None)
 
@@ -71,7 +85,7 @@ def make_drafter(draft: DraftModel | None, layers: LayerRange, file: DrafterFile
     if draft:
         served, pages = layers.checkpoint, layers.capacity_pages
         return _unless_it_fails(lambda: TrainedDrafter(draft, served, pages), "draft model")
-    distilled = file and _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
+    distilled = file and _distilled(file, layers)
     return distilled or RetrievalDrafter(layers)
 
 
@@ -82,8 +96,15 @@ def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | Non
     """
     layers, drafter = loaded
     if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
-        return _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
+        return _distilled(file, layers)
     return None
+
+
+def _distilled(file: DrafterFile, layers: LayerRange) -> DistilledDrafter | None:
+    if layers.cache.sketches_only:
+        log.warning(f"passing over the drafter: {_NO_ROOM}. A ring formed with it in place keeps more room")
+        return None
+    return _unless_it_fails(lambda: DistilledDrafter(file, layers), "drafter")
 
 
 def _unless_it_fails(build: Callable[[], Built], kind: str) -> Built | None:

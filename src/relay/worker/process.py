@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import hashlib
+import math
 import os
 import secrets
 import signal
@@ -96,9 +97,12 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         memory_bytes=settings.memory_bytes,
     )
     constraints = Constraints(checkpoint, Clocks(time.monotonic, time.thread_time), GrammarPool(checkpoint))
+    footprints = _footprints(checkpoint, serving, is_distilled=watch.file is not None)
 
     def load_layers(layers: range, capacity_pages: int) -> Loaded:
-        return load(checkpoint, watch.file, layers, capacity_pages, serving)
+        footprint = footprints(2)  # Its memory is the same in any ring that has a drafter.
+        has_room = footprint.has_room_for_drafter(settings.memory_bytes or math.inf, layers, capacity_pages)
+        return load(checkpoint, watch.file, layers, capacity_pages, serving, has_room=has_room)
 
     disk_bytes, scope = int(serving.kv_disk_gb * 1e9), f"{member.fingerprint} {_backend_digest()}"
     runner = StageRunner(load_layers, speculation, settings.floor, constraints, disk_bytes, scope)
@@ -109,7 +113,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         host,
         member,
         checkpoint.config,
-        _footprints(checkpoint, serving),
+        footprints,
         runner,
         serving.suspect_after_s,
         partial(start_disk, settings.kv_cache),
@@ -123,11 +127,15 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
 
 
-def _footprints(checkpoint: Checkpoint, serving: ServingOptions) -> Footprints:
+def _footprints(checkpoint: Checkpoint, serving: ServingOptions, *, is_distilled: bool) -> Footprints:
     """As the planner has them, so that what a spare has loaded is what it is then asked for."""
     draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.debug)
     speculating = serving.speculation != "off"
-    return cache(partial(footprint_of, checkpoint, speculating=speculating, draft_model=draft))
+    return cache(
+        partial(
+            footprint_of, checkpoint, speculating=speculating, draft_model=draft, is_distilled=is_distilled
+        )
+    )
 
 
 def _backend_digest() -> str:

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from relay.backend.drafter_slots import sketch_slot_words, slot_words
 from relay.backend.footprint import (
     DRAFTER_STATES,
     end_bytes,
@@ -34,6 +35,9 @@ OUTPUT_SHARE = 0.25
 SCHEDULING_WEIGHTS = 9 * 10**6
 # Below this a step's time goes on overheads and not on weights, so layers are shared evenly.
 MIN_WEIGHED_LAYER_WEIGHTS = 10**6
+# A ring's speed is its number of streams. So its KV cache comes before a drafter until it holds a few long
+# contexts, and before one that is yet to be distilled until it holds 300 streams of 1,750 tokens.
+ROOMY_CAPACITY_PAGES, AMPLE_CAPACITY_PAGES = 2**12, 2**15
 
 
 class End(NamedTuple):
@@ -44,18 +48,29 @@ class End(NamedTuple):
     work_in_layers: float = 0
 
 
+class DrafterMemory(NamedTuple):
+    """What a drafter needs. A stage that lacks it does without."""
+
+    weight_bytes: int = 0  # On the first stage...
+    slot_bytes: int = 0  # ...as is this.
+    taps: frozenset[int] = frozenset()  # The layers whose output each slot keeps for it...
+    tap_bytes: int = 0  # ...in this much each.
+    after_pages: int = ROOMY_CAPACITY_PAGES  # A KV cache up to this size comes first.
+
+
 class Footprint(NamedTuple):
     layer_bytes: tuple[int, ...] = ()  # Each layer's weights. In a quantized file they differ.
     layer_slot_bytes: tuple[int, ...] = ()  # One slot of each layer's KV cache.
     stage_slot_bytes: int = 0  # A stage also keeps its output for each slot.
     process_bytes: int = 0  # The interpreter, the kernels and a step's scratch space.
-    first: End = End()  # The embedding and the drafter.
+    first: End = End()  # The embedding, retrieval's sketches, and the work of drafting.
     last: End = End()  # The output matrix.
     scheduling_layers: float = 0  # The first stage's work even when it does not draft.
     grammar_bytes: tuple[int, int] = (0, 0)  # The least that grammars need, and the most that they can use.
+    drafter: DrafterMemory = DrafterMemory()
 
     def fixed_bytes(self, layers: range) -> int:
-        """All but the KV cache."""
+        """All but the KV cache and the drafter."""
         ends = sum(end.weight_bytes for end in self._ends(layers))
         return self.process_bytes + sum(self.layer_bytes[layers.start : layers.stop]) + ends
 
@@ -64,7 +79,13 @@ class Footprint(NamedTuple):
         return sum(self.layer_slot_bytes[layers.start : layers.stop]) + self.stage_slot_bytes + ends
 
     def pages_in(self, memory_bytes: int, layers: range) -> int:
-        """The KV cache that fits. A ring's ends keep memory for grammars, if that leaves them enough."""
+        """The KV cache that fits. A drafter gets only what a small cache leaves."""
+        alone, beside = (each._pages_in(memory_bytes, layers) for each in (self, self.with_drafter()))
+        first = min(alone, self.drafter.after_pages)
+        return max(first, beside) if self.has_room_for_drafter(memory_bytes, layers, beside) else first
+
+    def _pages_in(self, memory_bytes: int, layers: range) -> int:
+        """A ring's ends keep memory for grammars, if that leaves them enough."""
         left_bytes = memory_bytes - self.fixed_bytes(layers)
         page_bytes = max(PAGE_SLOTS * self.slot_bytes(layers), 1)
         spare_bytes = left_bytes - LEAST_PAGES * page_bytes
@@ -76,7 +97,7 @@ class Footprint(NamedTuple):
         """As if the least that grammars need were weights, which a stage cannot do without."""
         kept_bytes, ends = self._kept_for_grammars(0), (self.first, self.last)
         first, last = (end._replace(weight_bytes=end.weight_bytes + kept_bytes) for end in ends)
-        return self._replace(first=first, last=last)
+        return self._replace(first=first, last=last, grammar_bytes=(0, 0))
 
     def _kept_for_grammars(self, left_bytes: int) -> int:
         least_bytes, most_bytes = self.grammar_bytes
@@ -84,15 +105,37 @@ class Footprint(NamedTuple):
         return max(wanted_bytes - GRAMMARS_IN_PROCESS_BYTES, 0)
 
     def left_for_grammars(self, memory_bytes: float, layers: range, pages: int) -> float:
-        used_bytes = self.fixed_bytes(layers) + pages * PAGE_SLOTS * self.slot_bytes(layers)
-        return max(memory_bytes - used_bytes, 0) + GRAMMARS_IN_PROCESS_BYTES
+        loaded = self.with_drafter() if self.has_room_for_drafter(memory_bytes, layers, pages) else self
+        return max(memory_bytes - loaded.needed_bytes(layers, pages), 0) + GRAMMARS_IN_PROCESS_BYTES
+
+    def needed_bytes(self, layers: range, pages: int) -> int:
+        return self.fixed_bytes(layers) + pages * PAGE_SLOTS * self.slot_bytes(layers)
+
+    def has_room_for_drafter(self, memory_bytes: float, layers: range, pages: int) -> bool:
+        """Beside this KV cache, and what grammars need."""
+        whole = self.with_drafter()
+        asks_nothing = whole.needed_bytes(layers, pages) == self.needed_bytes(layers, pages)
+        return asks_nothing or whole.with_grammars().needed_bytes(layers, pages) <= memory_bytes
+
+    def with_drafter(self) -> "Footprint":
+        first, drafter = self.first, self.drafter
+        return self._replace(
+            first=first._replace(
+                weight_bytes=first.weight_bytes + drafter.weight_bytes,
+                slot_bytes=first.slot_bytes + drafter.slot_bytes,
+            ),
+            layer_slot_bytes=tuple(
+                own + drafter.tap_bytes * (at in drafter.taps) for at, own in enumerate(self.layer_slot_bytes)
+            ),
+            drafter=DrafterMemory(),
+        )
 
     def work_in_layers(self, layers: range) -> float:
         ends = sum(end.work_in_layers for end in self._ends(layers))
         return len(layers) + ends + self.scheduling_layers * (0 in layers)
 
     def without_drafting(self) -> "Footprint":
-        return self._replace(first=self.first._replace(work_in_layers=0))
+        return self._replace(first=self.first._replace(work_in_layers=0), drafter=DrafterMemory())
 
     def _ends(self, layers: range) -> list[End]:
         ends = (self.first, 0), (self.last, len(self.layer_bytes) - 1)
@@ -100,30 +143,39 @@ class Footprint(NamedTuple):
 
 
 def footprint_of(
-    checkpoint: Checkpoint, stages: int, *, speculating: bool = True, draft_model: DraftModel | None = None
+    checkpoint: Checkpoint,
+    stages: int,
+    *,
+    speculating: bool = True,
+    draft_model: DraftModel | None = None,
+    is_distilled: bool = False,
 ) -> Footprint:
+    """`is_distilled` if the model has a distilled drafter already."""
     config = checkpoint.config
     embedding_bytes, output_bytes = end_bytes(checkpoint)
     first, last = End(embedding_bytes), End(output_bytes, work_in_layers=_output_work(config))
-    if speculating and stages > 1:
-        drafting = _draft_model(draft_model, checkpoint) if draft_model else _distilled(checkpoint, stages)
-        first = drafting._replace(weight_bytes=embedding_bytes + drafting.weight_bytes)
+    drafter = DrafterMemory()
+    if speculating and stages > 1 and draft_model:
+        drafter = _draft_model(draft_model, checkpoint)
+        work = DRAFT_RUNS * work_in_layers(draft_model.checkpoint.config, config)
+        first = first._replace(work_in_layers=work)
+    elif speculating and stages > 1:
+        drafter = _distilled(checkpoint, ROOMY_CAPACITY_PAGES if is_distilled else AMPLE_CAPACITY_PAGES)
+        first = End(embedding_bytes, 4 * sketch_slot_words(config), DRAFTING_SHARE * config.layers / stages)
     if is_tiny := config.layer_weights < MIN_WEIGHED_LAYER_WEIGHTS:
         first, last = first._replace(work_in_layers=0), last._replace(work_in_layers=0)
-    # Any stage may come to hold its share of the tapped layers. The last layer's output is kept anyway.
-    taps = set(draft_model.taps) - {config.layers - 1} if draft_model else set()
-    tap_bytes = row_bytes(config) * -(-len(taps) // stages)
     return Footprint(
         layer_bytes=tuple(
             layer_bytes(checkpoint, at) + least_cache_bytes(config, at) for at in range(config.layers)
         ),
         layer_slot_bytes=tuple(layer_slot_bytes(config, at) for at in range(config.layers)),
-        stage_slot_bytes=slot_bytes(config, range(0)) + tap_bytes,
+        stage_slot_bytes=slot_bytes(config, range(0)),
         process_bytes=PROCESS_BYTES,
         first=first,
         last=last,
         scheduling_layers=0 if is_tiny else SCHEDULING_WEIGHTS / multiplied_weights(config),
         grammar_bytes=(least_grammar_bytes(config.vocabulary), most_grammar_bytes(config.vocabulary)),
+        drafter=drafter,
     )
 
 
@@ -133,21 +185,20 @@ def _output_work(config: Config) -> float:
     return OUTPUT_SHARE * config.vocabulary * config.width / layer_weights
 
 
-def _draft_model(draft: DraftModel, served: Checkpoint) -> End:
+def _draft_model(draft: DraftModel, served: Checkpoint) -> DrafterMemory:
     config, tensors = draft.checkpoint.config, draft.checkpoint.tensors
     borrowed_bytes = 0 if config.output_name in tensors else end_bytes(served)[1]
     weight_bytes = sum(tensor.size_bytes for tensor in tensors.values()) + borrowed_bytes
     weight_bytes += DRAFTER_STATES * 4 * config.width
     weight_bytes += sum(least_cache_bytes(config, layer) for layer in range(config.layers))
-    return End(
-        weight_bytes,
-        slot_bytes(config, range(config.layers)),
-        DRAFT_RUNS * work_in_layers(config, served.config),
+    taps = frozenset(draft.taps) - {served.config.layers - 1}  # The last layer's output is kept anyway.
+    return DrafterMemory(
+        weight_bytes, slot_bytes(config, range(config.layers)), taps, row_bytes(served.config)
     )
 
 
-def _distilled(checkpoint: Checkpoint, stages: int) -> End:
-    """Room is kept whether or not there is such a drafter, since a running ring may be given one."""
+def _distilled(checkpoint: Checkpoint, after_pages: int) -> DrafterMemory:
+    """Its memory in each slot takes the place of retrieval's."""
     config, (_, output_bytes) = checkpoint.config, end_bytes(checkpoint)
-    memory_bytes = slot_bytes(config, range(0), for_drafter=True) - slot_bytes(config, range(0))
-    return End(output_bytes, memory_bytes, DRAFTING_SHARE * config.layers / stages)
+    words = sum(slot_words(config)) - sketch_slot_words(config)
+    return DrafterMemory(output_bytes, 4 * words, after_pages=after_pages)

@@ -3,7 +3,6 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
 
 from msgspec import structs
 
@@ -17,6 +16,7 @@ from relay.control.planner.sizing import (
     offered_bytes,
     spec_for,
     split,
+    split_with_drafting_machine,
 )
 
 # After the latest worker has arrived, a ring waits this long for what it still lacks:
@@ -38,10 +38,12 @@ def form_ring(decision: Decision) -> bool:
     workers, settings = _fitting(decision, _in_ring_order(decision, chosen), available), decision.settings
     if workers is None:
         return False
-    drafting, lighter = _drafting_machine(decision, workers), replace(settings, first_stage_layers=1)
-    if drafting and split([drafting, *workers], lighter):
-        workers, settings = [drafting, *workers], lighter
-    decision.put(_with_named_homes(decision, _plan(decision.unused_ring, workers, settings)))
+    drafting = _drafting_machine(decision, workers)
+    if drafting and (ranges := split_with_drafting_machine(drafting, workers, settings)):
+        workers = [drafting, *workers]
+    else:
+        ranges = split(workers, settings)
+    decision.put(_with_named_homes(decision, _plan(decision.unused_ring, workers, ranges, settings)))
     return True
 
 
@@ -55,7 +57,10 @@ def split_again(
     kept, newcomers = {each.peer: each for each in survivors}, sorted(others, key=offered_bytes)
     places = [kept.get(spec.worker) or (newcomers.pop() if newcomers else None) for spec in old]
     workers = _fitting(decision, list(filter(None, places))[:stages], [*survivors, *others])
-    return _with_named_homes(decision, _plan(ring, workers, decision.settings)) if workers else None
+    if not workers:
+        return None
+    ranges = split(workers, decision.settings)
+    return _with_named_homes(decision, _plan(ring, workers, ranges, decision.settings))
 
 
 def _fitting(
@@ -72,8 +77,7 @@ def _fitting(
     return found
 
 
-def _plan(ring: int, workers: Sequence[Member], settings: Settings) -> Plan:
-    ranges = split(workers, settings)
+def _plan(ring: int, workers: Sequence[Member], ranges: list[range] | None, settings: Settings) -> Plan:
     assert ranges, workers
     work = list(zip(workers, ranges, strict=True))
     specs = tuple(spec_for(worker, layers) for worker, layers in work)

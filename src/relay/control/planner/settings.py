@@ -16,7 +16,7 @@ class Settings:
     standby: bool = False  # Each of those rings has a twin as well.
     sites: tuple[str, ...] = ()  # The order to visit them in. Without one, the shortest is found.
     footprint: Footprint = field(default_factory=Footprint)  # By default, layers take no memory.
-    # Fixed by a distilled drafter, which reads the first stage's output.
+    # Asked for by a distilled drafter, which reads the first stage's output. An even load comes first.
     first_stage_layers: int | None = None
     capacity_pages: int = 75_000  # Less if memory demands.
     least_pages: int = LEAST_PAGES

@@ -13,10 +13,10 @@ from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, StageSpec
+from relay.control.planner.footprint import ROOMY_CAPACITY_PAGES
 from relay.control.planner.settings import Settings
 from relay.ring.messages import Cost
 
-ROOMY_CAPACITY_PAGES = 4096  # Layers go to slower workers, if that lets the ring hold a few long contexts.
 MAX_TRIED_PLACES = 2**12  # In the search for an order. It is exhaustive for a ring of eight or so.
 CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count as equal.
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
@@ -33,16 +33,21 @@ class _Split(NamedTuple):
     """The lesser of two is the better."""
 
     missing_bytes: int
-    strays: bool  # The first stage does not have the layers that the drafter was fitted to.
     overloaded: int  # Stages that are past `DRAFTING_TOLERANCE`.
+    crowded: int  # Stages that have no room for what the drafter needs of them.
+    strays: bool  # The first stage does not have the layers that the drafter was fitted to.
     steps_s: list[float]  # The slowest stage first.
     ranges: tuple[range, ...]
 
 
 def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
-    if not worker.memory_bytes:
+    return _pages(worker.memory_bytes, layers, settings)
+
+
+def _pages(memory_bytes: int, layers: range, settings: Settings) -> int:
+    if not memory_bytes:
         return settings.capacity_pages
-    return min(settings.capacity_pages, settings.footprint.pages_in(worker.memory_bytes, layers))
+    return min(settings.capacity_pages, settings.footprint.pages_in(memory_bytes, layers))
 
 
 def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
@@ -56,11 +61,29 @@ def spec_for(worker: Member, layers: range) -> StageSpec:
 
 def split(workers: Sequence[Member], settings: Settings) -> list[range] | None:
     """The ranges that make the slowest stage quickest, or None if the model does not fit."""
-    whole, least = replace(settings, footprint=settings.footprint.with_grammars()), settings.least_pages
-    for wanted, pages in ((whole, ROOMY_CAPACITY_PAGES), (whole, least), (settings, least)):
+    for wanted, pages in _wishes(settings):
         if not (best := _best_split(_machines(workers), wanted, pages)).missing_bytes:
             return list(best.ranges)
     return None
+
+
+def split_with_drafting_machine(
+    drafting: Member, workers: Sequence[Member], settings: Settings
+) -> list[range] | None:
+    """With one layer on a machine that goes before the workers. None if the ring would lose by it."""
+    machines = _machines([drafting, *workers])
+    for wanted, pages in _wishes(settings):
+        if not (plain := _plain_split(machines[1:], wanted, pages)).missing_bytes:
+            best = _as_good_as(plain, machines, replace(wanted, first_stage_layers=1))
+            is_worse = best.missing_bytes or best.overloaded or best.crowded or best.strays
+            return None if is_worse else list(best.ranges)
+    return None
+
+
+def _wishes(settings: Settings) -> tuple[tuple[Settings, int], ...]:
+    """What a ring should hold, with its pages, best first. Layers go to slower workers for any of these."""
+    whole, least = replace(settings, footprint=settings.footprint.with_grammars()), settings.least_pages
+    return (whole, ROOMY_CAPACITY_PAGES), (whole, least), (settings, least)
 
 
 def can_fill(specs: Sequence[StageSpec], workers: Sequence[Member], settings: Settings) -> bool:
@@ -115,15 +138,14 @@ def shortfall(workers: Sequence[Member], settings: Settings) -> str | None:
 
 @lru_cache(maxsize=256)
 def _fitting_places(memories: tuple[int, ...], settings: Settings) -> tuple[int, ...] | None:
-    footprint, slots = settings.footprint, min(settings.least_pages, settings.capacity_pages) * PAGE_SLOTS
+    footprint, pages = settings.footprint, min(settings.least_pages, settings.capacity_pages)
     tried: dict[tuple[int, ...], set[int]] = defaultdict(set)  # Starts, by the memories that were left.
     layers, tries = settings.layers, count()
 
     @cache
     def stops(memory_bytes: int, start: int) -> tuple[int, ...]:
         def fits(stop: int) -> bool:
-            own = range(start, stop)
-            return footprint.fixed_bytes(own) + slots * footprint.slot_bytes(own) <= memory_bytes
+            return footprint.needed_bytes(range(start, stop), pages) <= memory_bytes
 
         return tuple(takewhile(lambda stop: not memory_bytes or fits(stop), range(start + 1, layers + 1)))
 
@@ -155,22 +177,36 @@ def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
 
 @lru_cache(maxsize=16)  # While a model does not fit, the planner asks the same on every tick.
 def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
-    plain = replace(settings, footprint=settings.footprint.without_drafting())
-    slowest_s = _search(machines, plain, pages, math.inf).steps_s[0]
-    return _search(machines, settings, pages, DRAFTING_TOLERANCE * slowest_s)
+    plain = _plain_split(machines, settings, pages)
+    return plain if plain.missing_bytes else _as_good_as(plain, machines, settings)
+
+
+def _plain_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
+    """The split with speculation off."""
+    plain = replace(settings, footprint=settings.footprint.without_drafting(), first_stage_layers=None)
+    return _search(machines, plain, pages, math.inf)
+
+
+def _as_good_as(plain: _Split, machines: tuple[_Machine, ...], settings: Settings) -> _Split:
+    """The best for drafting, among those that keep the plain one's pace and the cache that it needs."""
+    shares = zip(machines[-len(plain.ranges) :], plain.ranges, strict=True)
+    pages = min(_pages(machine.memory_bytes, layers, settings) for machine, layers in shares)
+    kept_pages = min(pages, settings.footprint.drafter.after_pages)
+    return _search(machines, settings, kept_pages, DRAFTING_TOLERANCE * plain.steps_s[0])
 
 
 def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limit_s: float) -> _Split:
-    footprint, slots = settings.footprint, min(pages, settings.capacity_pages) * PAGE_SLOTS
-    plain = footprint.without_drafting()
+    footprint, pages = settings.footprint, min(pages, settings.capacity_pages)
+    plain, whole = footprint.without_drafting(), footprint.with_drafter()
 
     def with_stage(stage: int, layers: range, rest: _Split) -> _Split:
         memory_bytes, layer_s = machines[stage]
-        needed_bytes = footprint.fixed_bytes(layers) + slots * footprint.slot_bytes(layers)
+        needed_bytes = footprint.needed_bytes(layers, pages)
         return _Split(
             rest.missing_bytes + (max(needed_bytes - memory_bytes, 0) if memory_bytes else 0),
-            stage == 0 and settings.first_stage_layers not in (None, len(layers)),
             rest.overloaded + (plain.work_in_layers(layers) * layer_s > limit_s),
+            rest.crowded + (whole.needed_bytes(layers, pages) > max(needed_bytes, memory_bytes or math.inf)),
+            stage == 0 and settings.first_stage_layers not in (None, len(layers)),
             sorted([footprint.work_in_layers(layers) * layer_s, *rest.steps_s], reverse=True),
             (layers, *rest.ranges),
         )
@@ -180,7 +216,7 @@ def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limi
         """The best way to give the layers from `start` on to the stages from `stage` on."""
         later_stages = len(machines) - stage - 1
         if not later_stages:
-            return with_stage(stage, range(start, settings.layers), _Split(0, False, 0, [], ()))
+            return with_stage(stage, range(start, settings.layers), _Split(0, 0, 0, False, [], ()))
         stops = range(settings.layers - later_stages, start, -1)  # On a tie, earlier stages take more.
         options = (with_stage(stage, range(start, stop), best_from(stage + 1, stop)) for stop in stops)
         return min(options, key=lambda option: option[:-1])

@@ -38,6 +38,8 @@ def _suits(decision: Decision, plan: Plan, spec: StageSpec, spare: Member) -> bo
     return (
         spec.twin is None
         and spare.peer.site == spec.worker.site
-        and LINK.beats_computing(PAGE_SLOTS * settings.footprint.slot_bytes(spec.layers), spec.cost.row_s)
+        and LINK.beats_computing(
+            PAGE_SLOTS * settings.footprint.with_drafter().slot_bytes(spec.layers), spec.cost.row_s
+        )
         and 2 * affordable_pages(spare, spec.layers, settings) >= plan.capacity_pages
     )

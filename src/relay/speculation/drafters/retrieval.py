@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from relay.backend.drafter_slots import WORD_BITS, sketch_slot_words
 from relay.backend.interface import PAGE_SLOTS, Draw, Floats, Ints, Rows
 from relay.backend.kernels.gumbel import Settings, noise_key, noise_lanes
 from relay.backend.kernels.jit import inline, inner, kernel
@@ -23,7 +24,6 @@ from relay.backend.sampler import settings
 from relay.speculation.interface import CANDIDATES, Candidates, Drafter, Hints
 
 WINDOW = 1024  # In slots.
-MAX_SKETCH_WORDS, WORD_BITS = 32, 32
 _PLACES = 4096  # Of the hash table in which votes are counted.
 _FULL_HEAT = 0.8  # The temperature at which the weights were fitted.
 _ROW_OPERATIONS = 500_000  # A query takes about as long as multiplying a row by this many weights.
@@ -45,7 +45,7 @@ class RetrievalDrafter(Drafter):
 
     def __init__(self, layers: LayerRange) -> None:
         self._cache, self._vocabulary = layers.cache, layers.vocabulary
-        self._words = min(-(-layers.width // WORD_BITS), MAX_SKETCH_WORDS)
+        self._words = sketch_slot_words(layers.checkpoint.config) - 1
         self.draft_share = min(_ROW_OPERATIONS / layers.checkpoint.config.layer_weights, 0.5)
 
     def note(self, rows: Rows, tokens: Ints, states: Floats) -> None:
