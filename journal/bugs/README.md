@@ -31,7 +31,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
-| [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | **partly mended** | yes |
+| [H4](h4-grammar-kills-stage.md) | One request with a 6 KB grammar killed a stage again and again | mended | yes |
 | [H5](h5-scored-prompt-freezes-gateway.md) | The gateway froze for everyone when a prompt being scored no longer fitted | mended | yes |
 | [H6](h6-stage-given-to-a-worse-machine.md) | A working stage was given to a machine that was still loading, or too small | mended | yes |
 | [H7](h7-spare-passes-its-memory.md) | A small spare took 2.4 times its `--memory-gb`, and streams stalled on the mended ring | mended | yes |
@@ -68,10 +68,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens were once much later with speculation | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` is wrong both ways | **open** |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages are passed over, and a well-guessed answer is not cached | **open** |  |
-| [T3](t3-hedges-in-waves.md) | With twins, a lost stage can cost more than a second | **open** |  |
+| [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | mended |  |
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalls streams for up to a minute | **open** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
-| [T6](t6-suspects-wait.md) | A second fault during recovery stalls some of 300 streams for over 22 s | **open** |  |
+| [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |

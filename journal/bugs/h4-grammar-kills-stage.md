@@ -1,7 +1,7 @@
 # H4: one request with a 6 KB grammar killed a stage again and again
 
-State: partly mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred. One who puts
-harmless requests between the harmful ones is still not found, though no request is now known to kill a stage. The helpers' memory
+State: mended. No grammar can hang or crash a stage, and a sender who varies a harmful request is barred, even with harmless
+ones in between. The helpers' memory
 counts within `--memory-gb`, and a gateway's helpers have a deadline.
 
 ## How it showed
@@ -22,6 +22,11 @@ text, so a helper's fate changes no token. One death may be another's doing, so 
 death at a draft only stops that stream's drafts. A gateway already compiled grammars in processes of this kind. The simulator runs
 the same `Constraint` without a pool, and stays deterministic.
 
+A harmless request in between cleared the sender, who then looked just like a client that gives up at every failure. No count of failures can
+tell the two apart, but the request can. So once a tenant has left cases open at two failures within an hour, the gateway runs what it next abandons
+32 tokens further, and judges that like any request (`placement/retrials.py`). A verdict on such a retrial, or on a second request, bars the tenant for 600 s.
+Bad luck brings no verdict. On the way we found that a twin which stayed down counted as a new failure at every heartbeat, and cleared the accused for ever.
+
 A case that is left undecided or guilty passes to its tenant's next request (`placement/isolation.py`). That request's progress clears
 it. Keeping a case through harmless requests was considered and rejected: a client that hangs up at each of several unrelated
 failures would be found guilty.
@@ -29,7 +34,7 @@ failures would be found guilty.
 ## Test
 
 `tests/ring/test_grammar_pool.py` kills, pauses and overloads helpers, and holds every other stream's masks to those of one process.
-`tests/simulator/test_harmful_requests.py` has the varied requests, and the mixed ones as an expected failure.
+`tests/simulator/test_harmful_requests.py` has the varied requests, the mixed ones, a sender who hides among decoys, and a tenant that is only unlucky.
 
 ## Cost
 
@@ -57,7 +62,7 @@ beside the loading of layers, and helpers only when a grammar comes. Hostile gra
 When a tenant's question is late or fatal, other tenants' states in that helper are rebuilt once. The ambiguous grammar now ends
 with `grammar_too_costly` after 20 s, while another tenant's slowest four-token request takes 0.3 s.
 
-A barred tenant's innocent requests are refused too, for 20 s to 600 s.
+A barred tenant's innocent requests are refused too, for 20 s to 600 s. A retrial costs a prompt and 32 tokens that nobody reads, and if it is harmful, three more stages.
 
 ## The helpers' memory, and a gateway's deadline
 

@@ -1,19 +1,41 @@
-# T3: With twins, a lost stage can cost more than a second
+# T3: With twins, a lost stage could cost more than a second
 
-State: open.
+State: mended. The waves were one cause of five. The misses of a single stream, which the audit saw most often, had nothing to do with the fault.
 
 ## How it showed
 
-300 streams with dear rows see gaps of 1.46 s, in virtual time.
+In virtual time, 300 streams with dear rows saw gaps of 1.46 s. In the audit, `twins-300` saw 1.07 to 1.52 s, and `twins` up to 1.77 s, each time in one stream.
 
 ## Cause
 
-Hedges go in waves while the twin is mostly idle, and one stalled stream is not hedged while its ring answers others.
+We traced every long gap in both scenarios, at the gateway and at the first stage.
+
+| where the time went | how much | why |
+|---|---|---|
+| One stream stalled on a sound ring | up to 1.5 s | A worker's delay line let a message pass an earlier one when its event loop was late. The verdict that came early was dropped. The first stage then waited for the stream's *latest* batch to return, and each further draft put that off. No hedge was made, since the ring answered others. |
+| Before the first hedge | 0.56 to 0.62 s | The timeout allowed for the longest step at every stage, though no prompt was there to cause one. And a status that only repeated what tokens had shown put off the alarm by up to 0.1 s. |
+| Later waves | up to 0.6 s | Hedges could be owed the spare share of one timeout, and lowered that share themselves. The newest placement went first, prompts among them. |
+| At the twin's first stage | 0.18 s | It read all 150 hedges before its next step. |
+| A move | a trip | The new placement won as soon as it repeated the latest token, just as the old one was about to bring the next. |
 
 ## Fix
 
-None has been tried yet.
+The delay line keeps one queue (`worker/delay_line.py`). Only emulated profiles hold messages there, but a broken link can lose a verdict anywhere.
+So a stream is rebuilt once the batch with its newest *committed* token is back (`ring/scheduler.py`), and one that is later than a second trip
+and the ring's queue explain is hedged (`Ring.passed_over`).
+
+A token is overdue by the steps that the waiting work can cause. Hedges go longest gap first and prompts last, within the share of three
+timeouts that the twin had spare before they came. A full twin still gets none. A worker reads messages for 20 ms, or as long as its last step took, and then steps.
+A placement wins only with a new token.
+
+Twins without room for each other's streams once made some wait 154 s. That did not show again: with caches that hold half of the streams, the longest
+wait is 9 s with a spare and 11 s without.
 
 ## Test
 
-It is expected to fail, in `tests/known_issues/test_time.py`.
+`tests/simulator/test_gaps.py`, `tests/ring/test_time_floor.py` and `tests/ring/test_reading_between_steps.py`.
+
+## Cost
+
+A hiccup of a quarter of a second now starts some hedges that are then withdrawn. `RingStatus` has a new field.
+The twin must compute each stream's last, unfinished page, so where that alone takes half a second, the gap is 0.98 s, and no order of hedges can shorten it much.

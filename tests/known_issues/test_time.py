@@ -7,9 +7,8 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job
-from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
-from tests.simulator.test_overload import cluster, job, longest_gap_s, wait_s
+from tests.simulator.test_overload import cluster, job, wait_s
 from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 
@@ -42,18 +41,6 @@ def test_an_answer_that_was_guessed_well_is_not_computed_again_in_the_next_turn(
         assert len(text) - (sim.statuses[0].tally.cached_rows - before) < 512
 
 
-@known_issue("T3")
-def test_twins_keep_every_gap_of_300_streams_within_a_second():
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=5, layer_row_us=320)
-    sim, rng = cluster(profile=profile, standby=True, capacity_pages=40_000, poison=False), Random(0)
-    streams = [sim.submit_job(job(rng, f"t{n % 40}", 100, 300), 4 * n / 300) for n in range(300)]
-    sim.run_for(10)
-    sim.crash(sim.stage(2))
-    sim.run_for(5)
-
-    assert longest_gap_s(streams) <= 1
-
-
 @known_issue("T4")
 def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time():
     """No page survives the stage, as with a model whose pages are cheaper to compute than to keep."""
@@ -68,19 +55,3 @@ def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time()
     sim.run_for(12)
 
     assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
-
-
-@known_issue("T6")
-def test_a_second_fault_during_recovery_stalls_none_of_300_streams_for_over_22_seconds():
-    sim = cluster(55e-6, capacity_pages=40_000, checkpoint=tiny_checkpoint(1024), poison=False, disk_bytes=0)
-    rng = Random(0)
-    streams = [sim.submit_job(job(rng, f"t{n % 40}", 560, 300), n / 30) for n in range(300)]
-    sim.run_for(16)
-    sim.crash(sim.stage(1))
-    sim.run_for(2.6)
-    sim.crash(sim.stage(1))
-    sim.run_for(2.5)
-    before = [len(stream.tokens) for stream in streams]
-    sim.run_until(lambda: all(len(each.tokens) > count for each, count in zip(streams, before, strict=True)))
-
-    assert longest_gap_s(streams) <= 22

@@ -67,3 +67,18 @@ def test_held_effects_leave_in_order_and_never_early() -> None:
         assert seen == dues_s
 
     asyncio.run(run())
+
+
+def test_an_effect_that_was_due_at_once_is_not_passed_while_the_loop_is_busy() -> None:
+    async def run() -> None:
+        left: asyncio.Queue[list[str]] = asyncio.Queue()
+        line = DelayLine(left.put_nowait)
+        line.put(["first"], 0)
+        line.put(["second"], due_s := time.monotonic() + 0.05)
+        while time.monotonic() <= due_s:
+            pass
+
+        seen = await left.get()
+        assert seen + ([] if len(seen) == 2 else await left.get()) == ["first", "second"]
+
+    asyncio.run(run())

@@ -9,7 +9,6 @@ from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from relay.ring.messages import Job
 from relay.worker.loading import Loaded
-from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.simulation import RESTART_S
@@ -189,18 +188,61 @@ def test_a_sender_who_changes_its_harmful_request_each_time_is_barred_and_nobody
     assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
 
 
-@known_issue("H4: a harmless request between two harmful ones clears their sender")
-def test_a_sender_who_mixes_harmless_requests_with_its_harmful_ones_is_barred():
-    sim, dead = fragile_cluster(stages=2)
+def send_harmless(sim: Simulation) -> None:
+    harmless = sim.submit_job(Job("mallory", (4, 5), 20, Sampling(1)), retries=False)
+    sim.run_until(lambda: harmless.failures or harmless.ended())
+    sim.run_for(4)
 
-    def send_harmless() -> None:
-        harmless = sim.submit_job(Job("mallory", (4, 5), 20, Sampling(1)), retries=False)
-        sim.run_until(lambda: harmless.failures or harmless.ended())
-        sim.run_for(4)
 
-    send_variants(sim, dead, cancels=True, between=send_harmless)
+@pytest.mark.parametrize(
+    ("cancels", "standby", "most_dead"),
+    [(True, False, 10), (False, False, 10), (True, True, 10), (False, True, 12)],
+)
+def test_a_sender_who_mixes_harmless_requests_with_its_harmful_ones_is_barred(cancels, standby, most_dead):
+    sim, dead = fragile_cluster(stages=2, standby=standby)
+    send_variants(sim, dead, cancels=cancels, between=partial(send_harmless, sim))
 
-    assert len(dead) <= 10
+    assert len(dead) <= most_dead
+
+
+@pytest.mark.parametrize("decoys", [0, 5])
+def test_a_sender_who_never_pauses_and_hides_among_its_harmless_requests_is_barred(decoys):
+    sim, dead = fragile_cluster(stages=2, spares=2)
+    for turn in range(60):
+        jobs = [Job("mallory", (4, turn, number), 50, Sampling(number)) for number in range(decoys)]
+        jobs += [
+            Job("mallory", (5, turn), 2, Sampling(1)),
+            Job("mallory", (1, 2, turn), 50, Sampling(FATAL_SEED)),
+        ]
+        sent = [sim.submit_job(job, retries=False) for job in jobs]
+        sim.run_for(3)
+        for each in sent:
+            each.cancel()
+
+    other = sim.submit((1, 2, 3), max_tokens=20)
+    sim.run_until(other.ended)
+
+    assert len(dead) <= 15
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
+
+
+@pytest.mark.parametrize("gap_s", [0.05, 0.4, 2.0])
+def test_a_tenant_whose_clients_give_up_at_failure_after_failure_is_never_refused(gap_s):
+    sim = Simulation(stages=2, spares=2)
+    for turn in range(12):
+        sim.run_until(lambda: sim.is_whole)
+        sent = [sim.submit_job(Job("alice", (turn, n), 150, Sampling(n))) for n in range(3)]
+        sim.run_for(gap_s)
+        crash_and_restart(sim, sim.stage(turn % 2))
+        sim.run_until(lambda: not sim.is_whole)
+        for each in sent:
+            each.cancel()
+    sim.run_for(5)
+    last = sim.submit_job(Job("alice", (1, 2, 3), 20, Sampling(1)), retries=False)
+    sim.run_until(lambda: last.failures or last.ended())
+
+    assert last.tokens == sim.unsplit(last.job)
+    sim.run_until(lambda: not any(w.used_pages for w in sim.workers.values() if w.process.running))
 
 
 def test_a_client_that_gives_up_at_every_failure_is_never_blamed_while_its_other_requests_end():

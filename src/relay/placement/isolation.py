@@ -2,7 +2,7 @@
 
 A request's work is a function of its tokens, so one that kills a stage does so at about the same token each
 time. One that is on a ring for two failures, with hardly a token between, is a *suspect*. A ring's suspects
-are placed again a few at a time, and then one by one, while other streams run. Progress clears them.
+are placed again in a few groups, and then one by one, while other streams run. Progress clears them.
 
 A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
@@ -12,17 +12,23 @@ A case outlives its request, so cancelling a job and sending it again changes no
 changing it: a case that was left undecided, or guilty, passes to its tenant's next request, if that comes
 soon, and its progress clears it. If the guilty failures were those of different requests, their tenant is
 barred. But a request is only ever ended for failures of its own, and callers with no name are not a tenant.
+A tenant that clears itself with harmless requests in between is found by `retrials`.
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from relay.placement.record import Reason, Record
+from relay.placement.retrials import Mark, Retrials
 
 SUSPECT_AFTER, GUILTY_AFTER = 2, 4  # Failures.
 CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so the output creeps up to it.
-GROUPS = 8  # Suspects who met a failure together are split into this many groups.
+# Suspects who met a failure together are split into so many groups. Two failures are usually bad luck, and
+# the first groups must all fit in one recovery. Together, the two splits still find one suspect among 64.
+FIRST_GROUPS, LATER_GROUPS = 4, 16
+FEW = 6  # So few go one by one from the start: a second split would cost a failure, and save little time.
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
@@ -43,7 +49,7 @@ class _Case:
     generation: int
     tokens: int
     exposure_s: float  # How long it had been there without a token.
-    suspects: int  # Itself included.
+    rivals: int  # The suspects that met it with as many failures, itself included.
     next_bar_s: float
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
@@ -54,12 +60,18 @@ class _Case:
         return self.own_failures < self.failures
 
     @property
+    def group_size(self) -> int:
+        groups = FIRST_GROUPS if self.failures == SUSPECT_AFTER else LATER_GROUPS
+        return 1 if self.rivals <= FEW else math.ceil(self.rivals / groups)
+
+    @property
     def ends_request(self) -> bool:
         return bool(self.barred_until_s) and self.own_failures >= GUILTY_AFTER
 
 
 class Isolation:
     def __init__(self) -> None:
+        self.retrials = Retrials()
         self._cases: dict[Record, _Case] = {}
         self._closed: dict[int, _Case] = {}  # By their jobs' digests, the oldest first.
         self._bequeathed: dict[str, _Case] = {}  # By tenant, likewise.
@@ -71,6 +83,36 @@ class Isolation:
     def is_suspect(self, record: Record) -> bool:
         """A suspect must not be placed on two rings at once."""
         return self._failures(record) >= SUSPECT_AFTER
+
+    def turn(self, record: Record) -> int:
+        """Among lost streams, the lowest goes first.
+
+        Groups follow each other, so new suspects begin at once. Those that have failed again are likelier to
+        break the ring, and wait until they would catch nobody else half recovered.
+        """
+        if record in self.retrials.running:
+            return 3
+        failures = self._failures(record)
+        return 0 if failures == SUSPECT_AFTER else 1 if failures < SUSPECT_AFTER else 2
+
+    @property
+    def held_tenants(self) -> set[str]:
+        """Those whose retrial has failed again. Their new requests wait, or they could spoil the evidence."""
+        return {record.job.tenant for record in self.retrials.running if self.is_suspect(record)}
+
+    def begin_retrials(self, now_s: float) -> list[Record]:
+        """There is none for a job that is being tried already, or that its client has sent again."""
+        begun = []
+        for record in self.retrials.take_due(self.held_tenants, now_s):
+            if (digest := _digest(record)) not in self.retrials.running.values():
+                self.reopen(record, now_s)
+            if record in self._cases:
+                self.retrials.running[record] = digest
+                begun.append(record)
+        return begun
+
+    def is_barred(self, record: Record, now_s: float) -> bool:
+        return now_s < self.retrials.barred_until_s(record.job.tenant)
 
     def may_place(self, record: Record, has_working_ring: bool, now_s: float) -> bool:
         """Ask when it has no placement, and a ring would take it. Its wait here is not a stall."""
@@ -84,7 +126,7 @@ class Isolation:
             case.back_s = case.back_s or now_s + AWAY * case.exposure_s
             return record is accused and now_s >= case.back_s
         group = [r for r in self._on_trial.get(case.ring, ()) if r.placements and self.is_suspect(r)]
-        if len(group) >= min(math.ceil(self._cases[each].suspects / GROUPS) for each in (record, *group)):
+        if len(group) >= min(self._cases[each].group_size for each in (record, *group)):
             return False
         self._on_trial[case.ring] = [*group, record]
         return True
@@ -93,24 +135,26 @@ class Isolation:
         """A generation has ended that was never seen to work. That proves nothing, so let the next one."""
         self._unproven.update(present)
 
-    def on_failure(self, ring: int, generation: int, present: Sequence[Record], now_s: float) -> list[Record]:
-        """A generation that had worked has failed. Returns the guilty. It may be reported several times."""
-        away = self._accused_on(ring)
-        if (
-            away
-            and away not in present
-            and not away.placements
-            and self._cases[away].generation != generation
-        ):
-            self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
+    def on_failure(
+        self, ring: int, generation: int, present: Sequence[Record], worked_s: float, now_s: float
+    ) -> list[Record]:
+        """A generation that last worked at `worked_s` has failed. Returns the guilty.
+
+        It may be reported several times, and a twin that stays down is no new failure.
+        """
+        if (away := self._accused_on(ring)) and away not in present and not away.placements:
+            accusal = self._cases[away]
+            if accusal.generation != generation and worked_s > accusal.failed_s:
+                self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
-        suspects = sum(self._failures(record) + 1 >= SUSPECT_AFTER for record in present)
+        met = Counter(self._failures(record) + 1 for record in present)
+        suspects = sum(count for failures, count in met.items() if failures >= SUSPECT_AFTER)
         for record in present:
             before = self._cases[record] if (failures := self._failures(record)) else None
             own, bar_s = (before.own_failures, before.next_bar_s) if before else (0, BARRED_S)
             exposure_s = max(now_s - _exposed_since_s(record, before), MIN_EXPOSURE_S)
-            tokens = len(record.tokens)
-            case = _Case(failures + 1, own + 1, now_s, ring, generation, tokens, exposure_s, suspects, bar_s)
+            tokens, rivals = len(record.tokens), met[failures + 1]
+            case = _Case(failures + 1, own + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
             if case.has_varied:
                 bar_s = min(bar_s, MAX_TENANT_BARRED_S)
             if before and suspects == 1 and failures >= SUSPECT_AFTER:
@@ -127,11 +171,15 @@ class Isolation:
             rival = self._bequeathed.get(record.job.tenant)
             if _passes_on(record, case) and not (rival and rival.failures > case.failures):
                 self._bequeathed[record.job.tenant] = case
+            if case.own_failures and _passes_on(record, case):
+                mark = Mark(_digest(record), case.generation, case.ends_request, case.failed_s)
+                self.retrials.on_case_left(record, mark)
         if len(self._closed) > MAX_CLOSED_CASES:
             del self._closed[next(iter(self._closed))]
         if len(self._bequeathed) > MAX_CLOSED_CASES:
             del self._bequeathed[next(iter(self._bequeathed))]
         self._cases.pop(record, None)
+        self.retrials.running.pop(record, None)
         self._unproven.discard(record)
 
     def reopen(self, record: Record, now_s: float) -> bool:
@@ -147,6 +195,8 @@ class Isolation:
 
     def inherit(self, record: Record, now_s: float) -> float | None:
         """After `reopen`, a new request takes up its tenant's case. If that is barred, says until when."""
+        if self.is_barred(record, now_s):
+            return self.retrials.barred_until_s(record.job.tenant)
         if not (case := self._bequeathed.get(record.job.tenant)):
             return None
         if case.has_varied and now_s < case.barred_until_s:

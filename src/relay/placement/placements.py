@@ -86,7 +86,7 @@ class Placements:
         if not record.agrees_with(commit):
             self.disagreements += 1  # The client already has different tokens, so this placement is useless.
             return self.withdraw(placement)
-        is_level = commit.offset + len(commit.tokens) >= len(record.tokens)
+        is_ahead = commit.offset + len(commit.tokens) > len(record.tokens)
         record.cached_tokens = record.cached_tokens if record.tokens else commit.cached_tokens
         record.extend(commit, now_s)
         if not placement.has_answered:
@@ -94,12 +94,12 @@ class Placements:
             ring.owed_s[placement.lane].pop(placement, None)
         if record.is_complete or record.length >= ring.slots:  # If only the second, a larger ring may go on.
             return [*self.withdraw_all(record), Wake(record)]
-        if len(record.placements) > 1 and is_level:
+        if len(record.placements) > 1 and is_ahead:
             return [*self._settle(record, placement, now_s), Wake(record)]
         return [Wake(record)]
 
     def _settle(self, record: Record, leader: Placement, now_s: float) -> list[Effect]:
-        """Choose between a record's two placements, now that `leader` has brought the latest token."""
+        """Choose between a record's two placements, now that `leader` has brought a new token."""
         first, second = record.placements
         if leader is second:
             return self.withdraw(first)

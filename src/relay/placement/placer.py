@@ -18,7 +18,7 @@ from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
 from relay.placement.placements import Effect, Placements, Wake
 from relay.placement.record import Placement, Reason, Record
-from relay.placement.remedies import has_room_elsewhere, hedges, moves, refuge
+from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
 from relay.placement.states import POLICIES, Purpose, Seen, State
@@ -76,15 +76,18 @@ class Placer:
         if barred_until_s := self._isolation.inherit(record, now_s):
             record.retry_s = barred_until_s
             return record, effects + self.fail(record, Reason.FULL)
-        note_sharing(record, self._records.setdefault(job.tenant, {}))
-        self._records[job.tenant][record] = None
-        self._count += 1
+        self._open(record)
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
         # One that resumes is mid-answer. It passes only its own tenant's, since any client can resume.
         queue.add(record, rings[0], is_back=bool(committed))
         return record, effects + (self._start_queued(now_s) if may_pass else [])
+
+    def _open(self, record: Record) -> None:
+        note_sharing(record, own := self._records.setdefault(record.job.tenant, {}))
+        own[record] = None
+        self._count += 1
 
     def _hopeful_rings(self, record: Record) -> list[Ring]:
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
@@ -170,13 +173,16 @@ class Placer:
         left = [record for at_s, record in ring.left if at_s > ring.answered_s - ring.timeout_s]
         ring.left.clear()
         for record in left:
+            record.last = record.last or ring
             self._isolation.reopen(record, now_s)
         pair = ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
         # A ring that has not answered since a stream last met a failure was lost to the same one.
         present = [record for record in present if record.blamed_s < ring.answered_s]
         for record in present:
             record.blamed_s = now_s
-        guilty = self._isolation.on_failure(pair, ring.plan.generation, present + left, now_s)
+        guilty = self._isolation.on_failure(
+            pair, ring.plan.generation, present + left, ring.answered_s, now_s
+        )
         for record in left:
             self._isolation.on_close(record)
         return guilty
@@ -198,10 +204,13 @@ class Placer:
                     placement.record.advanced_s = now_s
             case RingStatus() if message.generation == ring.plan.generation:
                 ring.on_status(message, twin, now_s)
-        for record in hedges(twin, ring, now_s) if twin and ring.answered_s == now_s else ():
-            if not self._isolation.is_suspect(record):
-                effects.append(self.placements.place(record, ring, "hedge", "spare", now_s))
+        if twin and ring.answered_s == now_s:
+            effects += self._hedge(hedges(twin, ring, now_s), ring, now_s)
         return effects
+
+    def _hedge(self, records: Iterable[Record], twin: Ring, now_s: float) -> list[Effect]:
+        cleared = (record for record in records if not self._isolation.is_suspect(record))
+        return [self.placements.place(record, twin, "hedge", "spare", now_s) for record in cleared]
 
     def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
         ring.on_answer(now_s)
@@ -260,14 +269,25 @@ class Placer:
         for ring in self._rings.values():
             if POLICIES[ring.state].left_by == "recover" and taking:
                 effects += self._lose(ring, now_s)
+            if twin := self.monitor.twin_of(ring):
+                effects += self._hedge(lone_hedges(ring, twin, now_s), twin, now_s)
             for record, target in moves(self.monitor, ring, now_s):
                 if not self._isolation.is_suspect(record):
                     effects.append(self.placements.place(record, target, "move", "spare", now_s))
             for placement in [each for each in ring.waiting if now_s - each.placed_s > self.timing.confirm_s]:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         self.admission.tick(is_serving=bool(taking))
-        effects += self._resume_lost(now_s) + self._start_queued(now_s)
+        effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._start_queued(now_s)
         return effects + self._end_stalls(taking, now_s) + self._end_longest_waits(now_s)
+
+    def _retry_abandoned(self, now_s: float) -> list[Effect]:
+        for record in self._isolation.begin_retrials(now_s):
+            self._open(record)
+            self.placements.lost[record] = None
+        needless = [
+            each for each in self._isolation.retrials.running if self._isolation.is_barred(each, now_s)
+        ]
+        return [effect for record in needless for effect in self.close(record)]
 
     def _end_stalls(self, taking: list[Ring], now_s: float) -> list[Effect]:
         effects: list[Effect] = []
@@ -327,10 +347,11 @@ class Placer:
 
     def _resume_lost(self, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
-        blocked, self._crowded, self._reserved = set(), set(), set()
+        blocked, self._crowded, self._reserved = set(), self._isolation.held_tenants, set()
         able = [ring for ring in self._rings.values() if ring.takes("recover")]
-        # Suspects go back one by one, so chats must not find a long prompt ahead of them.
-        for record in sorted(self.placements.lost, key=lambda each: each.lane == "long"):
+        # Suspects go back in turn, so chats must not find a long prompt ahead of them.
+        turn = self._isolation.turn
+        for record in sorted(self.placements.lost, key=lambda each: (each.lane == "long", turn(each))):
             assert record.last
             if record.retry_s > now_s:
                 self._crowded.add(record.job.tenant)
@@ -340,7 +361,7 @@ class Placer:
                 effects += self.fail(record, Reason.TOO_LARGE) if record.length >= record.room_slots else []
             elif not (found := refuge(record, rings, self._rings.get(record.last.number))):
                 blocked.add((record.last, record.lane))
-                own = [ring for ring in rings if ring.number == record.last.number]
+                own = [ring for ring in rings if ring.number in (record.last.number, record.last.plan.twin)]
                 self._reserved |= {(ring, record.lane) for ring in own or rings}
             elif self._isolation.may_place(record, found[0].state is not State.STARTING, now_s):
                 effects.append(self.placements.place(record, found[0], "recover", found[1], now_s))

@@ -5,8 +5,8 @@ strictly needed is charged to the `spare` lane of the ring that it goes to. A fu
 no remedy can add to an overload, or feed on itself.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import islice
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice, takewhile
 
 from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
@@ -20,9 +20,23 @@ UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins are evened out once they differ 
 def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
     """Call when the twin has just answered, so that nothing is hedged while everything is down."""
     ring.look(now_s)
-    if POLICIES[ring.state].left_by == "hedge" and twin.takes("hedge"):
-        overdue = _movable(ring.overdue(now_s), twin, now_s)
-        yield from _affordable(filter(_may_be_hedged, overdue), twin)
+    if POLICIES[ring.state].left_by == "hedge":
+        yield from _hedged(ring.overdue(now_s), twin, now_s)
+
+
+def lone_hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
+    """Streams that have stalled while their ring answers others. No other is preempted for one."""
+    if ring.state is State.SERVING and twin.state is State.SERVING and not twin.is_being_left:
+        late = (each for each in ring.passed_over(now_s) if twin.candidate().has_room(each.length))
+        yield from _hedged(late, twin, now_s)
+
+
+def _hedged(records: Iterable[Record], twin: Ring, now_s: float) -> Iterator[Record]:
+    """The longest gap first, and prompts last. The caller places each before it asks for the next."""
+    if twin.takes("hedge"):
+        records = _movable(filter(_may_be_hedged, records), twin, now_s)
+        in_order = sorted(records, key=lambda each: (not each.tokens, each.advanced_s))
+        yield from takewhile(lambda _: twin.can_hedge_more(), in_order)
 
 
 def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, Ring]]:
@@ -88,7 +102,7 @@ def _may_be_hedged(record: Record) -> bool:
     return record.hedged_at is None or len(record.tokens) >= record.hedged_at + CLEARING_TOKENS
 
 
-def _movable(records: Iterator[Record], target: Ring, now_s: float) -> Iterator[Record]:
+def _movable(records: Iterable[Record], target: Ring, now_s: float) -> Iterator[Record]:
     for record in records:
         if len(record.placements) == 1 and record.retry_s <= now_s and record.length < target.slots:
             yield record

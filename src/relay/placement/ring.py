@@ -7,7 +7,6 @@ prompts mostly the room that its streams leave, so a limit on what is owed slows
 
 import math
 from collections import Counter, deque
-from collections.abc import Iterator
 from typing import TYPE_CHECKING, Literal
 
 from msgspec.structs import replace
@@ -20,6 +19,7 @@ from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
 from relay.placement.stragglers import Stragglers
 from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Load, RingStatus
+from relay.ring.token_budget import WAITING_STEPS
 from relay.speculation.row_weight import NEAR_SLOTS
 
 if TYPE_CHECKING:
@@ -50,8 +50,9 @@ class Ring:
         self.left: deque[tuple[float, Record]] = deque(maxlen=64)  # The latest to be cancelled, and when.
         self.copy: Ring | None = None  # The ring that has its streams' pages: its twin, or its successor.
         self.refused_s = -math.inf  # When its KV cache last had no room.
+        self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
         self.stragglers = Stragglers(plan, timing)
-        self.answered_s = self._uncopied_s = now_s
+        self.answered_s = self._reported_s = self._uncopied_s = now_s
         self._timing = timing
 
     def see(self, seen: Seen) -> None:
@@ -65,10 +66,13 @@ class Ring:
         before, loads = self.status, status.loads or self.status.loads
         self.status = replace(status, ring=self.number, loads=loads)  # The plan says which ring it is.
         self.unreported = {each: rows for each, rows in self.unreported.items() if not each.is_admitted}
+        has_committed, self._reported_s = self.answered_s > self._reported_s, now_s
+        self._own_spare = max(status.spare, self._own_spare if self.owed_s["spare"] else 0)
         if status.answered <= before.answered:
             return
         self.stragglers.on_answer(status.loads)
-        self.on_answer(now_s)
+        if not has_committed:  # Or this is old news, and would put off noticing a stall.
+            self.on_answer(now_s)
         if not (twin and twin.status.answered) or any(load.owes_pages for load in status.loads):
             self._uncopied_s = now_s
         self.copy = twin if now_s - self._uncopied_s > self._timing.retry_s else None
@@ -78,20 +82,32 @@ class Ring:
         quiet_s = now_s - self.answered_s
         if quiet_s > max(self._timing.confirm_s, self.window_s):
             self.see(Seen.SILENCE)
-        # While other streams are answered, a late one is only queueing.
-        elif quiet_s > max(self._steps_s / 2, HEARTBEAT_S) and (
-            quiet_s > self.timeout_s or next(self.overdue(now_s), None)
+        elif quiet_s > max(self._present_steps_s / 2, HEARTBEAT_S) and (
+            quiet_s > self.timeout_s or self.overdue(now_s)
         ):
             self.see(Seen.OVERDUE)
         elif quiet_s > self._timing.unheard_s:
             self.see(Seen.PAUSE)
 
-    def overdue(self, now_s: float) -> Iterator["Record"]:
-        """Newest first. A token is overdue a little before the timeout: a trip is rarely that slow."""
-        due_s = now_s - self.timeout_s + min(self._steps_s / 2, 1.5 * HEARTBEAT_S)
-        for each in reversed(list(self.placements.values())):
-            if self.answered_s < due_s or (each.has_answered and each.record.advanced_s < due_s):
-                yield each.record
+    def overdue(self, now_s: float) -> list["Record"]:
+        """On a ring that is quiet. A token is overdue a little before a trip of full steps would end."""
+        steps_s = self._present_steps_s
+        late_s = max(steps_s / 2, steps_s - 1.5 * HEARTBEAT_S, HEARTBEAT_S)
+        due_s = now_s - max(self.status.trip_s + late_s, self._timing.min_timeout_s - HEARTBEAT_S / 2)
+        if self.answered_s < due_s:
+            return [each.record for each in self.placements.values()]
+        return self._streams_silent_since(due_s)
+
+    def passed_over(self, now_s: float) -> list["Record"]:
+        """On a ring that answers others: streams that are later than a second trip or its queue explains."""
+        if not self.status.spare:
+            return []
+        late_s = max(self.status.trip_s, self._present_steps_s) + self._backlog_s
+        return self._streams_silent_since(now_s - max(self.status.trip_s + late_s, self._timing.retry_s))
+
+    def _streams_silent_since(self, at_s: float) -> list["Record"]:
+        running = (each for each in self.placements.values() if each.has_answered or each.purpose == "move")
+        return [each.record for each in running if each.record.advanced_s < at_s]
 
     def takes(self, purpose: Purpose) -> bool:
         is_optional = purpose in ("start", "move")
@@ -115,6 +131,21 @@ class Ring:
         return len(self.plan.stages) * self.status.longest_step_s
 
     @property
+    def _present_steps_s(self) -> float:
+        """A step at every stage, as long as the work that is now waiting can make it."""
+        step_s = self.status.usual_step_s + self._backlog_s / WAITING_STEPS
+        return (
+            self._steps_s
+            if self.owed_s["long"] or self.status.prompts
+            else min(len(self.plan.stages) * step_s, self._steps_s)
+        )
+
+    @property
+    def _backlog_s(self) -> float:
+        owed_s = sum(sum(lane.values()) for lane in self.owed_s.values())
+        return max(owed_s, self.status.waiting_rows * self._row_s)
+
+    @property
     def window_s(self) -> float:
         return WINDOW_TIMEOUTS * self.timeout_s
 
@@ -132,10 +163,18 @@ class Ring:
         return max(max(load.cost.row_s, load.link_row_s) for load in self.status.loads)
 
     def can_owe_more(self, lane: Lane, work_s: float = 0) -> bool:
-        """The one budget for hedges, moves and others' lost streams is the spare share of a timeout."""
-        ours = min((len(self.placements) + 1) / (self.status.sequences + 1), 1)  # Gateways share it so.
-        limit_s = ours * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
+        """The budget for moves and others' lost streams is the spare share of a timeout."""
+        limit_s = self._our_share * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
         return (sum(self.owed_s[lane].values(), work_s) if self.owed_s[lane] else 0) < limit_s
+
+    def can_hedge_more(self) -> bool:
+        """Hedges may fill the spare share of a window, and do not count as load that has used it up."""
+        return sum(self.owed_s["spare"].values()) < self._our_share * self._own_spare * self.window_s
+
+    @property
+    def _our_share(self) -> float:
+        """Gateways divide what is spare as they do its streams."""
+        return min((len(self.placements) + 1) / (self.status.sequences + 1), 1)
 
     def has_place_for(self, tenant: str) -> bool:
         """A row for each stream must fit in two timeouts. No tenant takes more places than are left."""

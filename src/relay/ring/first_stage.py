@@ -216,6 +216,7 @@ class FirstStage:
             trip_s=budget.trip_s,
             answered=budget.answered,
             longest_step_s=min(budget.longest_step_s, MAX_SECONDS),
+            usual_step_s=min(budget.usual_step_s, MAX_SECONDS),
             loads=budget.loads,
             prompts=tuple(islice(scheduler.long.progress(now_s), MAX_REPORTED_PROMPTS)),
             tally=copy(scheduler.tally),

@@ -254,6 +254,7 @@ class RingStatus(Struct, frozen=True, tag=True):
     trip_s: Seconds = 0
     answered: Id = 0  # The serial of the latest batch to have come back.
     longest_step_s: Seconds = 0  # The longest that a healthy step takes. Gateways scale their timeouts by it.
+    usual_step_s: Seconds = 0  # Likewise, while no prompts are piling up.
     loads: tuple[Load, ...] = ()
     prompts: tuple[PromptProgress, ...] = ()  # The long ones, in the order of their turns.
     tally: Tally = field(default_factory=Tally)

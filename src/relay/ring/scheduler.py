@@ -348,6 +348,7 @@ class Scheduler:
             windows.append(sequence.cut_window(committed, own, tapped_from, now_s))
             noted.append(speculating and noting)
             sequence.last_serial = serial
+            sequence.root_serial = serial if committed else sequence.root_serial
         return tuple(windows), tuple(noted)
 
     def update(self, plan: StepPlan, candidates: Candidates | None) -> None:
@@ -440,11 +441,11 @@ class Scheduler:
             self.queue.add(sequence, now_s)
 
     def rebuild_lost(self, now_s: float) -> None:
-        """Rebuild each sequence whose latest batch has come back without the verdict that was due."""
+        """Rebuild each sequence whose verdict has not come with its batch. Later drafts cannot bring it."""
         for sequence in self._sequences.values():
             if (
                 not sequence.unsent
-                and sequence.last_serial <= self.budget.answered
+                and sequence.root_serial <= self.budget.answered
                 and sequence not in self.long
             ):
                 self._rebuild(sequence, len(sequence.text), now_s)

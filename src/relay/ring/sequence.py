@@ -42,6 +42,7 @@ class Sequence:
         self.epoch = 0
         self.slots = 0  # How many slots this epoch's windows have used.
         self.last_serial = 0  # Of the batch that took the latest window.
+        self.root_serial = 0  # Its newest committed token, if it is in flight, left in this batch or before.
         self.cached_tokens = 0  # What the prefix cache has of it, or will have once it is loaded.
         self.can_wait = submit.can_wait
         self.waiting_from_s = now_s - submit.waited_s  # For pages. It stays as it is once it has them.
@@ -202,6 +203,7 @@ class Sequence:
             if self._has_root:
                 self._move_root(outcome, now_s)
         self._tally.committed += len(tokens)
+        self.root_serial = self.last_serial
         trace, self._trace = tuple(self._trace), []
         return Commit(
             self.ticket, offset, tokens, logprobs, trace, cached_tokens=0 if offset else self.cached_tokens

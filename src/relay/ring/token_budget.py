@@ -20,7 +20,7 @@ from relay.speculation.row_weight import row_weight
 # The size of a step. See journal/step-timing.md.
 _STEP_RATIO = 2.4  # A step's rows may take this many times its fixed cost...
 _MAX_STEP_RATIO = 9.6  # ...or up to this many, when prompts are piling up and throughput is what counts.
-_WAITING_STEPS = 10  # Steps grow so as to clear the waiting queue in this many.
+WAITING_STEPS = 10  # Steps grow so as to clear the waiting queue in this many.
 _MIN_STEP_S, _MIN_LONG_STEP_S = 0.01, 0.025  # A step's rows may always take this long, in those two cases.
 _MIN_STEP_ROWS, MAX_STEP_ROWS = 16, 2048
 _MAX_EFFICIENT_S = 1.0  # No step is made longer than this just to fill a batch.
@@ -99,6 +99,10 @@ class TokenBudget:
         return self.step_s + self._longest_rows_s + self._min_step_rows * self.row_s
 
     @property
+    def usual_step_s(self) -> float:
+        return self.step_s + self.step_rows(0) * self.row_s
+
+    @property
     def _longest_rows_s(self) -> float:
         """Prompts' rows are the cheapest, and fill the largest steps, so a fit may overstate `step_s`."""
         grown_s = _MAX_STEP_RATIO * min(self.step_s, self._most_step_s)
@@ -137,7 +141,7 @@ class TokenBudget:
 
     def step_rows(self, waiting_rows: int) -> int:
         """The most rows in one step, when this many committed rows are waiting."""
-        wanted_s = waiting_rows * self.row_s / _WAITING_STEPS
+        wanted_s = waiting_rows * self.row_s / WAITING_STEPS
         budget_s = min(max(wanted_s, _STEP_RATIO * self.step_s, _MIN_STEP_S), self._longest_rows_s)
         return min(max(round(budget_s / self.row_s), self._min_step_rows), self._max_step_rows)
 

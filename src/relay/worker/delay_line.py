@@ -9,8 +9,8 @@ import math
 import os
 import struct
 import sys
+import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -23,25 +23,29 @@ _TIMER_GRAIN_S = 0.001
 class DelayLine:
     def __init__(self, perform: Callable[[list[Effect]], None]) -> None:
         self._perform, self._loop = perform, asyncio.get_running_loop()
-        self._held: deque[tuple[float, list[Effect]]] = deque()
+        self._held: list[tuple[float, list[Effect]]] = []  # In order. Even what is due waits for the loop.
+        self._lock = threading.Lock()
         self._timer = (_KernelTimer if sys.platform == "linux" else _LoopTimer)(self._release)
 
     def put(self, effects: list[Effect], not_before_s: float) -> None:
         """From the engine's thread. Times that are still to come must not decrease."""
+        with self._lock:
+            self._held.append((not_before_s, effects))
+            is_alone = len(self._held) == 1
         if not_before_s <= time.monotonic():
-            self._loop.call_soon_threadsafe(self._release, *effects)
-            return
-        self._held.append((not_before_s, effects))
-        if len(self._held) == 1:  # Otherwise `_release` will come to it.
+            self._loop.call_soon_threadsafe(self._release)
+        elif is_alone:  # Otherwise `_release` will come to it.
             self._timer.set(not_before_s)
 
-    def _release(self, *newer: Effect) -> None:
-        due: list[Effect] = []
-        while self._held and self._held[0][0] <= time.monotonic():
-            due += self._held.popleft()[1]
-        if self._held:
-            self._timer.set(self._held[0][0])
-        self._perform([*due, *newer])
+    def _release(self) -> None:
+        with self._lock:
+            now_s = time.monotonic()
+            due = [effect for at_s, effects in self._held if at_s <= now_s for effect in effects]
+            self._held = [each for each in self._held if each[0] > now_s]
+            if self._held:
+                self._timer.set(self._held[0][0])
+        if due:
+            self._perform(due)
 
 
 class _KernelTimer:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import queue
 import threading
 import time
@@ -24,6 +25,9 @@ from relay.worker.watchdog import Activity
 MAX_WAITING_BYTES = 256 * 2**20
 _LONGEST_WAIT_S = 1.0
 _MAX_BETWEEN_STEPS = 512
+# Messages keep a step waiting this long, or as long as the last one took. Otherwise the first of a twin's
+# hedges, whose gap is the longest, would wait until the last had been read.
+_READING_S = 0.02
 
 
 class Engine:
@@ -42,6 +46,7 @@ class Engine:
         self._crashed: asyncio.Future[None] = self._loop.create_future()
         self._delivered_bytes = self._taken_bytes = 0  # Each is written by one thread.
         self._numbers = itertools.count()
+        self._began_s = self._now_s()  # Of what the runner did after the inbox was last read.
         self.task: Activity | None = None
 
     async def run(self) -> None:
@@ -108,14 +113,19 @@ class Engine:
 
     def _turn(self) -> None:
         if not self._runner.is_mid_step:
-            self._read_inbox()
+            self._read_inbox(max(self._now_s() - self._began_s, _READING_S))
+            self._began_s = self._now_s()
         self.task = Activity(next(self._numbers))
         self._emit(*self._runner.advance(self._now_s()))
 
-    def _read_inbox(self) -> None:
-        """Handle messages until the inbox is empty and the runner has something to do."""
+    def _read_inbox(self, limit_s: float) -> None:
+        """Handle messages until the runner has something to do, and they run out or have taken `limit_s`."""
+        due_s = math.inf
         for _ in range(_MAX_BETWEEN_STEPS):
-            wait_s = min(max(self._runner.wake_s - self._now_s(), 0), _LONGEST_WAIT_S)
+            wait_s = min(max(self._runner.wake_s - (now_s := self._now_s()), 0), _LONGEST_WAIT_S)
+            due_s = math.inf if wait_s else min(due_s, now_s)
+            if now_s - due_s > limit_s:
+                return
             self.task = None
             try:
                 task = self._inbox.get(timeout=wait_s)
