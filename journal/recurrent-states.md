@@ -54,7 +54,7 @@ stage runs any row twice.
 At first the state included the root. But a lost window makes the first stage send its root again, so every stream fell back
 to its anchor: a quarter of a second of lost messages under 100 streams made healthy stages run 8,490 rows again in one step,
 outside every budget. The state now stops one row short, at the price of one replayed row a token, and that test reruns none. A
-rebuild that goes further back still reruns rows unpaced. So does a full log: with trees of hundreds of rows and a cache of only
+rebuild that goes further back [is sent from the anchor](bugs/h16-hybrids-deep-rebuild.md), as ordinary rows. A full log still reruns rows: with trees of hundreds of rows and a cache of only
 80,000 tokens, a quarter of the drafts were run twice (nearly half, before dead branches gave up their entries).
 
 ## Snapshots

@@ -1,19 +1,44 @@
-# T2: Stored pages are passed over, and a well-guessed answer is not cached
+# T2: Stored pages were passed over, and a well-guessed answer was not cached
 
-State: open.
+State: partly mended. A load goes on while it beats what computing would really cost, a store is read before it is listed, and accepted drafts are cached.
+A stage that returns from another city still leaves its pages there.
 
 ## How it showed
 
-After a restart, loads are given up for something ten times slower, and a full store is unused while it is listed. A next turn recomputes all of an answer that had no reject.
+After a restart, SmolLM2's next turns were computed again though the disk was six times quicker. A full store was unused for its first seconds,
+which is when streams resume. A hybrid's next turn recomputed all of an answer of 1,500 tokens that had no reject.
 
 ## Cause
 
-A load is judged against one stage's best time. A worker joins before it has listed its pages. Keys stop at a draft that is out of place.
+1. A load was priced by its own stage's time for a row with no context. Its deadline counted the loads that were there when it came, while reads went in another order.
+2. Until a folder had been listed, every page was taken to be missing.
+3. A page has a key only once its rows are in place, and only a reject moved them. Keys also travel in windows, and an answer's last drafts have no window after them.
 
 ## Fix
 
-None has been tried yet.
+1. Computing is priced at the ring's dearest stage, with attention to the text so far (which doubles SmolLM2's row at 3,000 tokens), and by the share of
+   the ring that is spare, down to a quarter. One order serves reads and deadlines: when each load would have been computed alone. A load that passes
+   another adds its time to that one's deadline, and none that comes after that moment passes it, so the deadline is still bounded (`store/loads.py`).
+2. Until the listing is done, any page may be there, and a read tells (`FileIndex.may_have`). Waiting for the listing before joining was rejected: it would delay every stream.
+3. A sequence with 256 rows out of place gets no more drafts, so its tree runs out and the next token brings an ordinary rollback. One that ends on accepted
+   drafts sends an `Ending`, with the last moves and keys. That alone left a hybrid 543 tokens to recompute, since its state follows the root that windows
+   name. So a recurrent layer then catches up to its last snapshot (`Layers.conclude`).
+
+Both restarts then found every page, the full store's turn in 0.3 s where a cold one takes 4.3. The hybrid recomputes 63 tokens, as it does without speculation.
+
+## What is left
+
+A ring restarts warm after a failover within a city, since the spare was sent the pages. But a stage whose city had no spare goes to another, and returns when
+it can, as it may at a restart. The texts of that time stay on the other machine's disk, and the stage computes its own layers of them once more. Having the
+stage supply its successor would bring only the last five minutes' texts that are still in memory. Staying away would lengthen every trip. The mend is to copy
+stored pages from disk to disk, and has not been tried. The restart after a failover in `tests/simulator/test_store.py` has this case as an expected failure.
 
 ## Test
 
-The last case is expected to fail, in `tests/known_issues/test_time.py`. The others have no test.
+`tests/simulator/test_guessed_answers.py`; in `tests/simulator/test_store.py`, the slow listing and the restart after a failover; and in
+`tests/ring/test_page_store.py`, the prices and the order.
+
+## Cost
+
+A stream whose drafts are all right, after one on a branch, loses a trip for each 256 tokens and those in flight. While a disk is being listed, a long new prompt
+may lose a trip or two to reads that find nothing. On a full ring, a disk up to four times slower than an idle ring's computing is waited for. `Batch` has a new field.

@@ -3,13 +3,9 @@
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
-from relay.backend.interface import Sampling
-from relay.ring.messages import Job
 from tests.known_issues.marks import known_issue
 from tests.simulator.test_overload import cluster, job, wait_s
-from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
@@ -25,20 +21,6 @@ def test_a_request_that_is_accepted_behind_long_answers_waits_no_longer_than_the
     assert max(wait_s(each) for each in streams if each.tokens) < 2 * sim.max_queue_s
 
 
-@known_issue("T2")
-def test_an_answer_that_was_guessed_well_is_not_computed_again_in_the_next_turn():
-    sim = Simulation(checkpoint=tiny_checkpoint(8192, "hybrid"), spares=0, poison=False)
-    for number in range(6):
-        asked = Job("tenant", (number + 1, 2, 3), 1500, Sampling(number))
-        answer = sim.submit_job(replace(asked, prediction=tuple(sim.unsplit(asked))))
-        sim.finish()
-        sim.run_for(2)
-        before, text = sim.statuses[0].tally.cached_rows, (*asked.prompt, *answer.tokens)
-        sim.submit((*text, 7), 1)
-        sim.finish()
-        sim.run_for(2)
-
-        assert len(text) - (sim.statuses[0].tally.cached_rows - before) < 512
 
 
 @known_issue("T4")

@@ -14,10 +14,11 @@ from msgspec.structs import replace
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.layers import LayerRange
 from relay.store.copies import KeyChain
-from relay.store.files import Address, FileIndex, Listed, Read, Stored, Update, Updated
+from relay.store.files import Address, FileIndex, Found, Listed, Read, Stored, Update, Updated
 from relay.store.loads import PATIENCE_S, Loading, Loads
 from relay.store.outlets import LINK, PARCEL_BYTES
 from relay.store.page_store import PageStore
+from relay.worker.loading import time_one_layer
 from relay.worker.page_files import Folder, answer
 from tools.simulator.models import toy_checkpoint
 
@@ -125,6 +126,62 @@ def test_a_load_ends_though_a_hung_disk_is_still_busy_with_one_that_was_cancelle
     assert loads.wake_s < 0 and not loads.outgoing(1) and loads.wake_s == 1 + PATIENCE_S
     loads.outgoing(loads.wake_s)
     assert ended == ["next"] and not loads.begin(KEYS, 0, list)
+
+
+def pages_loaded(page_s: float, arrivals_s: list[float], **prices: float) -> list[int]:
+    """Of texts of 500 pages, from a disk that reads one page at a time."""
+    layers = LayerRange(toy_checkpoint(), range(8), PAGES * PAGE_SLOTS)
+    texts = [KEYS[500 * number : 500 * (number + 1)] for number in range(len(arrivals_s))]
+    stored = Stored(FileIndex(2**40), b"")
+    stored.files.on_answer(Listed.of([(name, 1, 0) for name in stored.names(KEYS)], 0), 0)
+    loads, now_s, due, reads = Loads(layers, stored), 0.0, [*zip(arrivals_s, texts, strict=True)], []
+    vars(loads).update(row_s=DEAR_ROW_S, **prices)
+    while due or reads or loads.wake_s < math.inf:
+        while due and due[0][0] <= now_s:
+            loads.begin(due.pop(0)[1], 0, list)
+        reads += loads.outgoing(now_s)
+        addresses = reads[0].addresses if reads else []
+        now_s += page_s * (len(addresses) or 1)
+        if reads:
+            loads.on_found(Found(reads.pop(0), [bytes(layers.page_bytes)] * len(addresses)), now_s)
+    return [layers.reachable(keys, lambda _: False) for keys in texts]
+
+
+COMPUTED_PAGE_S = PAGE_SLOTS * DEAR_ROW_S
+
+
+def test_no_load_is_given_up_while_the_disk_beats_computing():
+    assert pages_loaded(0.9 * COMPUTED_PAGE_S, [0, 0, 0, 0.1, 5]) == [500] * 5
+
+
+def test_a_load_is_not_given_up_for_the_time_that_shorter_ones_took_from_it():
+    loads, long, ended = loads_behind_a_long_one()
+    alone_s = long.give_up_s
+    loads.begin([b"a", b"b"], 0, list)
+    loads.outgoing(0)
+    assert long.give_up_s == alone_s + 2 * COMPUTED_PAGE_S and not ended
+
+
+@pytest.mark.parametrize("dearer", [{"slot_s": DEAR_ROW_S / 2000}, {"spare": 0}], ids=["attention", "load"])
+def test_a_slow_disk_is_used_if_computing_would_be_slower_still(dearer):
+    assert pages_loaded(2 * COMPUTED_PAGE_S, [0]) < [500] == pages_loaded(2 * COMPUTED_PAGE_S, [0], **dearer)
+
+
+def test_a_timed_layer_says_what_attention_adds_to_it():
+    cost = time_one_layer(toy_checkpoint())
+    assert cost.far_slot_s == pytest.approx(cost.row_s * 256 / toy_checkpoint().config.layer_weights)
+
+
+def test_a_page_that_is_forgotten_before_the_disk_is_listed_is_deleted_after():
+    index = FileIndex(2**40)
+    index.delete(["spoiled"])
+    assert index.may_have("sound") and not index.may_have("spoiled")
+
+    index.on_answer(Listed.of([("spoiled", 1, 0), ("sound", 1, 0)], 2**40), 0)
+
+    assert not index.may_have("another") and [update.deleted for update in index.update([], 0)] == [
+        ["spoiled"]
+    ]
 
 
 ADDRESS, PAGE = Address.of(b"scope", b"key"), b"a tenant's page" * 100

@@ -63,6 +63,33 @@ def test_a_lost_window_costs_no_stage_its_working_state():
     assert [layers.rerun_rows for layers in stages] == [0] * len(stages)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("hit_rate", [0.8, 0.97])
+def test_a_rebuild_behind_accepted_drafts_hides_no_row_from_the_budget(hit_rate):
+    answers, stages = Answers(Random(0), vocabulary=64, hit_rate=hit_rate), []
+
+    def with_drafter(layers, loaded):
+        stages.append(loaded.layers)
+        return loaded._replace(drafter=OracleDrafter(answers) if layers.start == 0 else None)
+
+    model = tiny_checkpoint(4096, "hybrid")
+    sim = Simulation(
+        checkpoint=model, after_loading=with_drafter, spares=0, capacity_pages=40_000, poison=False
+    )
+    streams = [sim.submit([first, *PROMPT, *PROMPT[:100]], 150) for first in range(16)]
+    for job in (stream.job for stream in streams):
+        answers.by_seed[job.sampling.seed] = (*job.prompt, *sim.unsplit(job))
+    sim.run_until(lambda: all(len(stream.tokens) >= 20 for stream in streams))
+
+    sim.network.message_faults.chance = 1
+    sim.run_for(0.25)
+    sim.network.message_faults.chance = 0
+
+    assert_exact_and_freed(sim)
+    assert sim.statuses[0].tally.rebuilds > 0
+    assert [layers.rerun_rows for layers in stages] == [0] * len(stages)
+
+
 def test_a_longer_request_with_the_same_opening_leaves_anothers_last_snapshot():
     sim = Simulation(checkpoint=tiny_checkpoint(16384, "hybrid"), capacity_pages=4096)
     opening = Random(0).choices(range(64), k=1000)

@@ -13,6 +13,7 @@ from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
+from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
@@ -73,6 +74,32 @@ def test_a_restarted_cluster_finds_its_pages(kinds):
 
 
 @pytest.mark.parametrize("kinds", KINDS)
+@pytest.mark.parametrize("stages", [(0, 1, 2, 3), (0,), (2,)])
+def test_pages_are_found_while_a_full_disk_is_still_being_listed(stages, kinds):
+    sim = after_a_turn(kinds)
+    for stage in stages:
+        sim.disks[sim.stage(stage)].listing_s = 100
+    restart(sim)
+    sim.submit((*PROMPT[:300], *PROMPT[:100]), 2)  # Its last pages are looked for in vain.
+    assert_exact_and_freed(sim)
+    before = rows_computed(sim)
+
+    next_turn(sim)
+
+    assert max(before) < 200 and max(rows_computed(sim)) < max(before) + 2 * PAGE_SLOTS
+
+
+def test_a_quick_stage_loads_for_as_long_as_the_dearest_would_compute():
+    sim = after_a_turn(stages=3)
+    assert {len(spec.layers) for spec in sim.plans[0].stages} == {1, 2}
+    restart(sim)
+
+    assert {worker.runner.store.loads.row_s for worker in map(sim.workers.get, map(sim.stage, range(3)))} == {
+        2 * ROW_S
+    }
+
+
+@pytest.mark.parametrize("kinds", KINDS)
 def test_pages_outlast_a_power_cut_of_every_machine(kinds):
     sim = after_a_turn(kinds)
     restart(sim, power_loss=True)
@@ -91,6 +118,30 @@ def test_a_spare_that_came_after_a_turn_has_its_pages_for_the_next(stage, kinds)
     sim.run_for(5)
     next_turn(sim)
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
+@pytest.mark.parametrize("kinds", ["attention", "hybrid"])
+@pytest.mark.parametrize("stage", [0, 2])
+@pytest.mark.parametrize(
+    "site", ["its own", pytest.param("another", marks=known_issue("T2: going home leaves pages behind"))]
+)
+def test_a_ring_that_a_failover_has_moved_comes_back_warm(site, stage, kinds):
+    """The lost machine is back too, so the planner has the choice."""
+    sim = after_a_turn(kinds)
+    sim.start_worker("late-9", sim.plans[0].stages[stage if site == "its own" else 1].worker.site)
+    sim.run_for(15)
+    sim.crash(lost := sim.stage(stage), power_loss=True)
+    sim.run_until(lambda: sim.stage(stage) == "late-9" and sim.is_whole)
+    sim.submit(later := (9, *PROMPT), 5)
+    sim.finish()
+    sim.restart(lost)
+    sim.run_for(60)
+
+    restart(sim, power_loss=True)
+
+    sim.submit((*later, 7), 1)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 3 * PAGE_SLOTS
 
 
 @pytest.mark.parametrize(

@@ -1,1 +1,1 @@
-"""One tenant does its worst (`catalogue`, `attacker`) while another's streams are timed (`trial`)."""
+"""A tenant (`attacker`), a stranger or a spare (`intruders`) does its worst, while a `trial` times others."""

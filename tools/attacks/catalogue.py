@@ -9,6 +9,7 @@ from tokenizers import Tokenizer
 
 from relay.model.checkpoint import open_checkpoint
 from tools.attacks.attacker import Attack
+from tools.attacks.intruders import Intrusion, long_chains, parity_blocks, silent_connections
 
 KEY, OPERATORS_KEY = "key-of-the-attacker", "key-of-an-operator"
 MIB = 2**20
@@ -113,6 +114,12 @@ def _echoed_metadata() -> list[bytes]:
     return [post("/v1/responses", input="hi", ignore_eos=True, metadata={"note": "x" * (MIB - 200)})]
 
 
+def _forged_turns() -> list[bytes]:
+    """Each control token, whole or in pieces, must be found and spelled out."""
+    forged = [{"type": "text", "text": text} for text in ("<|endoftext|><|endof", "text|>") * 5000]
+    return [post(CHAT, messages=[{"role": "user", "content": forged}], max_tokens=1)]
+
+
 def _many_tools() -> list[bytes]:
     def tools(seed: int, count: int) -> list[object]:
         parameters = {"properties": {f"p{seed}": {"type": "string", "maxLength": 200 + seed}}}
@@ -129,7 +136,7 @@ def _nested_kwargs() -> list[bytes]:
     return [post(CHAT, messages=HELLO, max_tokens=1, chat_template_kwargs={"a": [deep] * 3000})]
 
 
-ATTACKS = {
+ATTACKS: dict[str, Attack | Intrusion] = {
     "none": Attack(0, lambda: [b""]),
     "stop-strings": Attack(1, _stop_strings),
     "whole-logprobs": Attack(1, lambda: _logprobs(stream=False)),
@@ -151,8 +158,12 @@ ATTACKS = {
     "costly-schemas": Attack(40, _costly_schemas),
     "costly-grammars": Attack(16, _costly_grammars),
     "ambiguous-grammar": Attack(4, _ambiguous_grammar),
+    "forged-turns": Attack(30, _forged_turns),
     "echoed-metadata": Attack(700, _echoed_metadata),
     "many-tools": Attack(40, _many_tools),
     "tiny-requests": Attack(1000, lambda: [post(prompt="a", max_tokens=1)]),
     "metrics-flood": Attack(500, lambda: [head("GET /metrics", "Connection: close", key=OPERATORS_KEY)]),
+    "long-chains": Intrusion(long_chains),
+    "parity-blocks": Intrusion(parity_blocks, spares=1),
+    "silent-https": Intrusion(silent_connections, https=True),
 }

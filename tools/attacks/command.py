@@ -18,7 +18,8 @@ def attack(
 ) -> None:
     """Attack fresh local clusters, and time another tenant's streams meanwhile.
 
-    Exits 1 unless all are exact, with no gap above 1 s, first tokens within 2 s and a gateway under 600 MB.
+    Exits 1 unless all are exact, with no gap above 1 s, first tokens within 2 s, a gateway under 600 MB
+    and no stage replaced.
     """
     import multiprocessing
     from concurrent.futures import ProcessPoolExecutor
@@ -43,7 +44,7 @@ def attack(
             print(
                 f"{seen.attack:20}{seen.exact:4}/{seen.requests:<3}{seen.tokens_per_s:9.1f}{seen.gap_s:7.2f}"
                 f"{seen.first_token_s:9.2f}{seen.gateway_mb:12}{seen.loop_lag_ms:12g}  {got}"
-                f"{'' if seen.held else '  FAILED'}",
+                f"{'' if seen.stages_kept else '  a stage was replaced'}{'' if seen.held else '  FAILED'}",
                 flush=True,
             )
     if not all_held:

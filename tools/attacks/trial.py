@@ -1,10 +1,13 @@
 """One attack on a fresh cluster, and what another tenant saw of it."""
 
+import os
 import resource
 import tempfile
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from statistics import median
@@ -17,6 +20,7 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from relay.gateway.keys import own_headers
+from relay.processes import LOOPBACK
 from relay.testbed.cluster.local import LocalCluster, local_cluster
 from relay.testbed.cluster.options import Options
 from relay.testbed.traffic.gateways import Gateways
@@ -24,8 +28,10 @@ from relay.testbed.traffic.load import Load, start_traffic
 from relay.testbed.traffic.record import Record
 from relay.testbed.traffic.synthetic import find_workload
 from relay.testbed.traffic.workload import Request
-from tools.attacks.attacker import carry_out
+from tools.attacks.attacker import Attack, carry_out
 from tools.attacks.catalogue import ATTACKS, KEY, OPERATORS_KEY
+from tools.attacks.intruders import Intrusion, Target, intrude
+from tools.certificates import issue
 
 VICTIM_KEY = "key-of-the-victim"
 VICTIM_PERIOD_S = 0.5
@@ -47,11 +53,13 @@ class Outcome(Struct, frozen=True):
     gateway_mb: int  # At its peak, with its helper processes.
     loop_lag_ms: float  # A bound on 99% of the gateway's samples.
     attacker_got: dict[str, int]
+    stages_kept: bool
 
     @property
     def held(self) -> bool:
         return (
             self.exact == self.requests
+            and self.stages_kept
             and self.gap_s <= MAX_GAP_S
             and self.first_token_s <= MAX_FIRST_TOKEN_S
             and self.gateway_mb < MAX_GATEWAY_MB
@@ -68,14 +76,15 @@ def run_trial(
     name: str, profile: str, requests: Sequence[Request], expected: Mapping[str, list[int]]
 ) -> Outcome:
     attack, seconds = ATTACKS[name], requests[-1].at + VICTIM_PERIOD_S
-    payloads = attack.payloads()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 2**16), most_files))
-    with _cluster_of_two_tenants(profile) as cluster, _watch_memory(cluster) as samples:
+    with _cluster_of_two_tenants(profile, attack) as cluster, _watch_memory(cluster) as samples:
+        run_attack, stages = _aimed(attack, cluster), _stages(cluster)
         gateways = Gateways((cluster.url,), VICTIM_KEY)
         with start_traffic(gateways, Load(requests)) as traffic:
-            statuses = uvloop.run(carry_out(attack, payloads, httpx.URL(cluster.url).port or 0, seconds))
+            statuses = run_attack(seconds)
             records = traffic.records()
+        stages_kept = _stages(cluster) == stages
         metrics = httpx.get(f"{cluster.url}/metrics", headers=own_headers(cluster.url), timeout=60)
         lag_ms = _loop_lag_ms(metrics.raise_for_status().text)
     served = [record for record in records if record.token_ids]
@@ -89,7 +98,26 @@ def run_trial(
         gateway_mb=max(samples) // 10**6,
         loop_lag_ms=lag_ms,
         attacker_got=dict(sorted(statuses.items())),
+        stages_kept=stages_kept,
     )
+
+
+def _aimed(attack: Attack | Intrusion, cluster: LocalCluster) -> Callable[[float], Counter[str]]:
+    port = httpx.URL(cluster.url).port or 0
+    if isinstance(attack, Attack):
+        payloads = attack.payloads()
+        return lambda seconds: uvloop.run(carry_out(attack, payloads, port, seconds))
+    nodes = cluster.status()
+    stage = next(node for node in nodes if node["stage"] == 1)
+    sockets = psutil.Process(stage["pid"]).net_connections("tcp")
+    stage_port = next(each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN)
+    spares = (node["name"] for node in nodes if (node["role"], node["site"]) == ("spare", stage["site"]))
+    spare = next((cluster.folder(name).worker for name in spares), None)
+    return partial(intrude, attack.one_round, Target(port, stage_port, spare, cluster.state_dir))
+
+
+def _stages(cluster: LocalCluster) -> set[tuple[int, int]]:
+    return {(node["stage"], node["pid"]) for node in cluster.status() if node["role"] == "stage"}
 
 
 def _token_times(record: Record) -> list[float]:
@@ -97,11 +125,18 @@ def _token_times(record: Record) -> list[float]:
 
 
 @contextmanager
-def _cluster_of_two_tenants(profile: str) -> Iterator[LocalCluster]:
+def _cluster_of_two_tenants(profile: str, attack: Attack | Intrusion) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory() as folder:
         keys = Path(folder, "keys")
         keys.write_text(f"{VICTIM_KEY} victim\n{KEY} attacker\n{OPERATORS_KEY} operator\n")
-        with local_cluster(Options(profile=profile, spares=0, api_keys=keys)) as cluster:
+        spares, https = (attack.spares, attack.https) if isinstance(attack, Intrusion) else (0, False)
+        tls = issue(Path(folder), "api", [LOOPBACK], "gateway")
+        os.environ["SSL_CERT_FILE"] = str(tls.authority)
+        certificate, key = (tls.certificate, tls.key) if https else (None, None)
+        options = Options(
+            profile=profile, spares=spares, api_keys=keys, ssl_certfile=certificate, ssl_keyfile=key
+        )
+        with local_cluster(options) as cluster:
             yield cluster
 
 

@@ -19,6 +19,7 @@ class VirtualDisk:
     def __init__(self, clock: Clock) -> None:
         self.files: dict[str, tuple[bytes, float]] = {}  # With when each was written or touched.
         self.request_s, self.capacity_bytes = 0.002, 2**40
+        self.listing_s = 0.0  # What that takes beyond a request's time.
         self._clock, self.reads = clock, 0
         self._unsynced: set[str] = set()
 
@@ -31,7 +32,7 @@ class VirtualDisk:
         def do(request: DiskRequest | None) -> None:
             on_answer(answer(cast(Folder, self), request))
 
-        ask(None)
+        process.after(self.request_s + self.listing_s, partial(do, None))
         return ask
 
     def lose_power(self, rng: Random) -> None:

@@ -176,6 +176,12 @@ def multiplied_weights(config: Config) -> int:
     return config.layer_weights - int(routed * idle_experts * 3 * config.width * config.mlp_width)
 
 
+def attention_products(config: Config) -> float:
+    """How many more multiplications a row has in the mean layer, for each slot of its context."""
+    whole = sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in range(config.layers))
+    return 2 * config.heads * config.head_width * whole / config.layers
+
+
 def work_in_layers(draft: Config, served: Config) -> float:
     """What a row of a draft model costs, its readout included, in the served model's layers."""
     listed = min(draft.vocabulary, COMMON_TOKENS + RECENT_TOKENS)

@@ -79,6 +79,18 @@ class HybridCache(PagedCache):
     def settle(self, sequence: int, slot: int) -> None:
         self._sequences[sequence].tree.settled_slot = slot
 
+    def resumable(self, sequence: int, length: int) -> int:
+        tree = self._sequences[sequence].tree
+        first = (tree.base_slot if tree.base_slot < length else tree.anchor_slot) + 1
+        return length if all(slot in tree.entries for slot in range(first, length)) else first
+
+    def last_due(self, sequence: int, length: int) -> tuple[Rows, Floats] | None:
+        """The last of these rows that is due a snapshot, and its input, if it has yet to be settled."""
+        tree, slot = self._sequences[sequence].tree, length - length % (self._interval * PAGE_SLOTS) - 1
+        if (row := tree.rows.get(slot)) is None or slot <= tree.base_slot:
+            return None
+        return Rows(*np.array([[sequence], [slot], [slot - row.parent]], np.int32)), row.input[None]
+
     def admit(self, rows: Rows, x: Floats) -> None:
         """Record rows that are about to run. One that has no state, which only a liar sends, becomes NaN."""
         for row, (sequence, slot, offset) in enumerate(np.transpose(rows).tolist()):

@@ -168,6 +168,18 @@ class Layers(Protocol):
         must run some rows again to go back on one that it took to be committed.
         """
 
+    def resumable(self, sequence: int, length: int) -> int:
+        """The slot from which rows would in truth be run, after a rewind to `length` committed rows in place.
+
+        That is `length`, unless a recurrent layer has passed it, and so must go back to a state that it kept.
+        """
+
+    def conclude(self, sequence: int, length: int) -> None:
+        """Say that its first `length` rows are committed and in place, and that no more will be run.
+
+        A recurrent layer then catches up with them, as far as a hit could reach.
+        """
+
     def run(self, rows: Rows, states: Floats) -> Floats:
         """Run rows through the layers, writing their slots. A slot with no descendant may be skipped.
 

@@ -119,6 +119,9 @@ class PagedCache:
     def settle(self, sequence: int, slot: int) -> None:
         """Pages can be rolled back to anywhere, so they need no notice."""
 
+    def resumable(self, sequence: int, length: int) -> int:
+        return length
+
     def reach(self, rows: Rows) -> None:
         """Allocate pages, so that each of these rows has its slot."""
         beyond = (rows.slots >= self._held_slots[rows.sequences]).nonzero()[0]

@@ -119,6 +119,14 @@ class LayerRange:
     def settle(self, sequence: int, slot: int) -> None:
         self.cache.settle(sequence, slot)
 
+    def resumable(self, sequence: int, length: int) -> int:
+        return self.cache.resumable(sequence, length)
+
+    def conclude(self, sequence: int, length: int) -> None:
+        if isinstance(self.cache, HybridCache) and (due := self.cache.last_due(sequence, length)):
+            self.settle(sequence, length)
+            self.run(*due)
+
     def run(self, rows: Rows, states: Floats, mixer_input: Floats | None = None) -> Floats:
         x = np.array(states, np.float32, order="C")
         for _ in self._run(rows, x, _no_input(x) if mixer_input is None else mixer_input, self.count):

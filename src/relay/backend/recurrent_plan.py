@@ -66,6 +66,11 @@ class RowTree:
         self.entries: dict[int, int] = {}
         self._free_entries = free_entries
 
+    @property
+    def base_slot(self) -> int:
+        """The latest row whose state is at hand."""
+        return self.anchor_slot if self.working_slot is None else self.working_slot
+
     def add(self, slot: int, parent: int, x: Floats) -> bool:
         """False if it does not descend from the anchor, so that it has no state."""
         if slot <= self.anchor_slot or (parent != self.anchor_slot and parent not in self.rows):
@@ -83,7 +88,7 @@ class RowTree:
         assert self.working is not None
         nodes = self._paths(slots)
         children = Counter(self.rows[slot].parent for slot in nodes)
-        tip = self.anchor_slot if self.working_slot is None else self.working_slot
+        tip = self.base_slot
         states, spare = {tip: self.anchor if self.working_slot is None else self.working}, list[int]()
         is_trunk, fresh = True, count(first_scratch)
         for slot in nodes:
@@ -104,8 +109,7 @@ class RowTree:
 
     def log(self, slots: Collection[int]) -> Iterator[tuple[int, int]]:
         """Give an entry to each of these that may be replayed, while there are any. Yields slot and entry."""
-        passed = self.anchor_slot if self.working_slot is None else self.working_slot
-        dead = self._dead()
+        passed, dead = self.base_slot, self._dead()
         for slot in [slot for slot in self.entries if slot <= passed or slot in slots or slot in dead]:
             self._free_entries.append(self.entries.pop(slot))
         for slot in slots:
@@ -150,7 +154,7 @@ class RowTree:
 
     def _paths(self, slots: Collection[int]) -> list[int]:
         """These rows and their ancestors since the working state, which is given up if it is not theirs."""
-        base = self.anchor_slot if self.working_slot is None else self.working_slot
+        base = self.base_slot
         nodes: set[int] = set()
         for start in slots:
             slot = start

@@ -61,6 +61,8 @@ class BatchQueue:
         for window in batch.windows:
             if window.rollback is not None and (state := self._cache.sequences.get(window.sequence)):
                 state.raise_fence(window)
+        for ending in batch.endings:
+            self._cache.seal_last(ending)
         for sequence in batch.ended:
             self._cache.end(sequence)
         if batch.live_sequences:
@@ -95,7 +97,7 @@ class BatchQueue:
             merged.batches.append(batch)
             merged.gaps += batch.gaps
             for window in batch.windows:
-                if state := self._cache.admit(window, merged.gaps):
+                if state := self._cache.admit(window, merged.gaps, may_ask=True):
                     merged.admitted.append((state, window, merged.rows))
                 merged.rows += len(window.tokens)
         return merged

@@ -25,6 +25,9 @@ def check_batch(batch: Batch, layers: Layers) -> None:
     _require(len(batch.states) == rows * layers.row_bytes, "states do not match the windows")
     for fetch in batch.fetches:
         _require(0 < fetch.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
+    for ending in batch.endings:
+        if ending.moved:
+            _check_moved(ending.moved, ending.length)
     _require(not batch.is_long or len(batch.windows) <= 1, "a long batch of several windows")
     sequences = set()
     for window in batch.windows:
@@ -61,14 +64,18 @@ def _check_window(window: Window, layers: Layers) -> None:
         tapped = len(window.tapped_slots)
         _require(0 < tapped <= len(window.tokens) + MAX_LEAD_IN_ROWS, "taps of too many rows, or of none")
         _require(len(window.taps) % tapped == 0, "taps do not match the rows")
-    if moved := window.rollback:
-        _require(list(moved) == sorted(set(moved)), "moved slots do not ascend")
-        _require(0 <= window.start - len(moved) <= moved[0], "slots move only towards the start")
+    if window.rollback:
+        _check_moved(window.rollback, window.start)
     if header := window.header:
         _require(window.rollback is not None, "an opening within an epoch")
         _require(0 < header.limit_slots <= layers.context + SPARE_SLOTS, "longer than the context")
         _check_tokens(header.text, layers)
         _check_sampling(header.sampling, layers)
+
+
+def _check_moved(moved: tuple[int, ...], stop: int) -> None:
+    _require(list(moved) == sorted(set(moved)), "moved slots do not ascend")
+    _require(0 <= stop - len(moved) <= moved[0], "slots move only towards the start")
 
 
 def _check_tokens(tokens: Tokens, layers: Layers) -> None:

@@ -170,6 +170,7 @@ class FirstStage:
             fetches=() if is_long else scheduler.take_fetches(),
             is_long=is_long,
             cleared=serial,
+            endings=() if is_long else scheduler.take_endings(),
         )
         return Forward(batch)
 

@@ -122,6 +122,7 @@ class MiddleStage(LaterStage):
             fetches=tuple(fetch for batch in merged.batches for fetch in batch.fetches),
             is_long=last.is_long,
             cleared=cleared,
+            endings=tuple(ending for batch in merged.batches for ending in batch.endings),
         )
 
 

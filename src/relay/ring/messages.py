@@ -37,6 +37,19 @@ class Fetch(Struct, frozen=True, array_like=True):
     keys: PageKeys
 
 
+class Ending(Struct, frozen=True, array_like=True):
+    """A sequence has ended on accepted drafts, which no window will now put in place or give their keys."""
+
+    sequence: Id
+    epoch: Count  # Whose slots these are.
+    length: Count  # How many committed rows have been run.
+    moved: tuple[
+        Count, ...
+    ]  # As in `Window.rollback`: the slots of the last of them, if those are out of place.
+    keys_from: Count
+    keys: PageKeys
+
+
 class LiveSequences(Struct, frozen=True, array_like=True):
     """Every sequence below `next_sequence` that is not in `live` has ended.
 
@@ -127,6 +140,7 @@ class Batch(Struct, frozen=True, tag=True):
     fetches: tuple[Fetch, ...] = ()
     is_long: bool = False  # It is one chunk of a long prompt, and other batches may overtake it.
     cleared: Id = 0  # It has overtaken no batch up to this serial.
+    endings: tuple[Ending, ...] = ()  # Of some of `ended`.
 
 
 class Verdicts(Struct, frozen=True, tag=True):

@@ -33,6 +33,7 @@ from relay.ring.messages import (
     Commit,
     Commits,
     Cost,
+    Ending,
     Fetch,
     LiveSequences,
     ProtocolError,
@@ -105,6 +106,7 @@ class Scheduler:
         self._next_sequence = 0
         self._answer_tokens = _FIRST_ANSWER_TOKENS  # A moving mean. Most stop well short of `max_tokens`.
         self._ended: list[int] = []
+        self._endings: list[Ending] = []
         self.fetching: dict[Sequence, float] = {}  # With the serial of the batch that tells the other stages.
 
     def __len__(self) -> int:
@@ -122,6 +124,10 @@ class Scheduler:
         """The sequences that have ended since the last call."""
         ended, self._ended = tuple(self._ended), []
         return ended
+
+    def take_endings(self) -> tuple[Ending, ...]:
+        endings, self._endings = tuple(self._endings), []
+        return endings
 
     def take_fetches(self) -> tuple[Fetch, ...]:
         """For the batch that has just been numbered."""
@@ -169,7 +175,11 @@ class Scheduler:
         """
         while sequence.number in self._sequences and not self.kv.grow(sequence):
             self._preempt(self.kv.victim(), now_s)
-        self._forest.limit(sequence.number, self.kv.slots_of(sequence))
+        self._limit_drafts(sequence)
+
+    def _limit_drafts(self, sequence: Sequence) -> None:
+        if sequence.number in self._forest:
+            self._forest.limit(sequence.number, 0 if sequence.needs_rollback else self.kv.slots_of(sequence))
 
     def _preempt(self, sequence: Sequence, now_s: float) -> None:
         self._end(sequence)
@@ -215,6 +225,9 @@ class Scheduler:
         if sequence.number in self._forest:
             self._history.add(sequence.job.tenant, sequence.text, len(sequence.job.prompt))
         self._forest.remove(sequence.number)
+        if ending := sequence.ending():
+            self._cache.seal_last(ending)
+            self._endings.append(ending)
         self._cache.end(sequence.number)
         self._ended.append(sequence.number)
 
@@ -392,7 +405,7 @@ class Scheduler:
             if serial <= message.serial and not (state.loading or sequence.number in loading):
                 del self.fetching[sequence]
                 short = [n for load in message.loads for of, n in load.fell_short if of == sequence.number]
-                sequence.rebuild(min([state.held, *short]))
+                self._send_again(sequence, min([state.held, *short]))
                 self.queue.add(sequence, now_s)
 
     def _abort(self, numbers: tuple[int, ...], why: Literal["spoiled", "too_costly"]) -> list[Respond]:
@@ -439,6 +452,7 @@ class Scheduler:
             self._end(sequence)
         elif sequence.unsent:
             self.queue.add(sequence, now_s)
+        self._limit_drafts(sequence)
 
     def rebuild_lost(self, now_s: float) -> None:
         """Rebuild each sequence whose verdict has not come with its batch. Later drafts cannot bring it."""
@@ -450,9 +464,14 @@ class Scheduler:
             ):
                 self._rebuild(sequence, len(sequence.text), now_s)
 
+    def _send_again(self, sequence: Sequence, held: int) -> None:
+        first = self._cache.rerun_from(sequence.number, min(held, len(sequence.text) - 1))
+        sequence.rebuild(held if first is None else min(held, first))
+
     def _rebuild(self, sequence: Sequence, held: int, now_s: float) -> None:
-        sequence.rebuild(min(held, self._cache.sequences[sequence.number].held))
+        self._send_again(sequence, min(held, self._cache.sequences[sequence.number].held))
         self._forest.uproot(sequence.number)
+        self._limit_drafts(sequence)
         self.tally.rebuilds += 1
         self.queue.add(sequence, now_s)
 

@@ -17,12 +17,14 @@ from relay.backend.interface import PAGE_SLOTS, Logprobs
 from relay.fields import Tokens
 from relay.ring.checks import SPARE_SLOTS
 from relay.ring.interface import GatewayId
-from relay.ring.messages import Commit, Submit, Tally, TraceEvent
+from relay.ring.messages import Commit, Ending, Submit, Tally, TraceEvent
 from relay.ring.sizes import header_bytes
 from relay.speculation.tree.forest import Drafts, Outcome
 from relay.speculation.windows import SequenceHeader, Window
 
 _KEY_BYTES = 16
+# Accepted rows that are out of place enter no cache, and reach no disk or twin, until a rollback moves them.
+MAX_MOVED_ROWS = 256
 
 
 def _key(kind: bytes, contents: bytes) -> bytes:
@@ -103,12 +105,30 @@ class Sequence:
 
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of committed rows that are in place. Tenants share none."""
-        in_place = self._committed_slots if self._moved else len(self.text)
-        while (page := len(self._keys)) < in_place // PAGE_SLOTS:
+        return self._keys_up_to(self._committed_slots if self._moved else len(self.text))
+
+    def _keys_up_to(self, slots: int) -> list[bytes]:
+        while (page := len(self._keys)) < slots // PAGE_SLOTS:
             before = self._keys[-1] if page else _key(b"tenant", self.job.tenant.encode())
             tokens = array("i", self.text[page * PAGE_SLOTS : (page + 1) * PAGE_SLOTS])
             self._keys.append(_key(b"page", before + tokens.tobytes()))
         return self._keys
+
+    @property
+    def needs_rollback(self) -> bool:
+        """It is then to get no more drafts, so that its tree runs out, and the next token opens an epoch."""
+        return len(self._moved) >= MAX_MOVED_ROWS
+
+    def ending(self) -> Ending | None:
+        """None if accepted drafts have filled no page since the last committed row was sent."""
+        if self._rollback is None:  # The newest token's own row may still be on its way.
+            epoch, length, moved = self.epoch, min(self.slots, len(self.text) - 1), tuple(self._moved[:-1])
+        else:
+            epoch, length, moved = self.epoch - 1, self.slots, self._rollback
+        if (pages := length // PAGE_SLOTS) <= self._committed_slots // PAGE_SLOTS or self._header_due:
+            return None
+        first = min(self._keys_sent, self._keys_sent_before)
+        return Ending(self.number, epoch, length, moved, first, tuple(self._keys_up_to(length)[first:pages]))
 
     def successor(self, now_s: float) -> "Sequence":
         """The sequence that resumes this request after preemption. It gets its own number when it starts."""

@@ -8,10 +8,12 @@ epoch is always dropped. To save work, `batch_queue` also raises the fence as so
 that windows queued ahead of it are dropped too if it would discard them.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.ring.messages import Ending
 from relay.speculation.windows import Window
 from relay.store.loads import Loading
 
@@ -35,6 +37,9 @@ class SequenceState:
     committed_slots: int = 0
     keys: list[bytes] = field(default_factory=list)  # The prefix-cache hash of each committed page.
     pages: int = 0  # The most pages that its rows have ever reached.
+    rerun_from: int | None = (
+        None  # In this epoch, even sealed rows from here on are run, for a recurrent state.
+    )
     is_spoiled: bool = False  # It has met a non-finite value: see `relay.backend.nan_guard`.
     loading: Loading | None = None  # While its pages are read from the disk, it takes no window.
     # The newest rollback to have arrived, which may still be queued: its epoch, and the first slot it
@@ -84,8 +89,18 @@ class SequenceState:
         self.epoch, self.committed_slots = window.epoch, window.committed_slots
         self.written = min(self.written, window.start)
         self.length = window.start + len(window.tokens)
-        if window.keys and window.keys_from <= len(self.keys):
-            self.keys[window.keys_from : window.keys_from + len(window.keys)] = window.keys
+        if window.keys:
+            self.take_keys(window.keys_from, window.keys)
+
+    def take_keys(self, first: int, keys: Sequence[bytes]) -> None:
+        if first <= len(self.keys):
+            self.keys[first : first + len(keys)] = keys
+
+    def has_run(self, ending: Ending) -> bool:
+        """Whether all of its rows are here, in the slots that it names."""
+        stop = ending.moved[-1] + 1 if ending.moved else ending.length
+        moves_no_sealed_row = ending.length - len(ending.moved) >= self.sealed_slots
+        return ending.epoch == self.epoch and stop <= min(self.length, self.written) and moves_no_sealed_row
 
     @property
     def sealable_pages(self) -> int:

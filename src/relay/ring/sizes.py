@@ -29,6 +29,7 @@ def message_bytes(message: object) -> int:
             headers = ((w.header, len(w.keys)) for w in message.windows if w.header)
             extra = sum(header_bytes(each.sampling, len(each.text), keys) for each, keys in headers)
             extra += _KEY_BYTES * sum(len(fetch.keys) for fetch in message.fetches)
+            extra += sum(_KEY_BYTES * len(e.keys) + _TOKEN_BYTES * len(e.moved) for e in message.endings)
             return _MESSAGE_BYTES + len(message.states) + extra + sum([len(w.taps) for w in message.windows])
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)

@@ -18,7 +18,7 @@ import numpy as np
 from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Layers, Rows
 from relay.backend.nan_guard import NanGuard, non_finite_rows
 from relay.ring.interface import Step
-from relay.ring.messages import Fetch, Gap, LiveSequences
+from relay.ring.messages import Ending, Fetch, Gap, LiveSequences
 from relay.ring.sequence_state import Fit, SequenceState
 from relay.speculation.windows import Window
 from relay.store.files import FileIndex
@@ -52,8 +52,9 @@ class StepRows:
         """Add a window's rows, or only those at `offsets`."""
         self.sequences[window.sequence] = state
         start, stop = window.start, window.start + len(window.tokens)
-        if start < state.sealed_slots and start < window.committed_slots:
-            recalled = min(state.sealed_slots, window.committed_slots, stop)
+        known = state.sealed_slots if state.rerun_from is None else state.rerun_from
+        if start < known and start < window.committed_slots:
+            recalled = min(known, window.committed_slots, stop)
             self._recalls.append((len(self), state.handle, start, recalled))
         if offsets is None:
             self._slots += range(start, stop)
@@ -170,10 +171,19 @@ class StageCache:
         self._free(sequence)
         return self.open(sequence, state.epoch, state.limit_slots, keys).held
 
-    def admit(self, window: Window, gaps: list[Gap]) -> SequenceState | None:
+    def rerun_from(self, sequence: int, start: int) -> int | None:
+        """From where its rows must be run again for a recurrent state, if they are sent again from `start`.
+
+        They are then sent from there, so that budgets count them, and stages work on them side by side.
+        """
+        state = self.sequences[sequence]
+        length = max(start, state.sealed_slots)
+        return first if (first := self.layers.resumable(state.handle, length)) < length else None
+
+    def admit(self, window: Window, gaps: list[Gap], *, may_ask: bool = False) -> SequenceState | None:
         """Apply the window to its sequence, rolling the KV cache back if it says so.
 
-        None if it must not run.
+        None if it must not run. If it `may_ask`, rows that it would have to run again count as missed.
         """
         state = self.sequences.get(window.sequence)
         if state is None:
@@ -192,6 +202,11 @@ class StageCache:
             gaps.append(Gap(window.sequence, window.epoch, state.held))
             return None
         if fit is Fit.ROLLBACK:
+            first = self.rerun_from(window.sequence, window.start) if window.header else None
+            if may_ask and first is not None and first < window.start:
+                gaps.append(Gap(window.sequence, window.epoch, first))
+                return None
+            state.rerun_from = first
             self.fell_short.pop(window.sequence, None)
             self.layers.rewind(state.handle, max(window.start, state.sealed_slots), window.rollback or ())
         state.append(window)
@@ -252,12 +267,31 @@ class StageCache:
     def _record(self, rows: StepRows, inputs: Floats, ran: StepOutput) -> StepOutput:
         self._spoil(rows.sequences.values(), inputs, ran)
         for state in rows.sequences.values():
-            first = state.sealed_slots // PAGE_SLOTS
-            if first < len(state.keys) and first < (stop := state.sealable_pages):
-                sealed = self.layers.seal(state.handle, first, state.keys[first:stop])
-                self._store.on_sealed(sealed, len(state.keys))
-                state.sealed_slots = stop * PAGE_SLOTS
+            if state.sealed_slots < len(state.keys) * PAGE_SLOTS:
+                self._seal(state)
         return ran
+
+    def _seal(self, state: SequenceState) -> None:
+        if (first := state.sealed_slots // PAGE_SLOTS) < (stop := state.sealable_pages):
+            sealed = self.layers.seal(state.handle, first, state.keys[first:stop])
+            self._store.on_sealed(sealed, len(state.keys))
+            state.sealed_slots = stop * PAGE_SLOTS
+
+    def seal_last(self, ending: Ending) -> None:
+        """Put a sequence's last rows in the prefix cache, for its next turn, and end it."""
+        state = self.sequences.get(ending.sequence)
+        if (
+            state
+            and state.has_run(ending)
+            and not (self._paused and ending.sequence in self._paused.sequences)
+        ):
+            if ending.moved:
+                self.layers.rewind(state.handle, ending.length, ending.moved)
+            self.layers.conclude(state.handle, ending.length)
+            state.length = ending.length
+            state.take_keys(ending.keys_from, ending.keys)
+            self._seal(state)
+        self.end(ending.sequence)
 
     def _spoil(self, sequences: Iterable[SequenceState], inputs: Floats, ran: StepOutput) -> None:
         """Evict the pages of each sequence that has met a non-finite value, and pass its rows on as NaN."""

@@ -25,6 +25,7 @@ NAME = re.compile(r"[0-9a-f]{32}\.page")
 NONCE_BYTES, _TAG_BYTES, _BLOCK_BYTES = 12, 16, 4096
 # A disk may hold millions of files, and no step runs while this many are sorted or chosen for deletion.
 MAX_FILES_AT_ONCE = 4096
+MAX_UNLISTED_MISSES = 2**16  # After so many, no more files are looked for until the disk has been listed.
 
 
 class Address(NamedTuple):
@@ -113,6 +114,7 @@ class FileIndex:
     def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes, self._most_bytes, self.held_bytes = limit_bytes, 0, 0
         self.is_busy = True  # Until it has been listed, and then while an update is under way.
+        self._is_listed = False
         self.is_clearing = False  # The last update left more to delete.
         self._files, self._listed_s = Files(), 0.0
         self._deleted: dict[str, None] = {}
@@ -120,6 +122,12 @@ class FileIndex:
 
     def __contains__(self, name: str) -> bool:
         return name in self._files
+
+    def may_have(self, name: str) -> bool:
+        """Listing a full disk takes seconds, in which streams resume. So until then, only a read tells."""
+        if self._is_listed or not self.limit_bytes:
+            return name in self._files
+        return name not in self._deleted and len(self._deleted) < MAX_UNLISTED_MISSES
 
     @property
     def due_s(self) -> float:
@@ -136,6 +144,8 @@ class FileIndex:
         if isinstance(answer, Listed):
             assert not self._files
             self._files, self.held_bytes, self._listed_s = answer.files, answer.held_bytes, now_s
+            unwanted, self._deleted, self._is_listed = self._deleted, {}, True
+            self.delete(unwanted)
         else:
             self.delete(answer.unwritten)
         self._most_bytes = max(min(self.limit_bytes, self.held_bytes + answer.room_bytes), 0)
@@ -148,8 +158,8 @@ class FileIndex:
             self._touched[name] = None
 
     def delete(self, names: Iterable[str]) -> None:
-        for name in filter(self._files.__contains__, names):
-            self.held_bytes -= self._files.pop(name)[0]
+        for name in filter(self.may_have, names):
+            self.held_bytes -= self._files.pop(name, (0, 0))[0]
             self._touched.pop(name, None)
             self._deleted[name] = None
 
@@ -193,3 +203,6 @@ class Stored(NamedTuple):
 
     def has(self, key: bytes) -> bool:
         return self.address(key).name in self.files
+
+    def may_have(self, key: bytes) -> bool:
+        return self.files.may_have(self.address(key).name)

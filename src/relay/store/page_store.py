@@ -40,15 +40,17 @@ class PageStore:
         self._ticked_s = -math.inf
         self.serve(None)
 
-    def serve(self, row_s: float | None, dearest_row_s: float = math.inf) -> None:
+    def serve(self, row_s: float | None, dearest_row_s: float = math.inf, slot_s: float = 0) -> None:
         """As a stage on which a row takes this long, or as a spare, which is sent only what is worth it.
 
         A text's length is judged by the ring's dearest stage, so that all stages keep the same texts.
+        `slot_s` is what attention adds to a row there, for each slot before it.
         """
         self._dearest_row_s = dearest_row_s
-        page_bytes, self.loads.row_s = self._layers.page_bytes, math.inf if row_s is None else row_s
-        self._is_worth_writing = DISK.beats_computing(page_bytes, self.loads.row_s)
-        self._is_worth_sending = LINK.beats_computing(page_bytes, self.loads.row_s)
+        page_bytes, own_s = self._layers.page_bytes, math.inf if row_s is None else row_s
+        self.loads.row_s, self.loads.slot_s = own_s if dearest_row_s == math.inf else dearest_row_s, slot_s
+        self._is_worth_writing = DISK.beats_computing(page_bytes, own_s)
+        self._is_worth_sending = LINK.beats_computing(page_bytes, own_s)
         self._copies, self._is_spare, self._has_twin, self.spare = None, row_s is None, False, 1.0
 
     def supply(self, texts: Mapping[int, Text], now_s: float, *, is_twin: bool) -> None:
@@ -124,7 +126,7 @@ class PageStore:
     def outgoing(self, serials: tuple[int, int] | None, now_s: float) -> list[Pages | Update]:
         """Call after each step, and at `wake_s`. For `serials`, see `Copies.add`."""
         effects: list[Pages | Update] = []
-        idle_per_s = idle_bytes_per_s(self.spare)
+        idle_per_s, self.loads.spare = idle_bytes_per_s(self.spare), self.spare
         if self._copies:
             self._copies.add(self._sealed, serials)
             if not self.partner_is_behind:

@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 import structlog
 
-from relay.backend.footprint import multiplied_weights
+from relay.backend.footprint import attention_products, multiplied_weights
 from relay.backend.interface import PAGE_SLOTS, Layers, Rows
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import like_middle_layer
@@ -144,4 +144,5 @@ def time_one_layer(checkpoint: Checkpoint) -> Cost:
     while len(timings) < _MIN_TIMINGS or time.monotonic() < until_s:
         timings.append((seconds(1), seconds(most)))
     one_s, many_s = map(min, zip(*timings, strict=True))
-    return Cost(one_s, max(many_s - one_s, 0) / most)
+    row_s, config = max(many_s - one_s, 0) / most, checkpoint.config
+    return Cost(one_s, row_s, row_s * attention_products(config) / multiplied_weights(config))

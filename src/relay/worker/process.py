@@ -92,7 +92,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         "worker",
         os.getpid(),
         worker_fingerprint(checkpoint),
-        layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s)),
+        layer_cost=Cost(max(timed.step_s, least.step_s), max(timed.row_s, least.row_s), timed.far_slot_s),
         rated_layer_s=max(rated_s, least.of(TYPICAL_STEP_ROWS)),
         memory_bytes=settings.memory_bytes,
     )

@@ -90,7 +90,8 @@ class StageRunner:
         elif (before.spec.twin, before.spec.spare) == (assignment.spec.twin, assignment.spec.spare):
             return
         assert self._cache and self.store
-        self.store.serve(assignment.spec.cost.row_s, max(spec.cost.row_s for spec in assignment.plan.stages))
+        dearest = max((spec.cost for spec in assignment.plan.stages), key=lambda cost: cost.row_s)
+        self.store.serve(assignment.spec.cost.row_s, dearest.row_s, dearest.far_slot_s)
         if assignment.spec.partner:
             self.store.supply(self._cache.sequences, now_s, is_twin=assignment.spec.twin is not None)
 

@@ -11,6 +11,8 @@ from functools import cache, lru_cache
 from itertools import count, takewhile
 from typing import NamedTuple
 
+from msgspec.structs import astuple
+
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, StageSpec
 from relay.control.planner.footprint import ROOMY_CAPACITY_PAGES
@@ -55,7 +57,7 @@ def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
 
 
 def spec_for(worker: Member, layers: range) -> StageSpec:
-    cost = Cost(len(layers) * worker.layer_cost.step_s, len(layers) * worker.layer_cost.row_s)
+    cost = Cost(*(len(layers) * each_s for each_s in astuple(worker.layer_cost)))
     return StageSpec(worker.peer, layers.start, layers.stop, cost, home=worker.peer.site)
 
 

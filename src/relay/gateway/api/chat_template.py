@@ -8,6 +8,7 @@ The prompt that comes out knows which characters the template wrote: see `author
 """
 
 import json
+import re
 from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from functools import cached_property, partial, wraps
@@ -31,6 +32,15 @@ DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they 
 MAX_TEMPLATE_CHARS = 2**19  # Three times the longest that llama.cpp ships.
 
 Turn = dict[str, Any]  # A message, in the form that templates expect.
+
+# For each past call, gpt-oss's template looks through all later messages for a reply, which over an agent's
+# thousand calls takes seconds. It learns the same from the last reply, or from any turn if none follows.
+_SCAN_FOR_A_REPLY = re.compile(
+    r"""(\{%-? for (\w+) in loop_messages\[loop\.index:\])(?= -?%\}\s*"""
+    r"""\{%-? if \2\.role == 'assistant' and "tool_calls" not in \2 -?%\}\s*"""
+    r"""\{%-? set \w+\.\w+ = true -?%\}\s*\{%-? endif -?%\}\s*\{%-? endfor)"""
+)
+_LAST_REPLY_ALONE = r"\1[-_from_last_reply:][:1]"
 
 
 class _GenerationTags(Extension):
@@ -120,6 +130,7 @@ class ChatTemplate:
         try:
             if len(source) > MAX_TEMPLATE_CHARS:
                 raise ValueError(f"it has over {MAX_TEMPLATE_CHARS} characters")
+            source = _SCAN_FOR_A_REPLY.sub(_LAST_REPLY_ALONE, source)
             self._parsed = _OwnText().visit(self._sandbox.parse(source)).set_environment(self._sandbox)
         except jinja2.TemplateSyntaxError as error:
             problem = f"Line {error.lineno} of the chat template is wrong: {error}"
@@ -139,8 +150,9 @@ class ChatTemplate:
         except ValueError:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
         messages = [turn | {"role": own(turn["role"])} for turn in turns]  # Some make a token of the role.
+        ours = {"messages": messages, "strftime_now": now.strftime}
         try:
-            return self._template.render({**variables, "messages": messages, "strftime_now": now.strftime})
+            return self._template.render(variables | ours, _from_last_reply=len(turns) - last_reply(turns))
         except (
             jinja2.TemplateError,
             SyntaxError,
@@ -150,6 +162,14 @@ class ChatTemplate:
             ArithmeticError,
         ) as error:
             raise bad_field("messages", f"the model's chat template refuses them: {error}") from None
+
+
+def last_reply(turns: Sequence[Turn]) -> int:
+    """The place of the assistant's last turn without calls, or the one before the first."""
+    replies = (
+        at for at, turn in enumerate(turns) if turn["role"] == "assistant" and "tool_calls" not in turn
+    )
+    return max(replies, default=-1)
 
 
 def _refuse(reason: str) -> NoReturn:

@@ -17,7 +17,7 @@ import pydantic_core
 
 from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
-from relay.gateway.api.chat_template import ChatTemplate, Turn
+from relay.gateway.api.chat_template import ChatTemplate, Turn, last_reply
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.schemas import properties
 from relay.gateway.api.tools.syntax import (
@@ -158,13 +158,10 @@ def _in_own_style(turns: list[Turn], form: CallFormat) -> Iterator[Turn]:
 
 def _with_harmonys_thoughts(turns: list[Turn]) -> Iterator[Turn]:
     """Its template shows them only after the last reply, and there has room for a thought or for text."""
-    replies = (
-        at for at, turn in enumerate(turns) if turn["role"] == "assistant" and "tool_calls" not in turn
-    )
-    last_reply = max(replies, default=-1)
+    replied_at = last_reply(turns)
     for at, turn in enumerate(turns):
         said = "\n\n".join(filter(None, (turn.get("reasoning_content"), turn["content"])))
-        yield turn | {"thinking": said, "content": ""} if at > last_reply and "tool_calls" in turn else turn
+        yield turn | {"thinking": said, "content": ""} if at > replied_at and "tool_calls" in turn else turn
 
 
 def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
