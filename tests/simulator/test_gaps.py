@@ -7,12 +7,13 @@ from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
 from relay.ring.messages import Job, Verdicts
+from relay.speculation.windows import Verdict
 from relay.testbed.profile import Profile
 from tests.simulator.stories import assert_unnoticed, pause
 from tests.simulator.test_overload import cluster, job, longest_gap_s
 from tests.simulator.test_twins import busy_twins, gateway
 from tools.simulator import Simulation
-from tools.simulator.models import tiny_checkpoint
+from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 
 pytestmark = pytest.mark.long
 
@@ -58,14 +59,29 @@ def test_a_stream_that_stalls_while_its_ring_answers_others_goes_to_the_twin():
 
 
 def test_drafts_that_go_on_leaving_do_not_hide_a_lost_verdict():
-    sim = Simulation(checkpoint=tiny_checkpoint(8192), poison=False)
-    asked = Job("tenant", (1, 2, 3), 600, Sampling(1))
-    stream = sim.submit_job(replace(asked, prediction=tuple(sim.unsplit(asked))))
-    sim.run_until(lambda: len(stream.tokens) > 20)
-    lost = []
-    lose_verdicts(sim, lambda verdict: not lost and not lost.append(verdict))
+    sim, lost_s = Simulation(checkpoint=toy_checkpoint(), poison=False), [0.0]
 
-    assert_unnoticed(sim, longest_gap_s=0.6)
+    def is_lost(_: Verdict) -> bool:
+        if is_due := sim.clock.now_s > lost_s[-1] + 1.5:
+            lost_s.append(sim.clock.now_s)
+        return is_due
+
+    lose_verdicts(sim, is_lost)
+    sim.submit_job(Job("tenant", (5, 6, 7), 200, Sampling(1, temperature=1)))
+
+    assert_unnoticed(sim, longest_gap_s=0.7)
+    assert longest_gap_s(sim.streams) < 0.7
+
+
+def test_a_twin_sends_no_drafts_while_it_takes_over_and_drafts_again_afterwards():
+    sim, rng = Simulation(standby=True, capacity_pages=8000, poison=False), Random(0)
+    for number in range(100):
+        sim.submit_job(job(rng, "a", 20, 400), number / 50)
+    sim.run_for(4)
+    pause(sim, sim.stage(2))
+
+    sim.run_until(lambda: sim.statuses[1].price == 1, limit_s=1)
+    sim.run_until(lambda: sim.statuses[1].price < 0.5, limit_s=1)
 
 
 @pytest.mark.parametrize("fault", [Simulation.crash, pause])

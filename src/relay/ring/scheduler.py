@@ -159,6 +159,7 @@ class Scheduler:
         self._sequences[sequence.number] = self._by_ticket[sequence.gateway, sequence.ticket] = sequence
         self._cache.open(sequence.number, sequence.epoch, sequence.limit_slots, sequence.keys())
         sequence.rebuild(self._cache.load(sequence.number, sequence.keys()))
+        self.budget.resumed.add(sequence.has_begun, now_s)
         self.tally.prompt_rows += len(sequence.text)
         if sequence.number in self._cache.loading:
             self.fetching[sequence] = math.inf

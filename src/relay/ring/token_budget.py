@@ -48,6 +48,8 @@ _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 _SLOW_START_PRICE, _SLOW_START_S = 0.3, 1.5
 _PROMPT_GRACE_S = 0.05  # A prompt may wait this long before drafts give way to it.
 _PROMPT_PATIENCE_S = 0.3  # If it must wait this much longer, no draft is worth its delay.
+# Streams that resume this fast are another ring's, and late already. No draft is worth delaying the rest.
+_TAKEOVER_STREAMS, _TAKEOVER_SPAN_S, _TAKEOVER_PRICE = 12, 0.15, 4.0
 
 # Measuring.
 _BLEND = 0.1  # The weight of a new sample in a moving mean.
@@ -70,6 +72,7 @@ class TokenBudget:
         self.trip_s = 0.0  # Round the ring: a moving mean.
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
+        self.resumed = Rate(_TAKEOVER_SPAN_S)  # Streams that were admitted in mid-answer.
         self.streams = 0  # Those past their prompts.
         self.needed_rows = Rate(_RATE_SPAN_S)  # Those sent that were not drafts.
         self.step_s = median_low(cost.step_s for cost in costs)  # A typical stage's fixed cost.
@@ -180,6 +183,8 @@ class TokenBudget:
 
     def price(self, waiting_s: float, now_s: float) -> float:
         """The tokens that a draft must be expected to gain: `load_price`, plus a charge for queues."""
+        if self.resumed.per_s(now_s) * _TAKEOVER_SPAN_S > _TAKEOVER_STREAMS:
+            return _TAKEOVER_PRICE
         grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
         return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
