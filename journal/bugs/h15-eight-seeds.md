@@ -26,6 +26,7 @@ longer rings is unchanged. We first gave those runs requests one at a time, to l
 
 `python -m tools simulate --liveness` breaks machines for good, and heals only enough for one ring and some gateways. A ring must form in 45 s. Then, under chats and large
 requests that do not fit beside them, no stream may fail or wait 45 s for a token. Its machines differ in cache, but its weights take no memory, so it does not try the split.
+No ring may be repaired more than twice meanwhile. From seed 10,000 a run also gets a fault that kills nobody and never ends: pauses, a longer route, a slow path or a slow stage.
 
 ## Test
 

@@ -57,7 +57,7 @@ class ScriptedGateway:
 
     def __init__(self, model: ServedModel) -> None:
         self.model, self.tokens = model, list[int]()
-        self.view = SimpleNamespace(plans={})
+        self.view, self.cache_slots = SimpleNamespace(plans={}), ()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self._admissions = AdmissionControl(self, model.context)
         self._metrics = RequestMetrics(CollectorRegistry(), model.name)

@@ -30,6 +30,20 @@ def test_a_stage_is_slow_only_beside_stages_that_computed_the_same_rows(others_r
     assert stragglers.culprit == culprit
 
 
+@pytest.mark.parametrize(("sampling_s", "culprit"), [(0.27, None), (0.1, 3)])
+def test_the_last_stage_is_judged_without_the_time_that_it_spends_sampling(sampling_s, culprit):
+    """Its steps take ten times as long as the others'."""
+    stragglers = Stragglers(PLAN, Timing())
+    for step in range(60):
+        others, own = (
+            Work(step, 24 * step, 0.029 * step),
+            Work(step, 24 * step, 0.29 * step, sampling_s * step),
+        )
+        stragglers.on_answer([Load(COST, work=own if stage == 3 else others) for stage in range(4)])
+        stragglers.judge([0] * 4, None, may_blame=True)
+    assert stragglers.culprit == culprit
+
+
 @pytest.mark.parametrize(("worker", "has_pages"), [(STAGES[2].twin, True), (Peer("spare", 9, "", ""), False)])
 def test_a_new_generation_has_its_streams_pages_only_if_its_new_stage_was_the_twin(worker, has_pages):
     monitor = Monitor(Timing())

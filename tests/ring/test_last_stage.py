@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from relay.backend.constraint import Clocks, Constraints
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.ring.later_stages import LastStage
-from relay.ring.messages import Batch, Cost
+from relay.ring.messages import Batch, Cost, Work
 from relay.ring.stage_cache import StageCache
 from relay.speculation.windows import SequenceHeader, Window
 from tools.simulator.models import timeless_constraints, tiny_checkpoint
@@ -52,3 +53,20 @@ def test_penalties_stay_exact_when_a_late_verdict_puts_the_first_stage_ahead_of_
 
     assert tokens == {position: text[position] for position in tokens}
     assert len(text) - 1 in tokens
+
+
+def test_it_reports_the_time_of_its_sampling_apart_from_that_of_its_layers():
+    layers, now_s = whole_model(tiny_checkpoint()), [0.0]
+
+    def taking(seconds: float, work):
+        return lambda *arguments: now_s.append(now_s[-1] + seconds) or work(*arguments)
+
+    layers.run, layers.sample = taking(1, layers.run), taking(4, layers.sample)
+    constraints = Constraints(tiny_checkpoint(), Clocks(lambda: now_s[-1], lambda: 0))
+    last = LastStage(1, StageCache(layers), Cost(0, 0), constraints)
+    window = Window(0, 1, 0, PROMPT, 3, rollback=(), header=SequenceHeader(64, Sampling(1), 3, PROMPT))
+    states = layers.embed(np.array(PROMPT, np.int32)).tobytes()
+    last.receive(Batch(1, 1, 0, step_rows=64, windows=(window,), states=states), now_s=0)
+    last.step(now_s=0)
+
+    assert last.finish(now_s[-1])[0].message.loads[-1].work == Work(1, 3, seconds=5, sampling_s=4)

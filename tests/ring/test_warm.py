@@ -12,6 +12,7 @@ from tools.simulator.models import toy_checkpoint
 def test_no_step_waits_for_a_kernel_to_be_compiled():
     """One that took seconds would stall every stream."""
     warm()
+    gc.unfreeze()  # A run of seeds in this process may have hidden them from the collector.
     gc.unfreeze()  # An earlier test may have frozen them, which would hide them from `get_objects`.
     kernels = [each for each in gc.get_objects() if type(each).__name__ == "CPUDispatcher"]
     assert kernels and all(isinstance(kernel, Dispatcher) for kernel in kernels)

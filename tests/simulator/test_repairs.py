@@ -2,6 +2,10 @@
 
 from functools import partial
 
+import pytest
+
+from relay.gateway.api.admission import AdmissionControl
+from relay.placement.record import Reason
 from tests.simulator.test_overload import cluster, job
 
 
@@ -21,3 +25,61 @@ def test_a_dead_stage_is_replaced_although_the_gateways_own_links_keep_dropping(
 
     assert stream.tokens == sim.unsplit(stream.job)
     assert [sim.stage(stage) == name for stage, name in enumerate(before)] == [True, True, False, True]
+
+
+def unequal_rings():
+    return cluster(40e-6, stages=1, rings=2, spares=0, pages_of=lambda name: 16 if name.endswith("1") else 32)
+
+
+def test_a_ring_sets_the_context_until_it_has_long_been_down_and_again_once_it_is_back():
+    sim = unequal_rings()
+    admission = AdmissionControl(sim.gateways["gateway-0"], 512)
+    sim.crash("sydney-0", power_loss=True)
+    sim.run_for(20)
+    assert admission.context == 512
+    sim.run_for(10)
+    assert admission.context == 256
+
+    sim.restart("sydney-0")
+    sim.run_for(5)
+    assert admission.context == 512
+
+
+def test_requests_are_cut_to_the_context_of_the_rings_that_are_left():
+    sim = unequal_rings()
+    sim.crash("sydney-0", power_loss=True)
+    sim.run_for(30)
+    placer = sim.gateways["gateway-0"].placer
+    too_long, growing = (
+        placer.start(job(sim.rng, "a", tokens), (), sim.clock.now_s)[0] for tokens in (300, 250)
+    )
+
+    assert (too_long.failure, growing.failure, growing.room_slots) == (Reason.TOO_LARGE, None, 256)
+
+
+def restart(sim):
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.run_for(10)
+    sim.crash("gateway-0")
+    sim.restart("gateway-0")
+
+
+def reconnect(sim):
+    """The ring went on for a while after the gateway last heard it."""
+    paths = [("gateway-0", sim.stage(0)), (sim.stage(0), "gateway-0")]
+    sim.network.cut(paths)
+    sim.run_for(10)
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.run_for(10)
+    sim.network.mend(paths)
+
+
+@pytest.mark.parametrize("come_back", [restart, reconnect])
+def test_a_gateway_that_comes_back_to_a_dead_ring_never_calls_it_healthy(come_back):
+    sim = cluster(40e-6, spares=0)
+    sim.run_for(2)
+    come_back(sim)
+
+    for _ in range(100):
+        sim.run_for(0.1)
+        assert not sim.gateways["gateway-0"].ready

@@ -182,8 +182,8 @@ def test_with_no_twin_a_stage_far_slower_than_its_own_past_is_replaced():
     assert_unnoticed(sim, longest_gap_s=2)
 
 
-@pytest.mark.parametrize(("stage", "is_replaced"), [(0, True), (1, True), (3, False)])
-def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings_in_time(stage, is_replaced):
+@pytest.mark.parametrize("stage", [0, 1, 3])
+def test_a_stage_that_grows_slow_is_replaced_although_it_answers_pings_in_time(stage):
     sim = Simulation(speculation=SpeculationConfig("off"))
     for first in range(8):
         sim.submit([first, *range(1, 40)], max_tokens=130)
@@ -192,7 +192,7 @@ def test_a_stage_that_grows_slow_is_replaced_unless_it_samples_and_answers_pings
     for step in range(300):
         sim.clock.after(0.03 * step, partial(engine.stall, 0.029))
     sim.run_for(9)
-    assert (sim.stage(stage) != name) == is_replaced
+    assert sim.stage(stage) != name
     assert_exact_and_freed(sim)
 
 

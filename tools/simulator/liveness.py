@@ -2,7 +2,8 @@
 
 A random run heals everything and its clients retry every error, so it forgives a cluster that is stuck until
 then. Here only a *core* is healed: just enough workers for a ring, and some of the gateways. The other faults
-stay for good. A ring must then form, and under steady traffic no stream may fail or wait long.
+stay for good. A ring must then form, and under steady traffic no stream may fail or wait long, and
+repairs must come to an end.
 """
 
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from tools.random_model import LayerKinds
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
 from tools.simulator.network import Direction
+from tools.simulator.nuisances import NUISANCES
 from tools.simulator.simulation import LEAST_PAGES, Simulation
 from tools.simulator.virtual_time import SimulationError
 
@@ -29,6 +31,10 @@ CHATS = 3  # Clients, each of which asks again as soon as it has been answered. 
 CHAT_TOKENS, LARGE_TOKENS = 50, 840  # The least in a prompt.
 LOOK_S = 0.05
 FAULTS = "kill", "power off", "pause", "isolate", "deafen", "mute"
+FIRST_NUISANCE_SEED = (
+    10_000  # From here on, a run also gets one of the `NUISANCES`. Earlier ones stay as they are.
+)
+MAX_REPAIRS = 2  # For each ring, under steady traffic.
 
 
 class Service(NamedTuple):
@@ -69,6 +75,8 @@ class LivenessRun:
         self._workers = rng.sample([name for name in sim.workers if pages_of(name) >= LEAST_PAGES], stages)
         self._tenants = rng.choice([1, 3, 10**6])
         self._clients: dict[int, Stream] = {}
+        self._broken: set[str] = set()
+        self._generations: set[int] = set()  # All that have been seen.
 
     def play(self) -> Service:
         """Raises SimulationError, or whatever the code under test does."""
@@ -84,7 +92,12 @@ class LivenessRun:
                 f"{unready} had no ring after {SETTLING_S:g} s, though {self._workers} are sound"
             )
         steady_s, earlier = sim.clock.now_s, len(sim.streams)
+        slow = self._add_nuisance() if sim.seed >= FIRST_NUISANCE_SEED else []
+        generations = len(self._generations)
         self._serve_for(STEADY_S)
+        if (repairs := len(self._generations) - generations) > MAX_REPAIRS * len(sim.plans):
+            raise SimulationError(f"{repairs} repairs in {STEADY_S:g} s, with no new fault")
+        self._check_replaced(slow)
         for number, stream in enumerate(sim.streams):
             self._check(number, stream, steady_s, may_have_failed=number < earlier)
         answered = [stream for stream in sim.streams if len(stream.tokens) == stream.job.max_tokens]
@@ -96,6 +109,7 @@ class LivenessRun:
     def _break(self, name: str, fault: str) -> None:
         sim = self.sim
         self._say(f"{fault} {name}")
+        self._broken.add(name)
         if fault in ("kill", "power off"):
             sim.crash(name, power_loss=fault == "power off")
         elif fault == "pause":
@@ -111,10 +125,27 @@ class LivenessRun:
 
     def _heal_core(self) -> None:
         self._say(f"heal only {', '.join(core := [*self._workers, *self._gateways])}")
+        self._broken -= set(core)
         for name in core:
             self.sim.network.mend(self._cuts.get(name, []))
             self.sim.node(name).process.resume()
             self.sim.restart(name)
+
+    def _add_nuisance(self) -> list[str]:
+        rng = Random(f"nuisance {self.sim.seed}")
+        slow = (nuisance := rng.choice(NUISANCES))(self.sim, rng)
+        self._say(f"{nuisance.__name__.replace('_', ' ')} {', '.join(slow)}")
+        return slow
+
+    def _check_replaced(self, slow: list[str]) -> None:
+        """If the ring works, and a sound spare that is as large stands by in the same city."""
+        sim = self.sim
+        rings = [{spec.worker.name for spec in plan.stages} for plan in sim.plans.values()]
+        free = sim.workers.keys() - self._broken.union(*rings)
+        sites = {sim.workers[name].process.site for name in free if sim.pages_of(name) >= CAPACITY_PAGES}
+        is_kept = any(ring >= set(slow) and not ring & self._broken for ring in rings)
+        if is_kept and any(sim.workers[name].process.site in sites for name in slow):
+            raise SimulationError(f"{slow} still slow their ring after {STEADY_S:g} s, beside a spare")
 
     def _serve_for(self, duration_s: float) -> None:
         sim, until_s = self.sim, self.sim.clock.now_s + duration_s
@@ -123,6 +154,7 @@ class LivenessRun:
                 if client not in self._clients or self._clients[client].ended():
                     self._clients[client] = self._ask(is_large=client == CHATS)
             sim.run_for(LOOK_S)
+            self._generations |= {plan.generation for plan in sim.plans.values()}
 
     def _ask(self, is_large: bool) -> Stream:
         """A large request fits any ring, but not beside the chats. None is sent again after an error."""

@@ -138,6 +138,7 @@ class Network:
         self.listeners: dict[str, Listener] = {}  # By name, which is a node's address too.
         self.strangers: set[Process] = set()  # They have other weights, so their links are rightly refused.
         self.impairments: dict[str, Impairment] = {}  # By name.
+        self.detours_s: dict[tuple[str, str], float] = {}  # From one name to another.
         self._cuts: set[Direction] = set()
         self._free_s: dict[tuple[str, str], float] = defaultdict(float)
         self._numbers = itertools.count()
@@ -159,7 +160,7 @@ class Network:
         delay_s = self.delay_s(source.site, target.site)
         if impairment := self.impairments.get(source.name):
             sent_s += impairment.delay_s + 2 * delay_s * self._resendings(frame_bytes, impairment.loss_share)
-        return sent_s + delay_s
+        return sent_s + delay_s + self.detours_s.get((source.name, target.name), 0)
 
     def _resendings(self, frame_bytes: int, loss_share: float) -> int:
         """There is no parity here, so a frame waits a round trip for each."""

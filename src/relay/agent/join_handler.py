@@ -59,7 +59,7 @@ class JoinHandler:
         key = certificates.key_in_request(join_request.request)
         digest = certificates.key_digest(key)
         await self._gossiper.hear_say(self._proof_in(join_request, key))
-        if not await self._gossiper.catch_up():
+        if not (await self._gossiper.catch_up() or self._must_renew(join_request, key)):
             raise NotYetError(
                 self._gossiper.problem
                 or "too few gateways are up to know who has been shut out; "
@@ -86,6 +86,18 @@ class JoinHandler:
         certificate = self._authority.sign(key, name, "worker", certificate_life())
         response = JoinResponse(name, certificate, self._authority.pem, roster.addresses_for(name))
         return self._with_secrets(response) if join_request.gateway and join_request.token else response
+
+    def _must_renew(self, join_request: JoinRequest, key: certificates.PublicKey) -> bool:
+        """Whether a machine that this gateway serves anyway is on its way to losing its certificate.
+
+        Unlike an admission, a renewal can be taken back: a removal shuts out a name, whatever it shows.
+        """
+        return (
+            join_request.token is None
+            and self._gossiper.is_level
+            and self._authority.name_in(join_request.certificate, key) is not None
+            and timedelta() < certificates.time_left(join_request.certificate) < certificate_life() / 2
+        )
 
     def _proof_in(self, join_request: JoinRequest, key: certificates.PublicKey) -> Roster:
         """What the cluster once signed, and this gateway's disk may have forgotten."""

@@ -5,6 +5,8 @@ Certificates are renewed here too. While no gateway answers, the nodes go on as 
 """
 
 import asyncio
+import math
+import time
 from contextlib import closing, suppress
 
 from relay.agent import enrolment
@@ -22,6 +24,8 @@ from relay.transport.certificates import is_due
 EVERY_S = 0.5
 TIMEOUT_S = 3.0
 RETRY_S = 5.0  # After the news has come, but could not be acted on.
+# Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
+LEAST_SHARE_BETWEEN_RENEWALS = 0.01
 
 
 class NewsPoller:
@@ -36,6 +40,7 @@ class NewsPoller:
             terminal,
         )
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
+        self._renewed_s = -math.inf
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
@@ -56,12 +61,13 @@ class NewsPoller:
 
     def _ask(self) -> News:
         machine, addresses = self._machine, self._credentials.gateways()
-        if is_due(self._credentials, certificate_life()):
+        if is_due(self._credentials, life := certificate_life()):
             if self._is_gateway:
                 enrolment.renew_as_gateway(machine.folder, machine.identity.name, machine.listeners.advertise)
-            else:
+            elif time.monotonic() - self._renewed_s > LEAST_SHARE_BETWEEN_RENEWALS * life.total_seconds():
                 with suppress(NoAnswerError):  # The certificate is good for a long while yet.
                     enrolment.renew(self._credentials)
+                    self._renewed_s = time.monotonic()
         # A gateway's own registrar comes first, and knows best whether that gateway serves.
         return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
 

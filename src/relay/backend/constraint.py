@@ -52,7 +52,7 @@ class Constraints:
 
     def __init__(self, checkpoint: Checkpoint, clocks: Clocks, pool: GrammarPool | None = None) -> None:
         """Without a pool, grammars run in this process with no hard limit, as a simulation needs."""
-        self._checkpoint, self._clocks, self._pool = checkpoint, clocks, pool
+        self._checkpoint, self.clocks, self._pool = checkpoint, clocks, pool
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
         self._all_repaid_s = -math.inf
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
@@ -72,12 +72,12 @@ class Constraints:
 
     def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
-        now_s = self._clocks.wall_s()
+        now_s = self.clocks.wall_s()
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
         if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
             return None
-        began_s = self._clocks.processor_s()
+        began_s = self.clocks.processor_s()
         try:
             state = work()
             _ = state.mask, state.forced
@@ -86,7 +86,7 @@ class Constraints:
             return None
         finally:
             helpers_s, waited_s = self._pool.take_bill() if self._pool else ({}, 0.0)
-            own_s = self._clocks.processor_s() - began_s
+            own_s = self.clocks.processor_s() - began_s
             self._all_repaid_s = max(now_s, self._all_repaid_s) + max(own_s, waited_s) / JOINT_SHARE
             spent_s = own_s + helpers_s.pop(constraint.tenant, 0)
             for tenant, late_s in helpers_s.items():

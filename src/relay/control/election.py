@@ -1,7 +1,8 @@
 """Elects one gateway's planner, and commits its decisions to etcd.
 
 Every gateway plans, so each has the history that planning needs; the elected one commits, and any may
-commit a repair. A commit is one transaction that holds only if the election and every plan are as the
+commit a repair. Whatever can wait is left to the elected one, since two that saw it differently would undo
+each other's moves. A commit is one transaction that holds only if the election and every plan are as the
 planner saw them, so two planners that commit at once can do no harm.
 """
 
@@ -55,7 +56,9 @@ class Candidacy:
     def _is_repair_overdue(self, view: View, plans: Sequence[Plan], now_s: float) -> bool:
         changes = ((view.plans.get(plan.ring), plan) for plan in plans if plan.stages)
         due = [
-            old.generation for old, new in changes if old and old.stages and old.generation < new.generation
+            old.generation
+            for old, new in changes
+            if old and old.stages and self._planner.cannot_wait(old, new)
         ]
         self._unrepaired.observe(due, now_s)
         return bool(self._unrepaired.past(DEPOSE_AFTER_S))

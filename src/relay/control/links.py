@@ -91,6 +91,11 @@ class Links:
         if peer and (dialer := self._dialers.get(peer)):
             dialer.send(wire.encode(message), _priority(message))
 
+    def ping(self, peer: Peer, now_s: float) -> None:
+        """Only on a link that is open and warm, so that the echo times the path and nothing else."""
+        if (link := self._open.get(peer)) and not (link.warm_up and not link.warm_up.is_done):
+            self.send(peer, wire.Ping(now_s))
+
     def unsent_bytes(self, peer: Peer | None) -> int:
         return self._dialers[peer].unsent_bytes if peer and peer in self._dialers else 0
 

@@ -166,6 +166,10 @@ class Rings:
         return {number: ring.state for number, ring in self._placer.monitor.rings.items()}
 
     @property
+    def cache_slots(self) -> Sequence[int]:
+        return self._placer.monitor.cache_slots
+
+    @property
     def unheard(self) -> Container[Peer]:
         return self._placer.monitor.observe().unheard_s
 

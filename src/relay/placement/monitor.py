@@ -4,9 +4,10 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 from relay.control.plan import Peer, Plan, Suspicion, View
-from relay.placement.pings import Contact, lateness_s
+from relay.placement.pings import Contact, detour_s, lateness_s
 from relay.placement.ring import Ring
 from relay.placement.states import POLICIES, Policy, Seen, State
+from relay.placement.stragglers import remote_stages
 from relay.placement.timing import Timing
 
 
@@ -35,6 +36,7 @@ class Monitor:
         self.by_first_stage: dict[Peer, Ring] = {}
         self._timing, self._now_s = timing, 0.0
         self._is_loading: dict[Peer, bool] = {}  # Of every member.
+        self._hoped_s: dict[int, float] = {}  # By ring: when it was last open, or loading.
 
     @property
     def links(self) -> dict[Peer, Plan | None]:
@@ -50,6 +52,18 @@ class Monitor:
         loading = [self._is_loading.get(spec.worker) for spec in ring.plan.stages]
         return not ring.status.answered and None not in loading and any(loading)
 
+    @property
+    def cache_slots(self) -> list[int]:
+        """The size of each KV cache that a new request may count on.
+
+        Clients shorten a conversation that does not fit, so a ring counts until it has long been out of
+        service. If none is in service, all count, as nothing is known of which will be back.
+        """
+        since_s = self._now_s - self._timing.regrow_s
+        hopeful = [ring.slots for ring in self.rings.values() if self._hoped_s[ring.number] > since_s]
+        is_any_open = any(ring.is_open for ring in self.rings.values())
+        return hopeful if hopeful and is_any_open else [ring.slots for ring in self.rings.values()]
+
     def watch(self, view: View, now_s: float) -> None:
         self._is_loading = {member.peer: member.loading for member in view.members.values()}
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
@@ -61,6 +75,7 @@ class Monitor:
         before = self.rings.pop(plan.ring, None)
         if plan.stages:
             self.rings[plan.ring] = Ring(plan, self._timing, now_s)
+            self._hoped_s[plan.ring] = self._hoped_s[plan.ring] if before else now_s
             if before and _inherits_pages(plan, before.plan):
                 before.copy = self.rings[plan.ring]
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
@@ -73,6 +88,8 @@ class Monitor:
             ring.look(now_s)
             if self.contacts[ring.first_stage].silent_s(now_s) > self._timing.confirm_s:
                 ring.see(Seen.SILENCE)  # However long its steps are.
+            if ring.is_open or self.is_loading(ring):
+                self._hoped_s[ring.number] = now_s
             self._judge(ring, [late_s.get(spec.worker, 0) for spec in ring.plan.stages])
 
     def _judge(self, ring: Ring, late_s: list[float]) -> None:
@@ -81,7 +98,10 @@ class Monitor:
         if not ring.status.spare and not (twin and twin.status.spare):
             late_s = [0] * len(late_s)  # A full ring's busiest stage answers pings late too.
         is_relieved = not twin or 2 * ring.status.sequences <= twin.status.sequences
-        ring.stragglers.judge(late_s, twin.stragglers if twin else None, is_relieved)
+        remote = remote_stages(
+            ring.status, detour_s(ring.first_stage, self.contacts), has_twin=twin is not None
+        )
+        ring.stragglers.judge(late_s, twin.stragglers if twin else None, is_relieved, remote)
 
     def suspicions(self) -> Iterator[Suspicion]:
         """Neighbours report a silent stage. They cannot tell a deaf one, and a lone stage has none."""

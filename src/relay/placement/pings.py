@@ -2,11 +2,15 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from relay.control.plan import Peer
 from relay.placement.timing import Timing
 
+LEAST_DETOUR_S = 0.1  # A path that is slow by less is left alone, however short the trip.
+LONGEST_ROUND_TRIP_S = (
+    0.5  # Half way round the Earth and back. The measure of a path with no other beside it.
+)
 _RECENT_ECHOES = 8
 _FLUKES = 1  # So many of them may have met an outage or a lost packet. A worker that keeps pausing has more.
 
@@ -17,7 +21,7 @@ class Contact:
         self._heard_s = self._echoed_s = now_s + timing.first_contact_s
         self._timed_s = -math.inf
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
-        self._least_s = math.inf
+        self._baseline: deque[tuple[float, float]] = deque()  # When each came, and its round trip.
         self.was_heard = False
 
     def silent_s(self, now_s: float) -> float:
@@ -30,8 +34,15 @@ class Contact:
 
     @property
     def late_s(self) -> float:
-        """How much longer its echoes take than they once did."""
-        return sorted(self._round_trips_s)[-1 - _FLUKES] - self._least_s if self.is_timed else 0
+        """How much longer its echoes take than the quickest of the last few seconds.
+
+        That shows pauses. A route that stays longer soon counts for nothing, as it may be ours alone.
+        """
+        return max(sorted(self._round_trips_s)[-1 - _FLUKES] - self.least_s, 0) if self.is_timed else 0
+
+    @property
+    def least_s(self) -> float:
+        return min((round_trip_s for _, round_trip_s in self._baseline), default=math.inf)
 
     @property
     def is_timed(self) -> bool:
@@ -45,8 +56,19 @@ class Contact:
     def on_echo(self, sent_s: float, now_s: float) -> None:
         self._echoed_s = now_s
         if self._timed_s <= sent_s <= now_s:  # One at a time, so that an outage makes only one late.
-            self._timed_s, self._least_s = now_s, min(self._least_s, now_s - sent_s)
+            self._timed_s = now_s
             self._round_trips_s.append(now_s - sent_s)
+            self._baseline.append((now_s, now_s - sent_s))
+            while self._baseline[0][0] < now_s - self._timing.confirm_s:
+                self._baseline.popleft()
+
+
+def detour_s(peer: Peer, contacts: Mapping[Peer, Contact]) -> float:
+    """How much longer our route to a worker is than that to the others in its city."""
+    if not contacts[peer].is_timed or contacts[peer].least_s <= LEAST_DETOUR_S:
+        return 0
+    others_s = (each.least_s for other, each in contacts.items() if other.site == peer.site and other != peer)
+    return max(contacts[peer].least_s - min(others_s, default=LONGEST_ROUND_TRIP_S), 0)
 
 
 def lateness_s(contacts: Iterable[tuple[Peer, Contact]]) -> dict[Peer, float]:

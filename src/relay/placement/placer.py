@@ -21,7 +21,7 @@ from relay.placement.record import Placement, Reason, Record
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
-from relay.placement.states import POLICIES, Purpose, Seen, State
+from relay.placement.states import POLICIES, Purpose, State
 from relay.placement.timing import Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 
@@ -54,10 +54,11 @@ class Placer:
         return self.admissions["recover"] + self.admissions["hedge"]
 
     def start(self, job: Job, committed: Sequence[int], now_s: float) -> tuple[Record, list[Effect]]:
-        room_slots = self._most_slots_ever if committed else self._most_slots
+        most_slots = max(self.monitor.cache_slots, default=0)
+        room_slots = self._most_slots_ever if committed else most_slots
         record = Record(job, list(committed), now_s, now_s, room_slots)
         if not (rings := self._hopeful_rings(record)):
-            reason = Reason.TOO_LARGE if self._fits_nowhere(record) else Reason.UNAVAILABLE
+            reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
@@ -153,7 +154,7 @@ class Placer:
         """A first stage ends the sequences of a connection that it has lost."""
         if (ring := self.monitor.by_first_stage.get(worker)) is None:
             return []
-        ring.see(Seen.OVERDUE)
+        ring.on_link_lost()
         return self._lose(ring, now_s)
 
     def _lose(self, ring: Ring, now_s: float) -> list[Effect]:

@@ -53,6 +53,7 @@ class Ring:
         self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
         self.stragglers = Stragglers(plan, timing)
         self.answered_s = self._reported_s = self._uncopied_s = now_s
+        self._has_reported = False  # On this link. Its first count of answers does not say when they came.
         self._timing = timing
 
     def see(self, seen: Seen) -> None:
@@ -62,13 +63,18 @@ class Ring:
         self.answered_s = now_s
         self.see(Seen.SLOW_ANSWER if self.stragglers.has_one else Seen.ANSWER)
 
+    def on_link_lost(self) -> None:
+        self._has_reported = False
+        self.see(Seen.OVERDUE)
+
     def on_status(self, status: RingStatus, twin: "Ring | None", now_s: float) -> None:
         before, loads = self.status, status.loads or self.status.loads
         self.status = replace(status, ring=self.number, loads=loads)  # The plan says which ring it is.
         self.unreported = {each: rows for each, rows in self.unreported.items() if not each.is_admitted}
         has_committed, self._reported_s = self.answered_s > self._reported_s, now_s
         self._own_spare = max(status.spare, self._own_spare if self.owed_s["spare"] else 0)
-        if status.answered <= before.answered:
+        is_news, self._has_reported = self._has_reported and status.answered > before.answered, True
+        if not is_news:
             return
         self.stragglers.on_answer(status.loads)
         if not has_committed:  # Or this is old news, and would put off noticing a stall.

@@ -2,17 +2,26 @@
 
 Every row passes through every stage, so a ring's other stages are witnesses to what its rows should cost,
 whatever the load or the context. One that recalled those rows from its cache is no witness.
+
+A stage is a straggler too if it keeps pausing, which the gateway's pings show, or if it is at one end of a
+slow path, which its neighbours report.
 """
 
 from collections import defaultdict, deque
 from collections.abc import Sequence
 
 from relay.control.plan import Plan
+from relay.placement.pings import LEAST_DETOUR_S
 from relay.placement.timing import HEARTBEAT_S, Timing
-from relay.ring.messages import Load
+from relay.ring.messages import Load, RingStatus
 
 SLOW_RATIO = 3  # A stage that shares its cores equally with another program is half as fast, and stays.
 TYPICAL_STEP_ROWS = 128
+# A detour counts from this share of the rest of a trip. With a twin, moving the streams costs little.
+_DETOUR_SHARE, _DETOUR_SHARE_WITH_TWIN = 1.0, 0.5
+_EARLIER_END = 0.8  # Either end of one slow path would do. The later is preferred.
+_AS_REMOTE = 0.6  # A stage that is under suspicion stays so, while its detour is this share of the worst.
+_THINNEST_BYTES_PER_S = 2**16  # Fewer fill no sound link.
 _SAME_WORK = 0.8  # The share of a stage's rows that a witness must have computed too.
 _REPORTS = 10  # About a second's, on a quick ring.
 _NOISE_S = 0.025
@@ -26,6 +35,7 @@ class Stragglers:
         self._timing = timing
         self._costs = [spec.cost for spec in plan.stages]
         self._reports: deque[Sequence[Load]] = deque(maxlen=_REPORTS)
+        self._lateness_s: deque[Sequence[float]] = deque(maxlen=round(timing.distrust_s / HEARTBEAT_S))
         self._slow_s = 0.0  # Rises while some stage is slow, and falls while none is.
         self._well_s = 0.0
         self._proof_s: defaultdict[int, float] = defaultdict(float)  # By stage: its time of being slow.
@@ -44,9 +54,12 @@ class Stragglers:
         if len(loads) == len(self._costs):
             self._reports.append(loads)
 
-    def judge(self, late_s: Sequence[float], twin: "Stragglers | None", may_blame: bool) -> None:
-        """Call at every heartbeat, with how late each stage answers pings."""
-        stage = self._late_stage(late_s)
+    def judge(
+        self, late_s: Sequence[float], twin: "Stragglers | None", may_blame: bool, remote: Sequence[int] = ()
+    ) -> None:
+        """Call at every heartbeat, with how late each stage answers pings, and the `remote_stages`."""
+        self._lateness_s.append(late_s)
+        stage = max(remote, key=self._proof_s.__getitem__) if remote else self._late_stage(late_s)
         if stage is None:
             stage = next((each for each in range(len(late_s)) if self._is_slow(each, twin)), None)
         change_s = -HEARTBEAT_S if stage is None else HEARTBEAT_S
@@ -55,21 +68,31 @@ class Stragglers:
         if self._well_s > self._timing.distrust_s:
             self._proof_s.clear()
         elif stage is not None and self.has_one and may_blame:
+            for other, proof_s in self._proof_s.items():  # If they are slow by turns, none is to blame.
+                self._proof_s[other] = max(proof_s - HEARTBEAT_S * (other != stage), 0)
             self._proof_s[stage] += HEARTBEAT_S
 
     def _late_stage(self, late_s: Sequence[float]) -> int | None:
-        """Pings show pauses and delay, which batches may not: they fall into step with the pauses."""
-        *others_s, worst_s = sorted(late_s)
+        """Pings show pauses, which batches may not: they fall into step with them.
+
+        Where all keep pausing, each is the only one now and then. So the others count at their recent worst.
+        """
+        stage = late_s.index(worst_s := max(late_s))
         margin_s = max(_NOISE_S, *(cost.of(TYPICAL_STEP_ROWS) for cost in self._costs))
-        return late_s.index(worst_s) if worst_s > SLOW_RATIO * max(others_s, default=0) + margin_s else None
+        if worst_s <= margin_s:
+            return None
+        others_s = (
+            each_s for past in self._lateness_s for other, each_s in enumerate(past) if other != stage
+        )
+        return stage if worst_s > SLOW_RATIO * max(others_s, default=0) + margin_s else None
 
     def _is_slow(self, stage: int, twin: "Stragglers | None") -> bool:
-        usual = twin._slowness(stage) if twin else None
-        if usual is None and stage == len(self._costs) - 1:
-            return False  # It also samples, so only a twin can say what it should take.
-        return (self._slowness(stage) or 0) > SLOW_RATIO * max(usual or 0, 1)
+        """Only a twin can say what sampling should take."""
+        usual = twin._slowness(stage, with_sampling=True) if twin else None
+        own = self._slowness(stage, with_sampling=usual is not None)
+        return (own or 0) > SLOW_RATIO * max(usual or 0, 1)
 
-    def _slowness(self, stage: int) -> float | None:
+    def _slowness(self, stage: int, *, with_sampling: bool) -> float | None:
         """Its recent computing time, over what its slowest witness would have taken. None if it has none."""
         if len(self._reports) < 2:
             return None
@@ -83,4 +106,34 @@ class Stragglers:
             if other != stage and work.rows >= _SAME_WORK * own.rows > 0 and work.rated_s(cost) > 0
         ]
         scheduling_s = own.steps * _SCHEDULING_S if stage == 0 else 0
-        return (own.seconds - scheduling_s) / (max(expected_s) + _NOISE_S) if expected_s else None
+        own_s = own.seconds - scheduling_s - (0 if with_sampling else own.sampling_s)
+        return own_s / (max(expected_s) + _NOISE_S) if expected_s else None
+
+
+def remote_stages(status: RingStatus, own_detour_s: float, *, has_twin: bool) -> list[int]:
+    """Those whose replacement would rid the ring of a path that makes trips far longer, the best first.
+
+    `own_detour_s` is on this gateway's path to the first stage, which a request takes only once.
+    """
+    if not status.spare:
+        return []  # A full ring's busiest stage answers pings late too.
+    if own_detour_s > max(SLOW_RATIO * status.trip_s, LEAST_DETOUR_S):
+        return [0]
+    loads, detours_s = status.loads, []
+    for stage, load in enumerate(loads):
+        after = loads[(stage + 1) % len(loads)]
+        inward_s = _unqueued_s(loads[stage - 1].next_detour_s, load, status)
+        detours_s.append(inward_s + _EARLIER_END * _unqueued_s(after.previous_detour_s, after, status))
+    worst_s, share = max(detours_s), _DETOUR_SHARE_WITH_TWIN if has_twin else _DETOUR_SHARE
+    rest_s = status.trip_s - worst_s / 2  # Rows take only one way of a round trip.
+    if worst_s <= max(share * rest_s, LEAST_DETOUR_S):
+        return []
+    ends = (stage for stage, detour_s in enumerate(detours_s) if detour_s > _AS_REMOTE * worst_s)
+    return sorted(ends, key=detours_s.__getitem__, reverse=True)
+
+
+def _unqueued_s(detour_s: float, receiver: Load, status: RingStatus) -> float:
+    """Less what the ring's own rows may explain. A long prompt's queue is level, like a long route."""
+    if receiver.link_bytes_per_s < _THINNEST_BYTES_PER_S:
+        return detour_s
+    return 0 if status.prompts else max(detour_s - receiver.link_queue_s, 0)

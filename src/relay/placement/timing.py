@@ -27,6 +27,7 @@ class Timing:
     reply_s: float = 4.0  # A request is accepted or refused by then, since its client hears nothing before.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
     distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
+    trial_s: float = 20.0  # Replacing a straggler has helped, once its ring has worked this long with none.
     regrow_s: float = 25.0  # A stream that no KV cache now holds waits this long for a larger, at most.
     memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
     drain_s: float = 60.0  # Streams have this long to leave a draining ring.
@@ -37,7 +38,7 @@ class Timing:
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
         assert self.confirm_s < self.reply_s  # By then a silent ring is known to be down.
-        assert self.distrust_s < min(self.regrow_s, self.memory_s, self.drain_s)
+        assert self.distrust_s < min(self.trial_s, self.regrow_s, self.memory_s, self.drain_s)
 
     @property
     def unheard_s(self) -> float:

@@ -58,6 +58,7 @@ class BatchQueue:
         check_batch(batch, self._cache.layers)
         rows = len(batch.states) // self._cache.layers.row_bytes
         self._load_meter.link.observe(rows, batch.sent_s, now_s)
+        self._load_meter.link_bytes.add(len(batch.states), now_s)
         for window in batch.windows:
             if window.rollback is not None and (state := self._cache.sequences.get(window.sequence)):
                 state.raise_fence(window)

@@ -6,6 +6,8 @@ may still be accepted, verifies them, and sends the verdicts straight to the fir
 
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from relay.backend.constraint import Constraints
 from relay.backend.interface import Floats
@@ -131,26 +133,37 @@ class LastStage(LaterStage):
         super().__init__(generation, cache, cost)
         self._verifier = Verifier(cache.layers, cache.nan_guard, constraints)
         self._verification: Verification | None = None
+        self._wall_s = constraints.clocks.wall_s
+
+    @contextmanager
+    def _sampling(self) -> Iterator[None]:
+        """No other stage does this work, so it is left out when stages are compared."""
+        began_s = self._wall_s()
+        yield
+        self._load_meter.sampling_s += self._wall_s() - began_s
 
     def _run(self, merged: MergedBatches) -> StepOutput:
         if any(batch.live_sequences for batch in merged.batches):
             self._verifier.keep_only(self._cache.sequences)
         layers, rows = self._cache.layers, StepRows()
         sources: list[int] = []
-        for state, window, first in merged.admitted:
-            offsets = self._verifier.select(window)
-            self._load_meter.skipped_rows += len(window.tokens) - len(offsets)
-            # Even with no row to run, it may bring the hashes that let pages into the prefix cache.
-            if self._verifier.knows(window.sequence):
-                rows.add(state, window, offsets)
-                sources += [first + offset for offset in offsets]
+        with self._sampling():
+            for state, window, first in merged.admitted:
+                offsets = self._verifier.select(window)
+                self._load_meter.skipped_rows += len(window.tokens) - len(offsets)
+                # Even with no row to run, it may bring the hashes that let pages into the prefix cache.
+                if self._verifier.knows(window.sequence):
+                    rows.add(state, window, offsets)
+                    sources += [first + offset for offset in offsets]
         ran = self._cache.run(rows, merged.states(layers)[sources])
-        self._verification = self._verifier.verify(ran.outputs)
+        with self._sampling():
+            self._verification = self._verifier.verify(ran.outputs)
         return ran
 
     def _on_chunk(self, chunk: MergedBatches, ran: StepOutput) -> None:
-        offsets = [offset for _, window, _ in chunk.admitted for offset in self._verifier.select(window)]
-        self._verification = self._verifier.verify(ran.outputs[offsets])
+        with self._sampling():
+            offsets = [offset for _, window, _ in chunk.admitted for offset in self._verifier.select(window)]
+            self._verification = self._verifier.verify(ran.outputs[offsets])
 
     def _message(
         self, merged: MergedBatches, ran: StepOutput, cleared: int, began_s: float, now_s: float

@@ -8,14 +8,15 @@ from relay.ring.messages import Cost, Load, Work
 from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 
-_BUSY_SPAN_S = 1.0
+_BUSY_SPAN_S, _LINK_SPAN_S = 1.0, 2.0
 _FAR_SLOTS_A_ROW = 512  # A step with more far slots a row than this measures the cost of context.
 
 
 class LoadMeter:
     def __init__(self, prior: Cost) -> None:
-        self.link = LinkMeter()
+        self.link, self.link_bytes = LinkMeter(), Rate(_LINK_SPAN_S)
         self.skipped_rows = 0
+        self.sampling_s = 0.0  # In the step that is under way.
         self._steps, self._recent = CostMeter(prior), RecentRows()
         self._context, self._drafts = ContextMeter(), CostMeter(Cost(prior.step_s, 0))
         self._busy = Rate(_BUSY_SPAN_S)
@@ -39,7 +40,9 @@ class LoadMeter:
             self._learn_cost(rows, far_slots, now_s - began_s)
             self._busy.add(now_s - began_s, now_s)
             done = self._work
-            self._work = Work(done.steps + 1, done.rows + rows, done.seconds + now_s - began_s)
+            seconds, sampling_s = done.seconds + now_s - began_s, done.sampling_s + self.sampling_s
+            self._work = Work(done.steps + 1, done.rows + rows, seconds, sampling_s)
+        self.sampling_s = 0
 
     def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
         """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not."""
@@ -61,6 +64,7 @@ class LoadMeter:
             busy_share=min(self._busy.per_s(now_s), 1),
             link_row_s=self.link.row_s,
             link_queue_s=self.link.queue_s,
+            link_bytes_per_s=self.link_bytes.per_s(now_s),
             used_pages=cache.layers.used_pages,
             fenced_windows=cache.fenced_windows,
             fenced_rows=cache.fenced_rows,

@@ -90,9 +90,11 @@ class Work(Struct, frozen=True, array_like=True):
     steps: Id = 0
     rows: Id = 0
     seconds: Annotated[float, Meta(ge=0, le=2**53)] = 0
+    sampling_s: Annotated[float, Meta(ge=0, le=2**53)] = 0  # The last stage's part of that, grammars and all.
 
     def since(self, old: "Work") -> "Work":
-        return Work(self.steps - old.steps, self.rows - old.rows, max(self.seconds - old.seconds, 0))
+        seconds, sampling_s = max(self.seconds - old.seconds, 0), max(self.sampling_s - old.sampling_s, 0)
+        return Work(self.steps - old.steps, self.rows - old.rows, seconds, sampling_s)
 
     def rated_s(self, cost: Cost) -> float:
         return self.steps * cost.step_s + self.rows * cost.row_s
@@ -119,6 +121,10 @@ class Load(Struct, frozen=True, array_like=True):
     loading: tuple[Id, ...] = ()  # The sequences whose pages it is reading from its disk.
     stored_bytes: Id = 0
     fell_short: tuple[tuple[Id, Count], ...] = ()  # Sequences whose load ended early, with their slots.
+    link_bytes_per_s: Annotated[float, Meta(ge=0, le=2**53)] = 0
+    # How much longer a round trip to each neighbour takes than to a worker that could replace it.
+    next_detour_s: Seconds = 0
+    previous_detour_s: Seconds = 0
 
 
 class Batch(Struct, frozen=True, tag=True):

@@ -126,8 +126,11 @@ def key_digest_in(certificate_der: bytes) -> str:
 
 def is_due(credentials: Credentials, life: timedelta) -> bool:
     """Whether a third of the certificate's life has gone, which leaves time to try and try again."""
-    certificate = x509.load_pem_x509_certificate(credentials.certificate.read_bytes())
-    return certificate.not_valid_after_utc - datetime.now(UTC) < life * 2 / 3
+    return time_left(credentials.certificate.read_bytes()) < life * 2 / 3
+
+
+def time_left(pem: bytes) -> timedelta:
+    return x509.load_pem_x509_certificate(pem).not_valid_after_utc - datetime.now(UTC)
 
 
 def new_key() -> Key:

@@ -64,7 +64,7 @@ class Assignments:
         if self.assignment == before:
             return False
         generation = self.assignment.plan.generation if self.assignment else 0
-        self.detector.guard(generation, self._previous_stage, self.next_stage, now_s)
+        self.detector.guard(generation, self.previous_stage, self.next_stage, now_s)
         return True
 
     def shard_to_hold(self, held: Shard | None) -> Shard | None:
@@ -101,7 +101,7 @@ class Assignments:
         return ring in self._plans and any(spec.worker == peer for spec in self._plans[ring].stages)
 
     def sends_windows(self, peer: Peer) -> bool:
-        return peer == self._previous_stage
+        return peer == self.previous_stage
 
     def _find(self, named: Callable[[StageSpec], Peer | None]) -> Assignment | None:
         for plan in sorted(self._plans.values(), key=lambda plan: -plan.version):
@@ -111,7 +111,7 @@ class Assignments:
         return None
 
     @property
-    def _previous_stage(self) -> Peer | None:
+    def previous_stage(self) -> Peer | None:
         previous = self.assignment and self.assignment.neighbour(-1)
         return previous.worker if previous else None
 
@@ -139,6 +139,19 @@ class Assignments:
             return []
         return [following.worker, *self._spares(following.worker.site)[:MAX_EARLY_SPARES]]
 
+    @property
+    def stand_ins(self) -> dict[Peer, list[Peer]]:
+        """For each neighbour, the workers in its city that would take its streams or its place."""
+        neighbours = filter(None, map(self.assignment.neighbour, (-1, 1))) if self.assignment else ()
+        return {
+            spec.worker: [
+                peer
+                for peer in (spec.partner, *self._spares(spec.worker.site)[:MAX_EARLY_SPARES])
+                if peer and peer.site == spec.worker.site
+            ]
+            for spec in neighbours
+        }
+
     def _spares(self, site: str) -> list[Peer]:
         """The spares at a site, in the order in which the planner takes them."""
         placed = {spec.worker for plan in self._plans.values() for spec in plan.stages}
@@ -148,4 +161,4 @@ class Assignments:
     @property
     def peers(self) -> list[Peer]:
         """Whom to keep a link to. The link to the stage before us is only for its heartbeats."""
-        return list(filter(None, (*self.downstream, self.partner, self._previous_stage)))
+        return list(filter(None, (*self.downstream, self.partner, self.previous_stage)))

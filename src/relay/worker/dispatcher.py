@@ -22,6 +22,7 @@ from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.engine import Engine
+from relay.worker.path_meter import PathMeter
 from relay.worker.stage_runner import StageRunner
 from relay.worker.watchdog import MAX_EXPECTED_ROWS, Watchdog
 
@@ -53,6 +54,7 @@ class Dispatcher:
         )
         self.engine = make_engine(runner, self.perform, self.callers.reject)
         self.links = Links(host, me, self._on_callee_heartbeat)
+        self._paths, self._timed = PathMeter(), list[Peer]()
         self._ask_disk = start_disk(self.engine.on_disk)
         self._watchdog = Watchdog(runner.nan_guard)
         self._shard: Shard | None = None
@@ -120,8 +122,10 @@ class Dispatcher:
         doubtful = self._peer_version > self._etcd_version and now_s - self._peer_version_s > CONFIRM_WITHIN_S
         return self._peer_version if doubtful else 0
 
-    def _on_callee_heartbeat(self, peer: Peer, _: wire.Message) -> None:
-        self._assignments.detector.hear(peer, self._now_s())
+    def _on_callee_heartbeat(self, peer: Peer, message: wire.Message) -> None:
+        self._assignments.detector.hear(peer, now_s := self._now_s())
+        if isinstance(message, wire.Ping):
+            self._paths.on_echo(peer, message.sent_s, now_s)
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
@@ -133,8 +137,15 @@ class Dispatcher:
         self._watchdog.check(self.engine.task, cost.of(min(rows, MAX_EXPECTED_ROWS)), now_s)
         self.links.heartbeat(now_s)
         self.callers.heartbeat(now_s)
+        self._time_paths(now_s)
         self._throttle_pages()
         return self._assignments.detector.tick(now_s)
+
+    def _time_paths(self, now_s: float) -> None:
+        if self._timed != self._paths.peers:
+            self._keep_links()
+        for peer in self._paths.to_ping(now_s):
+            self.links.ping(peer, now_s)
 
     def can_leave(self, now_s: float) -> bool:
         """Call often, once draining. True when our stage has gone to another, or the ring has run dry."""
@@ -164,7 +175,7 @@ class Dispatcher:
         return is_later_tokens and not self._assignments.twin
 
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
-        """Add to this stage's `Load` what the stage itself does not know: its link and its store."""
+        """Add to this stage's `Load` what the stage itself does not know: its links and its store."""
         link = self.links.report(self._assignments.next_stage)
         store = self._runner.store
         ours = replace(
@@ -172,6 +183,8 @@ class Dispatcher:
             link=link,
             owes_pages=store is not None and store.owes_twin_pages,
             stored_bytes=self._runner.files.held_bytes,
+            next_detour_s=self._paths.detour_s(self._assignments.next_stage),
+            previous_detour_s=self._paths.detour_s(self._assignments.previous_stage),
         )
         return replace(message, loads=(*message.loads[:-1], ours))
 
@@ -186,7 +199,12 @@ class Dispatcher:
 
     def _keep_links(self) -> None:
         assignments, ours = self._assignments, self._assignments.assignment
-        self.links.keep(dict.fromkeys(assignments.peers, ours.plan if ours else None), assignments.downstream)
+        self._paths.watch(assignments.stand_ins)
+        self._timed = self._paths.peers
+        wanted = dict.fromkeys(assignments.peers, ours.plan if ours else None)
+        self.links.keep(
+            wanted | {peer: None for peer in self._timed if peer not in wanted}, assignments.downstream
+        )
 
     def _throttle_pages(self) -> None:
         if store := self._runner.store:

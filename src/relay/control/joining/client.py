@@ -1,8 +1,11 @@
 """Calls to gateways' registrars. They block, so an event loop makes them from a thread."""
 
 import ssl
+import threading
 import time
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from typing import TypeVar
 
 import httpx
@@ -32,6 +35,8 @@ class Registrars:
         """A bare context is for a machine that has no certificate to show."""
         self._identity, self._timeout_s = identity, timeout_s
         self._clients: dict[bytes, httpx.Client] = {}  # By the certificate that each shows.
+        self._calls: Counter[bytes] = Counter()  # Those under way, likewise.
+        self._lock = threading.Lock()
         self._failed_s: dict[str, float] = {}  # When each last did. The latest to fail is asked last.
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
@@ -58,9 +63,8 @@ class Registrars:
     ) -> bytes:
         try:
             method = "GET" if body is None else "POST"
-            response = self._client().request(
-                method, f"https://{address}/{path}", content=body, headers=headers
-            )
+            with self._client() as client:
+                response = client.request(method, f"https://{address}/{path}", content=body, headers=headers)
         except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
             raise NoAnswerError(f"{address}: {str(error) or type(error).__name__}") from None
         if response.status_code == REFUSED:
@@ -73,14 +77,31 @@ class Registrars:
         for client in list(self._clients.values()):
             client.close()
 
-    def _client(self) -> httpx.Client:
-        """A new one for each certificate: OpenSSL crashes if a context changes under another thread."""
+    @contextmanager
+    def _client(self) -> Iterator[httpx.Client]:
+        """A new one for each certificate: OpenSSL crashes if a context changes under another thread.
+
+        An earlier one is closed at the first call that finds it idle.
+        """
         identity = self._identity
         certificate = identity.certificate.read_bytes() if isinstance(identity, Credentials) else b""
-        if certificate not in self._clients:
-            if isinstance(identity, Credentials):
-                identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
-            client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False)
-            client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
-            self._clients.setdefault(certificate, client)
-        return self._clients[certificate]
+        with self._lock:
+            for earlier in self._clients.keys() - {certificate, *self._calls}:
+                self._clients.pop(earlier).close()
+            if certificate not in self._clients:
+                self._clients[certificate] = self._new_client()
+            client = self._clients[certificate]
+            self._calls[certificate] += 1
+        try:
+            yield client
+        finally:
+            with self._lock:
+                self._calls -= Counter([certificate])
+
+    def _new_client(self) -> httpx.Client:
+        identity = self._identity
+        if isinstance(identity, Credentials):
+            identity = Credentials(identity.directory).registrar_context()  # Nobody keeps this one fresh.
+        client = httpx.Client(verify=identity, timeout=self._timeout_s, trust_env=False)
+        client.headers["Accept-Encoding"] = "identity"  # Or a file's `.gz` would be sent in its place.
+        return client

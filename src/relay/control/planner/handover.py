@@ -173,4 +173,4 @@ def _is_settled(decision: Decision, spare: Member) -> bool:
     """Whether the spare, and its city, have been healthy for a while."""
     peer, liveness = spare.peer, decision.liveness
     is_new = liveness.present_for_s(peer) < decision.settings.timing.distrust_s
-    return not is_new and not liveness.live_culprits(peer.site)
+    return not is_new and not liveness.live_culprits(peer.site) and liveness.hindsight.may_return(peer)

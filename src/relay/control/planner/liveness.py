@@ -2,7 +2,8 @@
 
 It weighs the suspicions that stages publish about their neighbours, lapsed leases in etcd, and what this
 gateway sees for itself. Nobody is blamed during an outage, or in a ring whose batches are coming back. In a
-ring with a twin a suspicion must stand for a while, because its streams have already left.
+ring with a twin a suspicion must stand for a while, because its streams have already left. So it must
+after false alarms: see `Hindsight`.
 """
 
 import math
@@ -11,6 +12,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from relay.control.plan import Member, Peer, Plan, Suspicion, View
+from relay.control.planner.hindsight import Hindsight
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 from relay.placement.timing import Timing
@@ -71,7 +73,7 @@ class Liveness:
         self.seen, self._timing = Observation(), timing
         self._view = View()
         self._now_s = 0.0
-        self._outage = Outage(timing)
+        self._outage, self.hindsight = Outage(timing), Hindsight(timing)
         self._arrived_s: dict[Peer, float] = {}
         self._absent = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
@@ -87,6 +89,7 @@ class Liveness:
 
     def observe(self, view: View, seen: Observation, now_s: float) -> None:
         self._note_deaths(view, now_s)
+        self.hindsight.observe(view, seen, now_s)
         self._view, self.seen, self._now_s = view, seen, now_s
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
@@ -107,7 +110,7 @@ class Liveness:
             for stage in range(len(plan.stages))
             if (peer := self._culprit(plan, stage))
         }
-        self._stragglers = set() if excused else set(seen.stragglers)
+        self._stragglers = set() if excused else set(self.hindsight.stragglers())
         self._remember(now_s)
 
     def member(self, peer: Peer) -> Member | None:
@@ -129,6 +132,12 @@ class Liveness:
     def is_draining(self, peer: Peer) -> bool:
         member = self.member(peer)
         return member is not None and member.draining
+
+    def is_hidden_from_a_gateway(self, plan: Plan) -> bool:
+        """Whether one suspects a ring that we hear answering. It can tell neither idleness nor stragglers."""
+        gateways = filter(None, map(self.member, self._gateways))
+        suspected = {each.generation for member in gateways for each in member.suspicions}
+        return plan.generation in suspected and self.seen.is_answering(plan)
 
     def is_straggler(self, peer: Peer) -> bool:
         return peer in self._stragglers
@@ -193,12 +202,16 @@ class Liveness:
         is_loading = (member := self.member(suspect)) is not None and member.loading
         is_loading &= not self.seen.policy(plan).is_up
         grace_s = self._timing.lease_s if is_loading else self._grace_s(plan, is_surrounded)
-        if standing_s.get(accusation := _Accusation(after, suspicion), -1) >= grace_s:
+        if self._has_stood(accusation := _Accusation(after, suspicion), grace_s):
             self._believed_s[accusation] = self._now_s
             return after if self._is_deaf(accusation) else suspect
         # One gateway's suspicion may be its own fault, so all must agree.
-        votes_s = (standing_s.get(_Accusation(gateway, suspicion), -1) for gateway in self._gateways)
-        return suspect if min(votes_s, default=-1) >= grace_s else None
+        votes = [self._has_stood(_Accusation(gateway, suspicion), grace_s) for gateway in self._gateways]
+        return suspect if votes and all(votes) else None
+
+    def _has_stood(self, accusation: _Accusation, grace_s: float) -> bool:
+        standing_s = self._standing.seconds.get(accusation, -math.inf)
+        return standing_s >= grace_s and not self.hindsight.is_too_soon(*accusation, standing_s)
 
     def _grace_s(self, plan: Plan, is_surrounded: bool) -> float:
         """How long a suspicion must stand. Without a working twin streams are waiting, so not at all.

@@ -36,6 +36,14 @@ class Planner:
         introduce_spares(decision)
         return decision.changes()
 
+    def cannot_wait(self, old: Plan, new: Plan) -> bool:
+        """Whether a change that has just been decided cannot be left to another gateway."""
+        liveness, workers = self._liveness, [spec.worker for spec in old.stages]
+        if liveness.is_straggler(workers[0]):
+            return True  # It may be slow for us alone, and our own tokens come from it.
+        is_losing = any(liveness.is_lost(worker) or liveness.is_draining(worker) for worker in workers)
+        return old.generation < new.generation and (is_losing or liveness.is_hidden_from_a_gateway(old))
+
     def _groups(self, decision: Decision) -> list[int]:
         """A number for each ring, which twins share, since `--rings` counts them as one."""
         return [ring // 2 if self.settings.standby else ring for ring in decision.rings]

@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from relay.backend.interface import PAGE_SLOTS
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.errors import ApiError, context_exceeded
@@ -27,8 +26,7 @@ class AdmissionControl:
     @property
     def context(self) -> int:
         """The longest sequence that both the model and some ring's KV cache can hold."""
-        slots = (PAGE_SLOTS * plan.capacity_pages for plan in self.cluster.view.plans.values() if plan.stages)
-        return min(self._most_context, max(slots, default=self._most_context))
+        return min(self._most_context, max(self.cluster.cache_slots, default=self._most_context))
 
     def check_share(self, request: ParsedRequest) -> None:
         rings = max(1, len(self.cluster.view.plans))
@@ -46,7 +44,7 @@ class AdmissionControl:
         """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
         if (longest := max(len(prompt.job.prompt) for prompt in request.prompts)) >= self.context:
             raise context_exceeded("prompt", self.context, longest)
-        slots = PAGE_SLOTS * sum(plan.capacity_pages for plan in self.cluster.view.plans.values())
+        slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
 
