@@ -45,6 +45,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
 | [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended | yes |
 | [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | **partly mended** |  |
+| [H16](h16-chats-behind-dear-prompts.md) | Prompts of just under 2,048 tokens kept chats waiting | mended |  |
 | [H16](h16-clock-ahead.md) | A worker whose clock was 11 days ahead ran out of descriptors | mended |  |
 | [H16](h16-gpt-oss-past-calls.md) | A gpt-oss conversation with 900 past calls was refused as too costly | mended |  |
 | [H16](h16-hybrids-deep-rebuild.md) | After lost windows, a hybrid's stages ran thousands of rows outside every budget | mended |  |
@@ -70,10 +71,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slows a busy ring | **open** |  |
 | [F8](f8-one-stage-overhead.md) | A small model on one stage is slower with speculation | **open** |  |
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens were once much later with speculation | **open** |  |
-| [T1](t1-queue-bound.md) | `--max-queue-s` is wrong both ways | **open** |  |
+| [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** |  |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | mended |  |
-| [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalls streams for up to a minute | **open** |  |
+| [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |

@@ -1,7 +1,7 @@
 # H16: A first stage that reported another ring's number brought the gateway down
 
-State: partly mended. A ring's number comes from its plan. H16's five other reports were each seen once or found by reading, and have
-not been reproduced: prompts just under 2,048 tokens keeping chats waiting, a leak of descriptors with a clock 11 days ahead, renewals that stop with a
+State: partly mended. A ring's number comes from its plan. [One more](h16-chats-behind-dear-prompts.md) is mended. H16's four other reports were each seen once or found by reading, and have
+not been reproduced: a leak of descriptors with a clock 11 days ahead, renewals that stop with a
 gateway gone, gpt-oss with 900 past calls passing the template's time limit, and a hybrid's unpaced rebuild.
 
 ## How it showed

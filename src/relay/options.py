@@ -58,7 +58,7 @@ class ServingOptions:
     tcp_only: TcpOnly = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     max_queue_s: Annotated[
-        float, Option(min=0, help="Refuse a request that would wait longer than this behind others.")
+        float, Option(min=0, help="Refuse or end a request that waits longer than this behind others.")
     ] = 300
     kv_disk_gb: Annotated[
         float, Option(min=0, max=1e6, help="Disk for stored KV cache pages, on each machine. 0 stores none.")

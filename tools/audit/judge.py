@@ -236,6 +236,10 @@ class Judge:
                 idle_s = attempt["ended"] - (reading.arrivals[-1][0] if reading.arrivals else attempt["sent"])
                 is_due = abs(idle_s - self.settings.get("stall_s", 60)) <= STALL_SLACK_S
                 self.check("P29", is_due, f"{name} ended as stalled after {idle_s:.1f} s")
+        elif code == "full":  # Only one that has had no token, and has waited out the whole bound.
+            waited_s, has_begun = attempt["ended"] - attempt["sent"], reading.arrivals or attempt["resume"]
+            is_due = not has_begun and waited_s >= self.settings.get("max_queue_s", 300)
+            self.check("P6 P69", is_due, f"{name} ended as full after {waited_s:.1f} s")
         elif code != "harmful":
             is_due = code == "shutdown" and any(attempt["url"] in each["gateways"] for each in faults)
             self.check("P6", is_due, f"{name} ended with the error {code}: {error.get('message')}")

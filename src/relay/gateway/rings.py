@@ -175,7 +175,7 @@ class Rings:
 
     @property
     def queued(self) -> int:
-        return sum(map(len, self._placer.admission.queues.values()))
+        return len(self._placer.admission)
 
     def link_to(self, worker: Peer) -> LinkReport | None:
         return self._links.report(worker)

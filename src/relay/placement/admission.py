@@ -1,7 +1,12 @@
 """Where requests wait until a ring can serve them well, and how long a newcomer would wait.
 
 Waiting is cheapest before a request has begun: it holds no page, and no ring knows of it. Tenants take turns,
-so one tenant's flood delays another's request by one of its own.
+so one tenant's flood delays another's request by one of its own. The queues take turns too, and each
+measures its own speed:
+
+- `long` and `dear` prompts have one each, so that no chat waits behind them.
+- In an overload there may be more tenants than can each have a turn in time. Those that ask `seldom` then
+  have one, so that they are not refused with those that cause it.
 """
 
 import math
@@ -9,12 +14,15 @@ from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Reversible, Sequence
 from itertools import islice
 
-from relay.placement.record import Record
+from relay.placement.record import QueueName, Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
-from relay.placement.timing import HEARTBEAT_S
+from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.page_waiters import OVERDUE_S
 
+# The window that each queue's prompts are charged to.
+LANES: dict[QueueName, Lane] = {"short": "short", "seldom": "short", "dear": "dear", "long": "long"}
+_CHAT_TOKENS = 256  # No shorter prompt is dear, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
 _COMPARED = 64  # A long prompt is compared with this many of its tenant's newest requests.
@@ -33,6 +41,7 @@ class FairQueue:
         self._work_s = 0.0
         self.leaving_s = math.inf  # The age at which a client last gave up waiting.
         self.lasted_s = 0.0  # Since it was last empty.
+        self._waited_s = self.started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.
 
     def __len__(self) -> int:
         return len(self._all)
@@ -40,6 +49,17 @@ class FairQueue:
     @property
     def mean_s(self) -> float:
         return self._work_s / max(len(self), 1)
+
+    @property
+    def slowness(self) -> float:
+        """Streams take their share of a ring first, and other queues and gateways theirs."""
+        return (self._waited_s + _PRIOR_S) / (self.started_s + _PRIOR_S)
+
+    def tick(self, is_serving: bool) -> None:
+        self.lasted_s = self.lasted_s + HEARTBEAT_S if self else 0
+        kept = math.exp(-HEARTBEAT_S / max(_MEMORY_S, _MEMORY_REQUESTS * self.mean_s * self.slowness))
+        self._waited_s = kept * self._waited_s + (HEARTBEAT_S if self and is_serving else 0)
+        self.started_s *= kept
 
     def add(self, record: Record, ring: Ring, *, is_back: bool = False) -> None:
         """One that `is_back` from a full ring stays ahead of its tenant's others."""
@@ -87,48 +107,64 @@ class FairQueue:
         oldest = next(iter(self._all), None)
         return oldest if oldest and oldest.arrived_s < at_s else None
 
-    def work_ahead_s(self, tenant: str, sent: Counter[str]) -> float:
-        """The work that would go before this tenant's next request. `sent` counts prompts that are on rings.
+    def work_by_turns_s(self, tenant: str, sent: Counter[str]) -> float:
+        """What would go before this tenant's next request, if each of its own waited a turn of every tenant.
 
-        Each of its own waits a turn of every tenant, as long as they all go on sending. A queue that has only
-        just formed may be a burst, so they are not expected to go on for much longer than they have.
+        `sent` counts the prompts that are on rings.
         """
-        turns = len(self._tenants.get(tenant, ())) + sent[tenant] + 1
+        own = self._tenants.get(tenant, OrderedDict())
         tenants = len(self._tenants) + sum(name not in self._tenants for name in sent)
-        burst_s = (len(self) + sent.total()) * self.mean_s
-        return min(turns * tenants * self.mean_s, burst_s + _GOES_ON * self.lasted_s)
+        return max((len(own) + sent[tenant] + 1) * tenants * self.mean_s, sum(own.values()))
 
 
 class Queues:
-    def __init__(self) -> None:
-        self.queues: dict[Lane, FairQueue] = {"short": FairQueue(), "long": FairQueue()}
-        self._waited_s = self._started_s = 0.0  # Lately: time with a queue, and the work begun meanwhile.
+    def __init__(self, timing: Timing) -> None:
+        # The one that has gone longest without a start is first.
+        self.queues: dict[QueueName, FairQueue] = {name: FairQueue() for name in LANES}
+        self._timing = timing
 
-    def wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
+    def __len__(self) -> int:
+        return sum(map(len, self.queues.values()))
+
+    def wait_s(self, record: Record, answer_tokens: float, rings: Sequence[Ring], now_s: float) -> float:
         """How long it should wait behind others, here and then on one of `rings`."""
-        work_s = min(_backlog_s(ring, record.lane, now_s) for ring in rings)
-        if queue := self.queues[record.lane]:
-            sent = Counter(each.record.job.tenant for ring in rings for each in ring.owed_s[record.lane])
-            work_s = queue.work_ahead_s(record.job.tenant, sent) / len(rings)
-        # Streams take their share of a ring first, and other gateways theirs.
-        slowness = (self._waited_s + _PRIOR_S) / (self._started_s + _PRIOR_S)
-        if record.lane == "short" and queue and queue.lasted_s < _ONSET_S:
+        queue, lane = self.queues[record.queue], LANES[record.queue]
+        slowness = max(queue.slowness, 0 if lane == "short" else self.queues["short"].slowness)
+        if not queue:
+            return slowness * min(_backlog_s(ring, lane, now_s) for ring in rings)
+        if record.queue == "short" and queue.lasted_s < _ONSET_S and queue.mean_s:
             # A new queue moves quickly only until those that it has started begin to take their share.
-            slowness = max(slowness, 1 + min(record.job.max_tokens / record.length, _MOST_OUTPUT))
-        return work_s * slowness
+            answer_s = rings[0].work_s(round(answer_tokens), record.length)
+            slowness = max(slowness, 1 + min(answer_s / queue.mean_s, _MOST_OUTPUT))
+        on_rings = (each.record for ring in rings for each in ring.owed_s[lane])
+        sent = Counter(each.job.tenant for each in on_rings if each.queue == record.queue)
+        in_order_s = (len(queue) + sent.total()) * queue.mean_s * slowness / len(rings)
+        by_turns_s = queue.work_by_turns_s(record.job.tenant, sent) * slowness / len(rings)
+        # Later requests pass it only until it is due. And a queue that has only just formed may be a burst,
+        # so they are not expected to go on coming for much longer than they have.
+        return min(by_turns_s, in_order_s + min(self._timing.due_s, _GOES_ON * queue.lasted_s))
+
+    def end_turn(self, record: Record) -> None:
+        """It is being sent to a ring."""
+        self.queues[record.queue].remove(record, ends_turn=True)
+        self.queues[record.queue] = self.queues.pop(record.queue)
 
     def on_start(self, record: Record, work_s: float) -> None:
         """`work_s` is spread over all the rings."""
-        if record.lane == "short" and self.queues["short"]:
-            self._started_s += work_s
+        if (queue := self.queues[record.queue]) or record.queue_time.seconds:
+            queue.started_s += work_s
 
     def tick(self, is_serving: bool) -> None:
         for queue in self.queues.values():
-            queue.lasted_s = queue.lasted_s + HEARTBEAT_S if queue else 0
-        short = self.queues["short"]
-        kept = math.exp(-HEARTBEAT_S / max(_MEMORY_S, _MEMORY_REQUESTS * short.mean_s))
-        self._waited_s = kept * self._waited_s + (HEARTBEAT_S if short and is_serving else 0)
-        self._started_s *= kept
+            queue.tick(is_serving)
+
+
+def queue_for(record: Record, ring: Ring, *, asks_seldom: bool) -> QueueName:
+    if record.lane == "long":
+        return "long"
+    if record.length > _CHAT_TOKENS and ring.work_s(record.length, record.length) > ring.window_s:
+        return "dear"
+    return "seldom" if asks_seldom else "short"
 
 
 def note_sharing(record: Record, open_records: Reversible[Record]) -> None:
@@ -142,7 +178,7 @@ def note_sharing(record: Record, open_records: Reversible[Record]) -> None:
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:
     """If it lacks only pages, its wait for them begins here."""
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
-    has_room = has_seat or ring.can_owe_more(record.lane) or _is_under_share(record, ring)
+    has_room = has_seat or ring.can_owe_more(LANES[record.queue]) or _is_under_share(record, ring)
     if not (has_room and ring.has_place_for(record.job.tenant)) or now_s - ring.refused_s < HEARTBEAT_S / 2:
         return False
     # A full ring is asked about one request at a time: it may make room, at the cost of its largest tenant.
@@ -153,6 +189,23 @@ def can_start(record: Record, ring: Ring, now_s: float) -> bool:
     return _is_overdue(record, now_s) and not any(_is_overdue(each.record, now_s) for each in ring.unreported)
 
 
+def counted_share(record: Record, ring: Ring) -> float:
+    """How much of its wait counts just now: less while the ring reads a prompt of over `longest_turn_s`."""
+    if record.lane == "short" or not ring.status.prompts:
+        return 1
+    if _is_read_for_another(record, ring):
+        return 0
+    tokens = ring.status.prompts[0].tokens
+    return ring.work_s(tokens, tokens) / reading_s if (reading_s := ring.reading_s(tokens, tokens)) else 1
+
+
+def _is_read_for_another(record: Record, ring: Ring) -> bool:
+    """Whether the ring is in the midst of the start that it shares. A ring names a prompt only by length."""
+    lengths = {each.tokens for each in ring.status.prompts if 0 < each.done_tokens < record.shared_tokens}
+    others = (each.record for each in ring.owed_s["long"] if each.record.length in lengths)
+    return bool(lengths) and any(not record.prefixes.isdisjoint(each.prefixes) for each in others)
+
+
 def _is_overdue(record: Record, now_s: float) -> bool:
     return record.waited_for_pages_s(now_s) >= OVERDUE_S
 
@@ -160,9 +213,9 @@ def _is_overdue(record: Record, now_s: float) -> bool:
 def _is_under_share(record: Record, ring: Ring) -> bool:
     """Whether there would be room if no tenant were owed more than this one. So none can fill a window."""
     by_tenant: defaultdict[str, float] = defaultdict(float)
-    for placement, owed_s in ring.owed_s[record.lane].items():
+    for placement, owed_s in ring.owed_s[lane := LANES[record.queue]].items():
         by_tenant[placement.record.job.tenant] += owed_s
-    return ring.can_owe_more(record.lane, by_tenant[record.job.tenant] - max(by_tenant.values()))
+    return ring.can_owe_more(lane, by_tenant[record.job.tenant] - max(by_tenant.values()))
 
 
 def unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:

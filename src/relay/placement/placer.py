@@ -6,18 +6,27 @@ What must always hold: an open record is queued for admission, or is lost, or is
 """
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
-from itertools import islice
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice, zip_longest
 
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Peer, Plan
-from relay.placement.admission import Queues, can_start, note_sharing, unread_tenants
+from relay.placement.admission import (
+    LANES,
+    Queues,
+    can_start,
+    counted_share,
+    note_sharing,
+    queue_for,
+    unread_tenants,
+)
 from relay.placement.isolation import Isolation
 from relay.placement.monitor import Monitor
+from relay.placement.overload import COPIED_ROWS, Overload
 from relay.placement.placements import Effect, Placements, Wake
-from relay.placement.record import Placement, Reason, Record
+from relay.placement.record import Placement, QueueName, Reason, Record
 from relay.placement.remedies import has_room_elsewhere, hedges, lone_hedges, moves, refuge
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import Router
@@ -35,7 +44,7 @@ FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INV
 class Placer:
     def __init__(self, timing: Timing) -> None:
         self.timing, self.monitor, self.placements = timing, Monitor(timing), Placements()
-        self.admission = Queues()
+        self.admission, self._overload = Queues(timing), Overload(timing)
         self.admissions: Counter[Purpose] = Counter()
         self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
@@ -62,16 +71,18 @@ class Placer:
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
-        excess_s = self.admission.wait_s(record, rings, now_s) - self.timing.max_queue_s
+        self._overload.on_offer(record, rings, now_s)
+        record.queue = queue_for(record, rings[0], asks_seldom=self._overload.asks_seldom(job.tenant, now_s))
+        excess_s = self._expected_wait_s(record, rings, now_s) - self.timing.max_queue_s
         # A pass through a long queue is dear, so only a request that might be first has one before the tick.
-        queue = self.admission.queues[record.lane]
+        queue = self.admission.queues[record.queue]
         is_light = job.tenant not in queue and not any(job.tenant in ring.streams for ring in rings)
         may_pass = not queue or is_light
         effects = self._start_queued(now_s) if excess_s > 0 and is_light else []
         would_start = is_light and record.lane == "short" and self._ready_for(record, now_s)
         if has_its_share or (excess_s > 0 and not committed and not would_start):
             record.retry_s = now_s + max(excess_s, 0)
-            return record, effects + self.fail(record, Reason.FULL)
+            return record, effects + self._turn_away(record, now_s)
         if self._isolation.reopen(record, now_s):
             return record, effects + self.fail(record, Reason.HARMFUL)
         if barred_until_s := self._isolation.inherit(record, now_s):
@@ -90,6 +101,16 @@ class Placer:
         own[record] = None
         self._count += 1
 
+    def _expected_wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
+        """Lost streams go first. What they will cost is not known until they have, so this is the least."""
+        lost = sum(each.lane == record.lane for each in self.placements.lost)
+        lost_s = lost * rings[0].work_s(COPIED_ROWS, record.length) / len(rings)
+        return lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
+
+    def _turn_away(self, record: Record, now_s: float) -> list[Effect]:
+        self._overload.on_turned_away(record, now_s)
+        return self.fail(record, Reason.FULL)
+
     def _hopeful_rings(self, record: Record) -> list[Ring]:
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         return [ring for ring in alive if record.length < ring.slots]
@@ -97,7 +118,7 @@ class Placer:
     def cancel(self, record: Record, now_s: float) -> list[Effect]:
         """Its client has finished with it, or has given up."""
         if not (record.tokens or record.failure) and now_s - record.arrived_s > self.timing.confirm_s:
-            self.admission.queues[record.lane].leaving_s = now_s - record.arrived_s
+            self.admission.queues[record.queue].leaving_s = now_s - record.arrived_s
         return self.close(record)
 
     def close(self, record: Record) -> list[Effect]:
@@ -113,8 +134,9 @@ class Placer:
         self.placements.lost.pop(record, None)
         if record.prefixes and not record.tokens and self._rings:
             self.admission.queues["long"].pass_on(record, next(iter(self._rings.values())))
-        self.admission.queues[record.lane].remove(record)
+        self.admission.queues[record.queue].remove(record)
         self._isolation.on_close(record)
+        self._overload.on_close(record)
         return effects
 
     def fail(self, record: Record, reason: Reason) -> list[Effect]:
@@ -161,6 +183,7 @@ class Placer:
         present = list(ring.placements.values())
         for placement in present:  # Even one that it never admitted may be what broke it.
             placement.record.last = placement.record.last or ring
+            placement.record.queue_time.count(0, now_s)
         guilty = [] if POLICIES[ring.state].is_blameless else self._blame(ring, now_s)
         effects = [effect for placement in present for effect in self.placements.withdraw(placement)]
         return effects + [effect for record in guilty for effect in self.fail(record, Reason.HARMFUL)]
@@ -201,8 +224,7 @@ class Placer:
             case Admission() if placement := ring.placements.get(message.ticket):
                 return self._on_admission(placement, message, now_s)
             case Queued():
-                for placement in filter(None, map(ring.placements.get, message.tickets)):
-                    placement.record.advanced_s = now_s
+                effects = self._on_queued(ring, message, now_s)
             case RingStatus() if message.generation == ring.plan.generation:
                 ring.on_status(message, twin, now_s)
         if twin and ring.answered_s == now_s:
@@ -223,6 +245,24 @@ class Placer:
                     self.close(placement.record)
         return effects
 
+    def _on_queued(self, ring: Ring, message: Queued, now_s: float) -> list[Effect]:
+        effects: list[Effect] = []
+        unread = set(message.unread)
+        for placement in filter(None, map(ring.placements.get, message.tickets)):
+            record = placement.record
+            record.advanced_s = now_s
+            is_behind = placement.ticket in unread and len(record.placements) == 1
+            effects += self._count_wait(record, ring if is_behind else None, now_s)
+        return effects
+
+    def _count_wait(self, record: Record, ring: Ring | None, now_s: float) -> list[Effect]:
+        """Enforces `--max-queue-s`. Give a `ring` if the request has been behind others, waiting for that."""
+        if not ring or record.tokens or self._isolation.is_suspect(record):
+            record.queue_time.count(0, now_s)
+            return []
+        record.queue_time.count(counted_share(record, ring), now_s)
+        return self._turn_away(record, now_s) if record.queue_time.seconds > self.timing.queue_limit_s else []
+
     def _on_admission(self, placement: Placement, answer: Admission, now_s: float) -> list[Effect]:
         record, ring = placement.record, placement.ring
         if answer.outcome == "admitted":
@@ -230,7 +270,8 @@ class Placer:
             if not record.last:
                 record.cached_tokens = answer.cached_tokens
                 open_rings = max(sum(each.is_open for each in self._rings.values()), 1)
-                self.admission.on_start(record, ring.work_s(record.length, record.length) / open_rings)
+                work_s = ring.work_s(record.length - record.shared_tokens, record.length)
+                self.admission.on_start(record, work_s / open_rings)
             self.placements.admit(placement, answer.cached_tokens, now_s)
             return [Wake(record), *(self._start_queued(now_s) if placement.lane == "long" else ())]
         if answer.outcome == "waiting":
@@ -260,7 +301,7 @@ class Placer:
         """A request that has not begun returns to the head of its tenant's queue."""
         record, effects = placement.record, self.placements.withdraw(placement)
         if not (record.last or record.placements):
-            self.admission.queues[record.lane].add(record, placement.ring, is_back=True)
+            self.admission.queues[record.queue].add(record, placement.ring, is_back=True)
         return effects
 
     def tick(self, now_s: float) -> list[Effect]:
@@ -278,8 +319,19 @@ class Placer:
             for placement in [each for each in ring.waiting if now_s - each.placed_s > self.timing.confirm_s]:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         self.admission.tick(is_serving=bool(taking))
+        self._overload.tick(taking, len(self.admission), now_s, has_spare=self.monitor.has_spare)
         effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._start_queued(now_s)
-        return effects + self._end_stalls(taking, now_s) + self._end_longest_waits(now_s)
+        effects += self._end_stalls(taking, now_s) + self._end_queue_waits(taking, now_s)
+        return effects + self._end_longest_waits(now_s)
+
+    def _end_queue_waits(self, taking: list[Ring], now_s: float) -> list[Effect]:
+        """Of those that wait here. A ring reports those that wait there."""
+        effects: list[Effect] = []
+        for record in self._open_records():
+            if not (record.tokens or record.placements):
+                ring = next((ring for ring in taking if record.length < ring.slots), None)
+                effects += self._count_wait(record, ring, now_s)
+        return effects
 
     def _retry_abandoned(self, now_s: float) -> list[Effect]:
         for record in self._isolation.begin_retrials(now_s):
@@ -371,20 +423,23 @@ class Placer:
     def _ready_for(self, record: Record, now_s: float) -> list[Ring]:
         free = (ring for ring in self._rings.values() if (ring, record.lane) not in self._reserved)
         able = (ring for ring in free if ring.takes("start") and record.length < ring.slots)
-        return _best(ring for ring in able if can_start(record, ring, now_s))
+        roomy = (ring for ring in able if self._overload.has_room_for(record, ring, now_s))
+        return _best(ring for ring in roomy if can_start(record, ring, now_s))
 
     def _start_queued(self, now_s: float) -> list[Effect]:
-        return [effect for lane in self.admission.queues for effect in self._start_lane(lane, now_s)]
+        """One from each queue in turn."""
+        starts = [self._start_from(name, now_s) for name, queue in self.admission.queues.items() if queue]
+        return [effect for turn in zip_longest(*starts, fillvalue=()) for each in turn for effect in each]
 
     def _late_tenants(self, now_s: float) -> set[str]:
         """Those whose short prompt is the oldest on a ring, and has used half of its time there."""
         oldest = (each for ring in self._rings.values() for each in islice(ring.owed_s["short"], 1))
         return {each.record.job.tenant for each in oldest if now_s - each.placed_s > self.timing.due_s / 2}
 
-    def _start_lane(self, lane: Lane, now_s: float) -> list[Effect]:
+    def _start_from(self, name: QueueName, now_s: float) -> Iterator[list[Effect]]:
         """Tenants take turns. But all who hold some of a ring give way to a request that is due."""
-        effects: list[Effect] = []
-        queue, rings, passed = self.admission.queues[lane], list(self._rings.values()), set(self._crowded)
+        queue, rings, passed = self.admission.queues[name], list(self._rings.values()), set(self._crowded)
+        lane = LANES[name]
         late = self._late_tenants(now_s) if lane == "short" else set()
         open_rings = [ring for ring in rings if ring.is_open]
         while queue:
@@ -396,22 +451,22 @@ class Placer:
             tenant = record.job.tenant
             holds_some = any(tenant in ring.streams for ring in rings)
             if self._fits_nowhere(record) and not record.is_accepted:
-                effects += self.fail(record, Reason.TOO_LARGE)
+                yield self.fail(record, Reason.TOO_LARGE)
             elif open_rings and all(record.length >= ring.slots for ring in open_rings):
                 queue.remove(record)  # It waits for a larger ring as a lost stream does, and holds up nobody.
                 record.last, self.placements.lost[record] = open_rings[0], None
             elif (tenant in late or not (late and holds_some) or due) and (
                 ready := self._ready_for(record, now_s)
             ):
-                queue.remove(record, ends_turn=True)
+                self.admission.end_turn(record)
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
-                effects.append(self.placements.place(record, ring, "start", lane, now_s))
+                self._overload.on_start(record, ring, now_s)
+                yield [self.placements.place(record, ring, "start", lane, now_s)]
             elif holds_some or any(record.length >= ring.slots for ring in open_rings):
                 late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()
                 passed.add(tenant)
             else:
                 break  # Even a tenant that holds nothing must wait.
-        return effects
 
 
 def _best(rings: Iterable[Ring]) -> list[Ring]:

@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
+from typing import Literal
 
 from relay.backend.interface import Logprobs
 from relay.placement.ring import Lane, Ring
@@ -16,9 +17,11 @@ from relay.speculation.row_weight import NEAR_SLOTS
 
 MAX_TRACE_EVENTS = 20_000
 
+QueueName = Literal["short", "seldom", "dear", "long"]  # See `admission`.
+
 
 class Reason(StrEnum):
-    FULL = "full"  # Before admission: 429. After it, its wait to begin has passed every estimate.
+    FULL = "full"  # Before admission: 429. After it, it has waited too long behind others to begin.
     UNAVAILABLE = "unavailable"  # Before admission: 503.
     TOO_LARGE = "too_large"  # Before admission: 400. After it, it has filled `Record.room_slots`: `length`.
     CACHE_TOO_SMALL = "cache_too_small"  # It outgrew a cache that had shrunk, and none larger came in time.
@@ -52,6 +55,18 @@ class Deadline:
     reading_s: float | None = None  # Time for the prompts that it may be behind. It is granted only once.
 
 
+@dataclass(slots=True)
+class QueueTime:
+    """How long a request has waited behind others. Its own prompt, and a ring's repair, are left out."""
+
+    counted_s: float
+    seconds: float = 0
+
+    def count(self, share: float, now_s: float) -> None:
+        """`share` of the time since the last call was spent behind others."""
+        self.seconds, self.counted_s = self.seconds + share * (now_s - self.counted_s), now_s
+
+
 @dataclass(slots=True, eq=False)
 class Record:
     job: Job
@@ -66,6 +81,7 @@ class Record:
     trace: list[TraceEvent] = field(default_factory=list)
     prompt_logprobs: Sequence[Logprobs] = ()
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
+    queue: QueueName = "short"  # Where it waits to begin.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is long.
     shared_tokens: int = 0  # With another open request, as it arrived.
@@ -75,12 +91,13 @@ class Record:
     retry_s: float = 0  # It is not placed again before this.
     crowded_s: float = math.inf  # When a KV cache first had no room for it, since its last token.
     deadline: Deadline = field(init=False)
+    queue_time: QueueTime = field(init=False)
     blamed_s: float = -math.inf  # When it last met a ring's failure.
     hedged_at: int | None = None  # How many tokens it had at its last hedge, unless that was needless.
     spoilings: int = 0  # Placements ended by a non-finite value, since its last token.
 
     def __post_init__(self) -> None:
-        self.deadline = Deadline(self.arrived_s)
+        self.deadline, self.queue_time = Deadline(self.arrived_s), QueueTime(self.arrived_s)
 
     def waited_for_pages_s(self, now_s: float) -> float:
         return max(now_s - self.crowded_s, 0)

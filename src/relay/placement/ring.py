@@ -7,13 +7,12 @@ prompts mostly the room that its streams leave, so a limit on what is owed slows
 
 import math
 from collections import Counter, deque
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, get_args
 
 from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Plan
-from relay.options import ServingOptions
 from relay.placement.router import Candidate
 from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
 from relay.placement.stragglers import Stragglers
@@ -26,11 +25,10 @@ if TYPE_CHECKING:
     from relay.placement.record import Placement, Record
 
 # What a placement is charged to. Long prompts have a lane of their own, so that no chat waits behind them.
-Lane = Literal["short", "long", "spare"]
+# So have new prompts that are `dear`: not long, but enough to fill a slow ring's window.
+Lane = Literal["short", "dear", "long", "spare"]
 
 WINDOW_TIMEOUTS = 3  # Enough is owed to cover a trip, and to keep the first stage's steps at their longest.
-# No prompt counts for more than this, so by default eight at once are admitted however long they are.
-LONGEST_TURN_S = ServingOptions.max_queue_s / 8
 
 
 class Ring:
@@ -42,7 +40,7 @@ class Ring:
         self.status = RingStatus(plan.ring, plan.generation, capacity_pages=plan.capacity_pages, loads=loads)
         self.placements: dict[int, Placement] = {}  # By ticket.
         self.streams: Counter[str] = Counter()  # Those placements, by tenant.
-        self.owed_s: dict[Lane, dict[Placement, float]] = {"short": {}, "long": {}, "spare": {}}
+        self.owed_s: dict[Lane, dict[Placement, float]] = {lane: {} for lane in get_args(Lane)}
         self.unreported: dict[Placement, int] = {}  # The rows of those that its status does not yet count.
         self.waiting: dict[
             Placement, None
@@ -156,7 +154,7 @@ class Ring:
         return WINDOW_TIMEOUTS * self.timeout_s
 
     def work_s(self, rows: int, length: int) -> float:
-        return min(self.reading_s(rows, length), LONGEST_TURN_S)
+        return min(self.reading_s(rows, length), self._timing.longest_turn_s)
 
     def reading_s(self, rows: int, length: int) -> float:
         """What the last `rows` of a text cost it. Opening a sequence counts as a page more."""
@@ -168,19 +166,19 @@ class Ring:
     def _row_s(self) -> float:
         return max(max(load.cost.row_s, load.link_row_s) for load in self.status.loads)
 
+    @property
+    def our_share(self) -> float:
+        """Gateways share a ring as they share its streams."""
+        return min((len(self.placements) + 1) / (self.status.sequences + 1), 1)
+
     def can_owe_more(self, lane: Lane, work_s: float = 0) -> bool:
         """The budget for moves and others' lost streams is the spare share of a timeout."""
-        limit_s = self._our_share * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
+        limit_s = self.our_share * self.status.spare * self.timeout_s if lane == "spare" else self.window_s
         return (sum(self.owed_s[lane].values(), work_s) if self.owed_s[lane] else 0) < limit_s
 
     def can_hedge_more(self) -> bool:
         """Hedges may fill the spare share of a window, and do not count as load that has used it up."""
-        return sum(self.owed_s["spare"].values()) < self._our_share * self._own_spare * self.window_s
-
-    @property
-    def _our_share(self) -> float:
-        """Gateways divide what is spare as they do its streams."""
-        return min((len(self.placements) + 1) / (self.status.sequences + 1), 1)
+        return sum(self.owed_s["spare"].values()) < self.our_share * self._own_spare * self.window_s
 
     def has_place_for(self, tenant: str) -> bool:
         """A row for each stream must fit in two timeouts. No tenant takes more places than are left."""

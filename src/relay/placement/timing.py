@@ -3,6 +3,7 @@
 What depends on the model and the machines is measured instead: see `Ring.timeout_s`.
 """
 
+import math
 from dataclasses import dataclass
 
 from relay.options import ServingOptions
@@ -10,6 +11,7 @@ from relay.ring.kv_budget import TURN_S
 from relay.ring.page_waiters import OVERDUE_S
 
 HEARTBEAT_S = 0.1
+QUEUE_GRACE_S = 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,6 +29,7 @@ class Timing:
     reply_s: float = 4.0  # A request is accepted or refused by then, since its client hears nothing before.
     lease_s: float = 5.0  # Also the grace for a stage that is loading, or whose lease alone has lapsed.
     distrust_s: float = 10.0  # A worker that was blamed, or has just come, gets no stage by choice.
+    recovery_s: float = 12.0  # The longest that a lost stage is to stall the streams of an overloaded ring.
     trial_s: float = 20.0  # Replacing a straggler has helped, once its ring has worked this long with none.
     regrow_s: float = 25.0  # A stream that no KV cache now holds waits this long for a larger, at most.
     memory_s: float = 60.0  # Blame counts against a worker for this long, when a spare is chosen.
@@ -38,6 +41,7 @@ class Timing:
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
         assert self.confirm_s < self.reply_s  # By then a silent ring is known to be down.
+        assert self.confirm_s < self.recovery_s
         assert self.distrust_s < min(self.trial_s, self.regrow_s, self.memory_s, self.drain_s)
 
     @property
@@ -49,6 +53,25 @@ class Timing:
     def due_s(self) -> float:
         """A request that has been queued this long no longer waits for its tenant's turn."""
         return self.max_queue_s / 2
+
+    @property
+    def queue_limit_s(self) -> float:
+        """Then one that is still behind others ends. Its wait was only estimated, so it has a moment more."""
+        return self.max_queue_s + QUEUE_GRACE_S
+
+    @property
+    def longest_turn_s(self) -> float:
+        """The most that one prompt counts for in another's wait.
+
+        By default eight at once are served however long they are. Whoever asks for shorter waits gets them.
+        """
+        default_s = ServingOptions.max_queue_s
+        return default_s / 8 if self.max_queue_s >= default_s else math.inf
+
+    @property
+    def recompute_s(self) -> float:
+        """What is left of a recovery once the stage has been missed and replaced."""
+        return self.recovery_s - self.confirm_s
 
     @property
     def start_limit_s(self) -> float:

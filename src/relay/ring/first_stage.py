@@ -5,6 +5,7 @@ layers run in `step` and the drafter in `follow_up`, so that a batch need not wa
 """
 
 import math
+from collections import defaultdict
 from copy import copy
 from itertools import islice
 from typing import Literal
@@ -193,6 +194,7 @@ class FirstStage:
 
     def _report_queued(self, now_s: float) -> list[Respond]:
         tickets: dict[GatewayId, list[int]] = {}
+        unread: defaultdict[GatewayId, list[int]] = defaultdict(list)
         for sequence in (
             *self._scheduler.queue.waiting_since(now_s - QUEUED_S),
             *self._scheduler.long,
@@ -200,7 +202,9 @@ class FirstStage:
             *self._scheduler.fetching,
         ):
             tickets.setdefault(sequence.gateway, []).append(sequence.ticket)
-        return [Respond(gateway, Queued(tuple(each))) for gateway, each in tickets.items()]
+            if sequence.is_new and sequence not in self._scheduler.fetching:
+                unread[sequence.gateway].append(sequence.ticket)
+        return [Respond(to, Queued(tuple(each), tuple(unread[to]))) for to, each in tickets.items()]
 
     def _status(self, now_s: float) -> RingStatus:
         scheduler, budget = self._scheduler, self._scheduler.budget

@@ -125,6 +125,7 @@ class Load(Struct, frozen=True, array_like=True):
     # How much longer a round trip to each neighbour takes than to a worker that could replace it.
     next_detour_s: Seconds = 0
     previous_detour_s: Seconds = 0
+    copies_pages: bool = False  # Its twin or spare is sent its pages, however full the ring is.
 
 
 class Batch(Struct, frozen=True, tag=True):
@@ -235,6 +236,7 @@ class Queued(Struct, frozen=True, tag=True):
     """These requests have not stalled: they are waiting for rows or pages, while others are served."""
 
     tickets: tuple[Id, ...]
+    unread: tuple[Id, ...] = ()  # Those of them that have yet to send a row.
 
 
 class Tally(Struct):

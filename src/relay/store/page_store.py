@@ -66,6 +66,11 @@ class PageStore:
         copies = self._copies
         return self._has_twin and copies is not None and copies.owes_pages
 
+    @property
+    def copies_pages(self) -> bool:
+        """Whether a partner gets them even from a full ring. Safe to read from another thread."""
+        return self._copies is not None and self._is_worth_sending
+
     def on_sealed(self, keys: Sequence[bytes], text_pages: int) -> None:
         """They are written even if the disk has them, since they were computed for want of a sound copy."""
         if self._copies:

@@ -182,6 +182,7 @@ class Dispatcher:
             message.loads[-1],
             link=link,
             owes_pages=store is not None and store.owes_twin_pages,
+            copies_pages=store is not None and store.copies_pages,
             stored_bytes=self._runner.files.held_bytes,
             next_detour_s=self._paths.detour_s(self._assignments.next_stage),
             previous_detour_s=self._paths.detour_s(self._assignments.previous_stage),

@@ -1,0 +1,164 @@
+"""Whether the rings are overloaded, and how much each may then hold and still recover in time.
+
+Overload is judged by what clients *offer*, and never by the queue alone. A ring that holds fewer streams
+completes fewer, so its queue would keep it overloaded for good under a load that it can serve.
+
+It may be only a burst. So a ring keeps `PROMISED_STREAMS` places until requests are being turned away, or
+as many again are queued.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+
+from relay.backend.interface import PAGE_SLOTS
+from relay.placement.record import Record
+from relay.placement.ring import Lane, Ring
+from relay.placement.timing import Timing
+from relay.store.outlets import LEAST_WRITTEN_S
+
+PROMISED_STREAMS = 300
+LEAST_LONG_STREAMS = 8  # However long they are. Chats recover first, and so have a limit of their own.
+COPIED_ROWS = 4 * PAGE_SLOTS  # What a stream recomputes though its pages were kept: the latest had not left.
+_FOR_ROWS = 0.9  # The share of a full ring's time. The rest is its steps' fixed cost.
+_BURST_S, _BURST_REQUESTS = 4.0, 10  # The larger of these may be offered beyond what the rings can do.
+_FIRST_ANSWER_TOKENS = 1024.0  # Until answers have been seen to stop, they are taken to be long.
+_BLEND = 0.1  # The weight of a new sample in a moving mean.
+_PACE = 1.1  # Times the rate of starts that would just keep a ring at its limit.
+_CATCH_UP_S = 1.0  # Starts that were due this long ago may still be made.
+_SOON_S, _OFTEN_FOR_S = 8.0, 30.0  # A tenant that asks twice within the first asks often, for the second.
+_RETRY_S = 120.0  # Within this time, a prompt that was turned away is taken for the same request.
+_MAX_REMEMBERED = 20_000
+
+
+@dataclass(slots=True)
+class _Holding:
+    """This gateway's streams of one lane, on one ring."""
+
+    streams: int
+    recovery_s: float
+    token_s: float  # How long each takes for a token.
+
+
+class _Recent:
+    """What has been seen in the last `span_s`."""
+
+    def __init__(self, span_s: float) -> None:
+        self._span_s, self._seen_s = span_s, OrderedDict[Hashable, float]()
+
+    def add(self, key: Hashable, now_s: float) -> None:
+        self._seen_s[key] = now_s
+        self._seen_s.move_to_end(key)
+        if len(self._seen_s) > _MAX_REMEMBERED:
+            self._seen_s.popitem(last=False)
+
+    def has(self, key: Hashable, now_s: float) -> bool:
+        return now_s - self._seen_s.get(key, -math.inf) < self._span_s
+
+
+class Overload:
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
+        self._is_overloaded = False
+        self._flooded: set[Lane] = set()  # Those in which this overload has proved to be no burst.
+        self._excess_s = 0.0  # A leaky bucket of the work offered, for each ring.
+        self._drained_s = 0.0
+        self._asking, self._asking_often = _Recent(_SOON_S), _Recent(_OFTEN_FOR_S)  # Tenants.
+        self._turned_away = _Recent(_RETRY_S)  # Requests' digests.
+        # Moving means. Most answers stop well short of `max_tokens`.
+        self._request_s, self._answer_tokens, self._uncached_share = 0.0, _FIRST_ANSWER_TOKENS, 1.0
+        self._holdings: dict[tuple[Ring, Lane], _Holding] = {}  # Worked out afresh at each heartbeat.
+        self._paced_s: dict[int, float] = {}  # By ring: when the next may start.
+        self._has_spare = False
+
+    def answer_tokens(self, record: Record) -> float:
+        """How long its answer is expected to be."""
+        return max(min(record.job.max_tokens, self._answer_tokens), len(record.tokens))
+
+    def asks_seldom(self, tenant: str, now_s: float) -> bool:
+        """Whether there is an overload, in which this tenant has little part. Ask after `on_offer`."""
+        return self._is_overloaded and not self._asking_often.has(tenant, now_s)
+
+    def on_offer(self, record: Record, rings: Sequence[Ring], now_s: float) -> None:
+        """A client that asks again offers nothing new, or refusals would feed on themselves."""
+        if self._asking.has(record.job.tenant, now_s):
+            self._asking_often.add(record.job.tenant, now_s)
+        self._asking.add(record.job.tenant, now_s)
+        if record.tokens or self._turned_away.has(_digest(record), now_s):
+            return
+        rows = round(self._uncached_share * record.length + self.answer_tokens(record))
+        work_s = rings[0].work_s(rows, record.length) / len(rings)
+        self._request_s += _BLEND * (work_s - self._request_s)
+        self._excess_s += work_s
+
+    def on_turned_away(self, record: Record, now_s: float) -> None:
+        self._flooded.add(record.lane)
+        self._turned_away.add(_digest(record), now_s)
+
+    def on_close(self, record: Record) -> None:
+        if record.tokens and not record.failure:
+            # One that reached its limit says only that answers are at least so long.
+            tokens = max(len(record.tokens), self._answer_tokens if record.is_complete else 0)
+            self._answer_tokens += _BLEND * (tokens - self._answer_tokens)
+            uncached_share = max(1 - record.cached_tokens / len(record.job.prompt), 0)
+            self._uncached_share += _BLEND * (uncached_share - self._uncached_share)
+
+    def tick(self, rings: Sequence[Ring], queued: int, now_s: float, *, has_spare: bool) -> None:
+        share = sum(ring.our_share for ring in rings) / len(rings) if rings else 1
+        burst_s = max(_BURST_S, _BURST_REQUESTS * self._request_s)
+        excess_s = self._excess_s - _FOR_ROWS * share * (now_s - self._drained_s)
+        self._excess_s, self._drained_s = min(max(excess_s, 0), burst_s), now_s
+        if excess_s <= 0:
+            self._is_overloaded, self._flooded = False, set()
+        self._is_overloaded |= queued > 0 and excess_s >= burst_s
+        if self._is_overloaded and rings and queued > PROMISED_STREAMS * len(rings):
+            self._flooded |= {"short", "long"}
+        self._holdings, self._has_spare = {}, has_spare
+
+    def has_room_for(self, record: Record, ring: Ring, now_s: float) -> bool:
+        """Its own length does not count against it. One that resumes is not new, and always has room."""
+        if record.tokens or not self._limits(ring, record.lane):
+            return True
+        holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s
+        if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:
+            return True
+        held_s = holding.recovery_s / ring.our_share  # Other gateways' streams are taken to be like ours.
+        return held_s < limit_s / 2 or (held_s < limit_s and self._paced_s.get(ring.number, 0) <= now_s)
+
+    def on_start(self, record: Record, ring: Ring, now_s: float) -> None:
+        """Streams that start together end together, and nobody could start between. So starts are paced."""
+        if holding := self._holdings.get((ring, record.lane)):
+            recovery_s = self._recovery_s(record, ring)
+            holding.streams, holding.recovery_s = holding.streams + 1, holding.recovery_s + recovery_s
+            if record.lane == "short":
+                lasts_s = self.answer_tokens(record) * holding.token_s
+                spacing_s = lasts_s * min(recovery_s / self._timing.recompute_s, 1) / _PACE
+                from_s = max(min(self._paced_s.get(ring.number, 0), now_s), now_s - _CATCH_UP_S)
+                self._paced_s[ring.number] = from_s + spacing_s
+
+    def _limits(self, ring: Ring, lane: Lane) -> bool:
+        streams = ring.status.sequences + len(ring.unreported)
+        return self._is_overloaded and (lane in self._flooded or streams >= PROMISED_STREAMS)
+
+    def _holding(self, ring: Ring, lane: Lane, now_s: float) -> _Holding:
+        if (ring, lane) not in self._holdings:
+            ours = [each for each in ring.placements.values() if each.record.lane == lane]
+            recovery_s = sum(self._recovery_s(each.record, ring) for each in ours)
+            tokens = sum(len(each.record.tokens) for each in ours)
+            token_s = min(sum(now_s - each.placed_s for each in ours) / max(tokens, 1), ring.status.trip_s)
+            self._holdings[ring, lane] = _Holding(len(ours), recovery_s, token_s)
+        return self._holdings[ring, lane]
+
+    def _recovery_s(self, record: Record, ring: Ring) -> float:
+        """What it would cost the stage that replaced any of the ring's, by the time that it has grown."""
+        length = len(record.job.prompt) + round(self.answer_tokens(record))
+        whole_s, loads = ring.reading_s(length, length), ring.status.loads
+        # With no spare, only the stage's own machine can take its place, and that has its disk.
+        is_stored = not (self._has_spare or ring.plan.twin is not None) and whole_s >= LEAST_WRITTEN_S
+        is_kept = all(load.copies_pages or (is_stored and load.stored_bytes) for load in loads)
+        return ring.reading_s(min(length, COPIED_ROWS), length) if is_kept else whole_s
+
+
+def _digest(record: Record) -> int:
+    return hash((record.job.tenant, record.job.prompt))

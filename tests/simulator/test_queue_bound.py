@@ -1,0 +1,92 @@
+"""`--max-queue-s` is enforced, and refuses only for a wait that is likely."""
+
+from random import Random
+
+import pytest
+
+from relay.placement.record import Reason
+from tests.simulator.test_overload import cluster, job, wait_s
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
+
+pytestmark = pytest.mark.long
+
+
+def ended_after_s(streams: list[Stream]) -> list[float]:
+    """For those that were accepted, and then failed."""
+    assert all(not each.tokens and each.failures[0][1] is Reason.FULL for each in streams if each.failures)
+    return [after_s for each in streams for at_s, _ in each.failures if (after_s := at_s - each.sent_s)]
+
+
+def test_a_request_that_is_accepted_behind_long_answers_waits_no_longer_than_the_bound():
+    sim, rng = cluster(0.008, max_queue_s=10, capacity_pages=8000, poison=False), Random(0)
+    streams = [sim.submit_job(job(rng, "a", 10, 400), number / 4, retries=False) for number in range(320)]
+    sim.run_for(80 + 2 * sim.max_queue_s)
+
+    assert all(each.tokens or each.failures for each in streams)
+    assert max(wait_s(each) for each in streams if each.tokens) < 2 * sim.max_queue_s
+    assert all(10 < after_s < 13 for after_s in ended_after_s(streams))
+
+
+def test_a_request_that_waits_on_its_ring_for_pages_ends_at_the_bound():
+    sim = cluster(max_queue_s=10, capacity_pages=64, checkpoint=tiny_checkpoint(4096), poison=False)
+    first = sim.submit_job(job(sim.rng, "first", 600, 400))
+    sim.run_until(lambda: first.tokens)
+    second = sim.submit_job(job(sim.rng, "second", 900, 5), retries=False)
+    sim.run_until(second.ended)
+
+    assert [10 < after_s < 14 for after_s in ended_after_s([second])] == [True] and not first.failures
+
+
+def test_long_prompts_behind_copies_of_another_wait_no_longer_than_the_bound():
+    sim = cluster(max_queue_s=20, checkpoint=tiny_checkpoint(4096), capacity_pages=30_000, poison=False)
+    copies = [sim.submit_job(each, retries=False) for each in [job(sim.rng, "a", 2560, 1)] * 40]
+    cold = [sim.submit_job(job(sim.rng, f"t{n}", 2560, 1), 0.01 + n / 1000, retries=False) for n in range(12)]
+    sim.finish()
+
+    assert all(each.tokens for each in copies)
+    assert max(wait_s(each) for each in cold if each.tokens) < 20 + 12  # Its own prompt takes a stage 5 s.
+    assert all(20 < after_s < 24 for after_s in ended_after_s(cold))
+
+
+def test_requests_that_share_a_prompt_are_not_ended_while_it_is_read():
+    sim = cluster(0.008, max_queue_s=30, checkpoint=tiny_checkpoint(8192), capacity_pages=4000, poison=False)
+    first = sim.submit_job(job(sim.rng, "a", 5000, 1), retries=False)
+    second = sim.submit_job(first.job, after_s=0.001, retries=False)
+    sim.finish()
+
+    assert not ended_after_s([first, second]) and wait_s(first) > 35
+
+
+def test_the_time_that_a_ring_is_down_is_no_wait_behind_others():
+    sim = cluster(max_queue_s=5, spares=0, poison=False)
+    sim.crash(name := sim.stage(2))
+    streams = [sim.submit_job(job(sim.rng, "a"), retries=False) for _ in range(20)]
+    sim.run_for(20)
+    sim.restart(name)
+    sim.finish()
+
+    assert all(each.tokens == sim.unsplit(each.job) for each in streams)
+
+
+def test_a_burst_that_a_slow_ring_reads_in_a_quarter_of_the_bound_is_all_served_and_all_runs_at_once():
+    """As `steady` on `saturated` with no spare, but with a tenth of the rows, each ten times as dear."""
+    sim, rng = cluster(0.004, spares=0, disk_bytes=0, capacity_pages=20_000, poison=False), Random(0)
+    jobs = (
+        job(rng, f"t{int(40 * rng.random() ** 3)}", rng.choice([10, 20, 40, 100]), 200) for _ in range(300)
+    )
+    streams = [sim.submit_job(each, number / 15, retries=False) for number, each in enumerate(jobs)]
+    sim.run_until(lambda: all(each.tokens or each.failures for each in streams))
+
+    assert not any(each.failures or each.ended() for each in streams)
+
+
+@pytest.mark.parametrize("tenant", ["agents", "another"])
+def test_no_chat_waits_behind_prompts_of_just_under_2048_tokens(tenant):
+    sim = cluster(1 / 240, checkpoint=tiny_checkpoint(4096), capacity_pages=8000, poison=False)
+    for _ in range(12):
+        sim.submit_job(job(sim.rng, "agents", 2040, 4), retries=False)
+    chats = [sim.submit_job(job(sim.rng, tenant), after_s, retries=False) for after_s in (2, 5, 8)]
+    sim.run_until(lambda: all(chat.tokens for chat in chats))
+
+    assert max(map(wait_s, chats)) < 3

@@ -1,0 +1,113 @@
+"""An overloaded ring admits no more than it can recover in time, and only while it is overloaded."""
+
+from random import Random
+
+import pytest
+
+from tests.simulator.test_overload import cluster, job, longest_gap_s, wait_s
+from tools.simulator import Simulation
+from tools.simulator.client import Stream
+from tools.simulator.models import tiny_checkpoint
+
+pytestmark = pytest.mark.long
+
+ROW_S, PROMPT_TOKENS, OUTPUT_TOKENS = 0.003, 60, 40
+CAPACITY = 1 / (ROW_S * (PROMPT_TOKENS + OUTPUT_TOKENS))  # Completions a second, if steps cost nothing.
+
+
+def cold_cluster(**settings) -> Simulation:
+    """No page survives a stage, as with a model whose pages are cheaper to compute than to keep."""
+    usual = {"max_queue_s": 10, "capacity_pages": 8000, "spares": 0, "disk_bytes": 0, "poison": False}
+    return cluster(ROW_S, **usual | settings)
+
+
+def offer(sim: Simulation, multiple: float, for_s: float, *, retries: bool = False) -> list[Stream]:
+    per_s, rng = multiple * CAPACITY, sim.rng
+    tenants = (f"t{int(40 * rng.random() ** 3)}" for _ in range(int(per_s * for_s)))
+    jobs = (job(rng, tenant, PROMPT_TOKENS, OUTPUT_TOKENS) for tenant in tenants)
+    return [sim.submit_job(each, number / per_s, retries=retries) for number, each in enumerate(jobs)]
+
+
+def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time():
+    sim = cluster(0.008, max_queue_s=10, capacity_pages=8000, spares=0, disk_bytes=0, poison=False)
+    rng = Random(0)
+    for number in range(100):
+        sim.submit_job(job(rng, f"t{int(40 * rng.random() ** 3)}", 238, 128), float(number), retries=False)
+    sim.run_for(100)
+    running = {each: len(each.tokens) for each in sim.streams if each.tokens and not each.ended()}
+    sim.crash(name := sim.stage(2))
+    sim.restart(name)
+    sim.run_for(12)
+
+    assert running
+    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+@pytest.mark.parametrize("spare_has_pages", [False, True])
+def test_a_spare_takes_over_a_flooded_ring_in_time_with_its_pages_or_without(spare_has_pages, gateways):
+    sim = cold_cluster(spares=1, gateway_count=gateways)
+    if not spare_has_pages:
+        sim.crash(sim.plans[0].stages[2].spare.name)
+    sim.run_for(8)
+    streams = offer(sim, 4, 50)
+    sim.run_for(35)
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.finish()
+
+    assert longest_gap_s(streams) < 12 and max(wait_s(each) for each in streams if each.tokens) < 15 + 12
+
+
+def test_a_ring_that_held_less_for_a_flood_serves_all_that_it_can_again_afterwards():
+    sim = cold_cluster()
+    offer(sim, 4, 20)
+    sim.run_for(20)
+    calm = offer(sim, 0.6, 50)
+    sim.finish()
+
+    assert all(each.tokens and wait_s(each) < 2 for each in calm if each.sent_s > calm[0].sent_s + 30)
+
+
+def test_clients_that_ask_again_and_again_do_not_keep_a_ring_overloaded():
+    sim = cold_cluster()
+    offer(sim, 4, 8, retries=True)
+    sim.run_for(8)
+    calm = offer(sim, 0.5, 90, retries=True)
+    sim.finish()
+
+    assert not any(each.failures for each in calm[-20:])
+
+
+def test_a_tenant_that_seldom_asks_is_served_in_a_flood_of_more_tenants_than_there_are_places():
+    sim = cold_cluster()
+    offer(sim, 6, 60)  # In its first seconds, every tenant has asked as seldom as any other.
+    quiet = [sim.submit_job(job(sim.rng, "quiet", 60, 40), 15 + 10 * n, retries=False) for n in range(5)]
+    sim.finish()
+
+    assert all(each.tokens and wait_s(each) < 10 for each in quiet)
+
+
+def test_a_prompt_that_takes_longer_than_a_recovery_may_is_served_in_a_flood_and_keeps_no_chat_out():
+    sim = cold_cluster(checkpoint=tiny_checkpoint(4096))
+    chats = offer(sim, 4, 60)
+    long = sim.submit_job(job(sim.rng, "agent", 3500, 60), after_s=15, retries=False)
+    sim.finish()
+
+    assert long.tokens == sim.unsplit(long.job)
+    assert (
+        sum(long.arrivals_s[0] < each.arrivals_s[0] < long.arrivals_s[-1] for each in chats if each.tokens)
+        > 10
+    )
+
+
+def test_a_flood_that_is_queued_and_not_yet_refused_is_recovered_in_time_too():
+    sim = cold_cluster(max_queue_s=3000)
+    streams = offer(sim, 10, 60)
+    sim.run_for(45)
+    running = {each: len(each.tokens) for each in streams if each.tokens and not each.ended()}
+    sim.crash(name := sim.stage(2))
+    sim.restart(name)
+    sim.run_for(12)
+
+    assert running and not any(each.failures for each in streams)
+    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
