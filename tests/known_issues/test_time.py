@@ -5,11 +5,8 @@ import pytest
 from tests.known_issues.marks import known_issue
 from tests.simulator.test_overload import completed_per_s
 from tests.simulator.test_slack import CAPACITY, cold_cluster, offer
-from tools.simulator.models import tiny_checkpoint
 
 pytestmark = pytest.mark.long
-
-
 
 
 @known_issue("T4")
