@@ -86,6 +86,7 @@ def main() -> None:
     parser.add_argument("--max-queue-s", type=float)
     parser.add_argument("--hang-up-s", type=float)
     parser.add_argument("--kill-at-s", type=float)
+    # Off as `ServingOptions.standby` is, which says why. Turn it on to flood twins. See journal/twins.md.
     parser.add_argument("--standby", action="store_true")
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--tenants", choices=["uneven", "one", "all new"], default="uneven")

@@ -108,7 +108,12 @@ def for_real(names: list[str], requests: list[Request], oracle: Oracle, ask: arg
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("drills", nargs="+", help=f"patterns for: {', '.join(DRILLS)}")
+    # Gives runs that repeat exactly; the time that it saves was not measured. Off because it leaves out
+    # Python's own time. Turn it on to compare designs. See journal/twins.md.
     parser.add_argument("--virtual", action="store_true")
+    # A paused stage leaves a gap of 0.31 s, and not 0.76. Off because this design lost: it cannot cover the
+    # first stage, and gives 12.2 tokens a second for 14.0. Turn it on only to repeat that comparison. See
+    # journal/twins.md.
     parser.add_argument("--rival", action="store_true", help="send every batch to both twins instead")
     parser.add_argument("--standby", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--spares", type=int, default=1)

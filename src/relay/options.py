@@ -42,6 +42,9 @@ ApiKeys = Annotated[Path | None, Option(help="A file with KEY or KEY TENANT on e
 Threads = Annotated[
     int | None, Option(min=1, help="Compute threads for a worker.", show_default="by the cores")
 ]
+# Keeps the planner from making a gateway's machine a stage, so the two do not share cores. That gain was not
+# measured. Off because a small cluster needs that machine's layers. Turn it on once gateways are busy. See
+# journal/many-machines.md.
 NoWorker = Annotated[
     bool, Option("--no-worker", help="Run no stage on this gateway's machine, as suits a large cluster.")
 ]
@@ -53,8 +56,18 @@ class ServingOptions:
 
     speculation: Speculation = "adaptive"
     drafter: Drafter = None
+    # Drafts with no training. With a hit rate planted at 0.75, a head made one stream of an 8B over three
+    # times as fast as speculation off; no trained head was measured. Unset because it needs a file made for
+    # the model. Set it if a head or a small sibling is published, and distilling costs too much. See
+    # journal/heads.md.
     draft_model: DraftModel = None
+    # A twin ring cuts the gap after a lost stage from about 12 s to about 1 s among 300 streams, and gives
+    # 1.3 times the median speed. Off because it takes twice the machines. Turn it on where a stall of seconds
+    # is too long. See journal/twins.md.
     standby: Standby = False
+    # Nodes send no UDP. It has no measured gain, and links fall back to TCP by themselves. Off because TCP is
+    # slow under loss: 3.6 tokens a second at 1%, against 13.9. Turn it on where UDP is forbidden. See
+    # journal/lossy-links.md.
     tcp_only: TcpOnly = False
     stall_s: Annotated[float, Option(min=0, help="How long a stream waits for a ring before it fails.")] = 60
     max_queue_s: Annotated[
@@ -84,13 +97,25 @@ class ApiOptions:
     """Who may reach one gateway's API."""
 
     host: Annotated[str, Option(help="The address that the API listens on.")] = "127.0.0.1"
+    # Keys keep strangers out, and name tenants in a way that cannot be forged. There is no gain to measure.
+    # Unset because loopback needs none, and beyond it keys are made for you. Set it to choose your own, or if
+    # people share the machine. See journal/hostile-callers.md.
     api_keys: ApiKeys = None
+    # Lets web pages call the API. There is no gain to measure. Unset because a browser is on loopback too, so
+    # any site could use a gateway that has no keys. Name your own page's origin if it calls Relay directly.
+    # See journal/hostile-callers.md.
     allowed_origins: Annotated[
         str | None, Option(help="Web origins that may call the API (CORS), with commas between, or *.")
     ] = None
+    # Spares callers from needing keys. There is no gain to measure. Off because whoever reaches the port
+    # could use the model, as any tenant. Turn it on only on a private network, or behind a proxy that checks
+    # callers. See journal/limits.md.
     allow_unauthenticated: Annotated[
         bool, Option("--allow-unauthenticated", help="Listen beyond loopback without API keys.")
     ] = False
+    # Hides keys and prompts on their way to the gateway. Its cost was not measured. Unset because it needs a
+    # certificate that clients trust. Set it beyond loopback, unless a proxy ends TLS. No journal entry weighs
+    # it; journal/bugs/s2-stranger-freezes-worker.md has its bounds on handshakes.
     ssl_certfile: Annotated[Path | None, Option(help="Serve HTTPS, with this certificate.")] = None
     ssl_keyfile: Annotated[Path | None, Option(help="Its key, unless that is in the same file.")] = None
 
@@ -141,6 +166,9 @@ class ComputeOptions:
             show_default=f"{MEMORY_SHARE:.0%} of all",
         ),
     ] = None
+    # These two pad each step to an accelerator's cost, so that the toy's figures stand for a large model's.
+    # They gain no speed, and are 0 because they only slow a worker. Set them for benchmarks, as `relay up`
+    # does from its profile. See the setup in journal/README.md.
     layer_step_ms: Annotated[
         float, Option(min=0, max=1e4, help="The modelled cost of a layer, for a step.")
     ] = 0

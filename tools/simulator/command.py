@@ -18,6 +18,9 @@ def simulate(
         int | None, typer.Option(help="Replay one run of random faults, and tell its story.")
     ] = None,
     seeds: Annotated[str, typer.Option(help="Try every seed from A up to B.", metavar="A:B")] = "0:100",
+    # Shows that two versions behave alike in every frame. There is no gain to measure. Off because one run's
+    # digests say nothing alone. Turn it on before and after a refactoring. See
+    # journal/simulating-real-nodes.md.
     digests: Annotated[
         bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
     ] = False,
@@ -25,6 +28,9 @@ def simulate(
         Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"],
         typer.Option(help="The kind of model that meets the faults."),
     ] = "attention",
+    # Finds starved requests and rings that never form, which a run that heals every fault cannot see. That
+    # gain was not measured. Off because it replaces the ordinary run, and both are needed. Turn it on after a
+    # change to admission or the planner. See journal/bugs/h15-eight-seeds.md.
     liveness: Annotated[
         bool, typer.Option(help="Heal only enough for one ring, and bound every wait under steady traffic.")
     ] = False,

@@ -57,6 +57,7 @@ class Simulation:
     stages: int = 4
     rings: int = 1
     spares: int = 1  # In each city.
+    # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.
     standby: bool = False
     gateway_count: int = 1  # One to a city, in turn.
     profile: Profile = field(default_factory=lambda: load_profile(DEFAULT_PROFILE))

@@ -49,6 +49,9 @@ class LayerRange:
         sketches_only: bool = False,
         taps: Sequence[int] = (),
         has_ends: bool = True,
+        # Fills freed slots with NaN, so that a stale read fails a test at once. Neither its finds nor its
+        # cost were measured, and it has no journal entry. Off because it writes every freed page. Turn it on
+        # in tests, as the simulator does.
         poison: bool = False,
         processor: Processor = NATIVE,
     ) -> None:

@@ -38,6 +38,8 @@ def bench(
     ] = None,
     repeats: Annotated[int, Option(min=1, help="Runs of each arm, alternately.")] = 1,
     parallel: Annotated[int, Option(min=1, help="Clusters side by side. Each ring needs six cores.")] = 1,
+    # Shows congestion and slow start, which the emulator leaves out: on a quiet machine, runs were 7% slower.
+    # Off because it needs root. Turn it on to measure loss or congestion. See journal/link-emulator.md.
     packets: Annotated[
         bool, Option("--packets", help="Join the cities by real 1,500-byte packets. Needs root and iproute2.")
     ] = False,

@@ -37,6 +37,10 @@ def distill(
             exists=True, help="Files or folders of your own to learn from.", show_default="Python's code"
         ),
     ] = None,
+    # The cluster samples the text, which for an 8B takes 230 core-hours. For SmolLM2 it gave 1.1 million
+    # tokens in 20 minutes, against 0.93 million alone; a larger model's gain was not measured. Unset because
+    # it needs a running cluster, and loads it. Set it for a model that is too large or too slow here. See
+    # journal/distilling.md.
     url: Annotated[
         str | None, typer.Option(help="Learn through this running cluster, and fit its split.")
     ] = None,

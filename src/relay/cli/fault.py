@@ -35,6 +35,8 @@ for action in ("kill", "stop", "drain", "pause", "resume", "wipe", "reset"):
 def cut(
     name: str,
     other: Annotated[str | None, Argument(help="Default: all the others.")] = None,
+    # Makes a node that hears but is not heard. There is no gain to measure. Off because most cuts go both
+    # ways. Turn it on to test whom the planner blames. See journal/link-emulator.md.
     one_way: Annotated[bool, Option("--one-way", help="Hold only what NAME sends.")] = False,
     url: Url = DEFAULT_URL,
 ) -> None:

@@ -26,6 +26,9 @@ def join(
     node: options.NodeOptions,
     compute: options.ComputeOptions,
     api: options.ApiOptions,
+    # With more gateways the cluster outlives its first machine: streams on another saw a gap of 6.9 s when
+    # that was destroyed. Off because a gateway holds the whole model and the authority's key. Turn it on for
+    # two more machines that you trust. See journal/joining.md and journal/embedded-etcd.md.
     gateway: Annotated[
         bool, Option("--gateway", help="Also serve the API, and keep all that the cluster needs to go on.")
     ] = False,
@@ -71,6 +74,8 @@ def _hide(token: str) -> None:
 
 def token(
     state_dir: GatewaysFolder = None,
+    # Lets the holder add a gateway. There is no gain to measure. Off because a worker's token can do far less
+    # harm. Turn it on only for `join --gateway`. See journal/joining.md.
     gateway: Annotated[
         bool,
         Option("--gateway", help="A token for `join --gateway`. Its holder controls the whole cluster."),

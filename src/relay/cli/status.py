@@ -20,6 +20,8 @@ _COLOURS = {"healthy": "green", "serving": "green", "draining": "yellow", "suspe
 
 def status(
     url: Url = DEFAULT_URL,
+    # Output that a program can read. There is no gain to measure, and no journal entry. Off because people
+    # read tables more easily. Turn it on in scripts.
     as_json: Annotated[bool, Option("--json", help="Print JSON instead of tables.")] = False,
     api_key: ApiKey = None,
 ) -> None:

@@ -12,6 +12,8 @@ from relay.testbed.cluster.options import Options
 @with_groups
 def up(
     options: Options,
+    # Shows a newcomer what speculation gives. There is no gain to measure, and no journal entry. Off because
+    # it sends requests that nobody asked for. Turn it on for a first look, as `make run` does.
     demo: Annotated[bool, Option("--demo", help="Show a completion with speculation off and on.")] = False,
 ) -> None:
     """Run a whole cluster on this machine, with emulated links between its cities."""

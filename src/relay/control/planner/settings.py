@@ -13,6 +13,7 @@ class Settings:
     fingerprint: str  # Only workers that have it are assigned.
     stages: int = 4
     rings: int | None = None  # None means as many as possible, while each city keeps a spare.
+    # Off as `ServingOptions.standby` is, which says why. See journal/twins.md.
     standby: bool = False  # Each of those rings has a twin as well.
     sites: tuple[str, ...] = ()  # The order to visit them in. Without one, the shortest is found.
     footprint: Footprint = field(default_factory=Footprint)  # By default, layers take no memory.

@@ -1,6 +1,8 @@
 """What a request may say, and all that can be checked of it without knowing the model.
 
 A field is either honoured, known to leave the output as it is, or refused. None is dropped in silence.
+Fields that other servers define, such as `stream` and `echo`, are off by default because they are off there.
+Each is the caller's choice of reply, with no gain to measure (journal/one-request-path.md).
 """
 
 from collections.abc import Mapping
@@ -350,4 +352,7 @@ class GenerationBody(SamplingBody):
     stream_options: StreamOptions = StreamOptions()
     return_token_ids: bool = False
     return_tokens_as_token_ids: bool = False
+    # Reports each window as it is sent, accepted or rejected. It gains no speed, its cost was not measured,
+    # and it has no journal entry of its own: journal/window-protocol.md explains the events. Off because it
+    # lengthens the reply. Turn it on to see why a stream is slow.
     trace: bool = False

@@ -45,6 +45,7 @@ class RecordingClient:
     http: aiohttp.ClientSession
     model: str
     on_tokens: Callable[[int, bool], None]  # How many came, and whether they are the request's first.
+    # `Load.resumes` says why it is off.
     resumes: bool = False
     tenant_keys: Mapping[str, str] | None = None  # Behind API keys, only its key tells a tenant from another.
     shun_s: float = 0  # For this long it passes over a gateway that it has lost, as a load balancer would.

@@ -42,6 +42,8 @@ class Load:
     requests: Sequence[Request]
     concurrency: int | None = None  # None sends each request at its own time, however many are in flight.
     repeat_for_s: float | None = None  # Ramp up to the concurrency, and go round the requests for this long.
+    # Clients go on at another gateway after a failure. There is no gain to measure. Off so that a benchmark
+    # counts each failure. Turn it on for runs with faults. See journal/checking-from-outside.md.
     resumes: bool = False
     quiet_s: float = MAX_QUIET_S  # After this, a client that resumes takes its gateway for lost.
     shun_s: float = 0.0  # See `RecordingClient`.
