@@ -44,6 +44,9 @@ class Played:
     def reachable(self, keys, is_stored):
         return 0
 
+    def resumable(self, sequence, length):
+        return length
+
     def pin(self, keys):
         return {}
 
@@ -64,7 +67,7 @@ class Played:
     def seal(self, *_):
         return []
 
-    rewind = settle = unpin = close
+    rewind = settle = conclude = unpin = close
 
 
 class PlayedDrafter:

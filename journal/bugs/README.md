@@ -44,7 +44,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended | yes |
 | [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
 | [H15](h15-eight-seeds.md) | Eight of the simulator's seeds failed, and the rest could not have seen a starved request | mended | yes |
-| [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | **partly mended** |  |
+| [H16](h16-another-rings-number.md) | A first stage that reported another ring's number brought the gateway down | mended |  |
 | [H16](h16-chats-behind-dear-prompts.md) | Prompts of just under 2,048 tokens kept chats waiting | mended |  |
 | [H16](h16-clock-ahead.md) | A worker whose clock was 11 days ahead ran out of descriptors | mended |  |
 | [H16](h16-gpt-oss-past-calls.md) | A gpt-oss conversation with 900 past calls was refused as too costly | mended |  |

@@ -1,8 +1,8 @@
 # H16: A first stage that reported another ring's number brought the gateway down
 
-State: partly mended. A ring's number comes from its plan. [One more](h16-chats-behind-dear-prompts.md) is mended. H16's four other reports were each seen once or found by reading, and have
-not been reproduced: a leak of descriptors with a clock 11 days ahead, renewals that stop with a
-gateway gone, gpt-oss with 900 past calls passing the template's time limit, and a hybrid's unpaced rebuild.
+State: mended. A ring's number comes from its plan. H16's five other reports were each reproduced and mended, and have their own files:
+[chats behind dear prompts](h16-chats-behind-dear-prompts.md), [a clock that is ahead](h16-clock-ahead.md), [renewals that stop](h16-renewals-stop.md),
+[gpt-oss's past calls](h16-gpt-oss-past-calls.md) and [a hybrid's deep rebuild](h16-hybrids-deep-rebuild.md).
 
 ## How it showed
 
