@@ -28,6 +28,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W14](w14-nameless-call.md) | In Kimi's format, a call with no name swallowed the model's text | mended | yes |
 | [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended | yes |
 | [W16](w16-small-wrongs.md) | Four small wrong answers | mended | yes |
+| [W17](w17-one-fingerprint-two-prompts.md) | A stream could be resumed across the upgrade, and join wrongly | mended |  |
+| [W18](w18-document-breaks-schema.md) | A finished JSON answer broke its schema, and was a success | mended |  |
+| [W19](w19-added-words-split.md) | A fine-tune's added words were split up in every chat | mended |  |
+| [W20](w20-choices-out-of-order.md) | OpenAI's SDK crashed on a stream of several choices | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -53,6 +57,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H17](h17-keys-and-no-home.md) | With keys and no home to write in, `relay up` ended its healthy cluster | mended | yes |
 | [H17](h17-traceback-on-debian.md) | On Debian's Python, a removed machine ended in a traceback | mended |  |
 | [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
+| [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
+| [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended |  |
+| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -78,5 +85,6 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |
+| [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |

@@ -24,7 +24,8 @@ RETRY_PAUSE_S = 1.0  # After every gateway has been tried.
 PATIENCE_S = 120.0
 
 _WORTH_RETRYING = (429, 502, 503, 504)
-_FINAL_CODES = ("invalid_tool_call", "grammar_too_costly", "harmful")  # Any gateway would end the same way.
+# Any gateway would end the same way.
+_FINAL_CODES = ("invalid_tool_call", "invalid_output", "grammar_too_costly", "harmful")
 
 
 class RelayError(Exception):

@@ -35,7 +35,7 @@ class ScriptedStream:
     cached_tokens = 0
 
     def __init__(self, tokens: Sequence[int], job, is_resumed: bool, has_closed: asyncio.Event) -> None:
-        self.close = has_closed.set
+        self.close = self.finish = has_closed.set
         self._tokens, self._sampling = tokens, job.sampling
         self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
 

@@ -44,6 +44,7 @@ _TOKEN = re.compile(
 )
 EVERYWHERE = {"<|endoftext|>", "<|user|>", "<|system|>", "<tool_call>", "<tool_response>", "[INST]"}
 ORDINARY = ["    ", "\n\n\n", "<table>", "zebu"]
+ORDINARY += ["COVID-19", "C++", ".NET", "l'eau", "\u0939\u093f\u0902\u0926\u0940", "cafe\u0301"]
 
 
 def marks_of(name: str) -> list[str]:

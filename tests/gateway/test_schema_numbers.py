@@ -61,3 +61,15 @@ def test_a_strict_tool_is_refused_and_any_other_is_not_held_to_a_rounded_number(
 
     assert not grammar_for(tools=[{"function": tool | {"strict": True}}], tool_choice="required")
     assert allows(MODEL, grammar_for(tools=[{"function": tool}], tool_choice="required"), call)
+
+
+@pytest.mark.parametrize("whole", [-7, -1, 0, 1, 10])
+@pytest.mark.parametrize("other", ["minimum", "exclusiveMinimum", "maximum", "exclusiveMaximum"])
+def test_an_excluded_whole_number_is_not_allowed_however_near_the_other_bound(whole, other):
+    excluded, inwards = ("exclusiveMaximum", -1) if "inimum" in other else ("exclusiveMinimum", 1)
+    number = {"type": "number", excluded: whole, other: whole + inwards / 2}
+    grammar = grammar_for(guided_json={"type": "object", "properties": {"const": number}})
+
+    assert grammar and allows(MODEL, grammar, f'{{"const": {whole + inwards / 4}}}')
+    for spelling in (whole, float(whole), *["-0"] * (not whole)):
+        assert not allows(MODEL, grammar, f'{{"const": {spelling}}}')

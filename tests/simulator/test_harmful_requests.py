@@ -258,6 +258,49 @@ def test_a_client_that_gives_up_at_every_failure_is_never_blamed_while_its_other
     assert not any(stream.failures for stream in sim.streams)
 
 
+def test_a_job_that_is_sent_again_and_abandoned_before_it_begins_is_not_retried():
+    sim = Simulation(stages=2, spares=2)
+    jobs = [Job("alice", (turn, 7), 400, Sampling(turn), speculate=False) for turn in range(4)]
+    for job in jobs:
+        sim.run_for(8)
+        sent = sim.submit_job(job)
+        sim.run_for(2)
+        crash_and_restart(sim, sim.stage(1))
+        sim.run_for(0.7)
+        sent.cancel()
+    again = sim.submit_job(jobs[0])
+    sim.run_for(0.05)
+    again.cancel()
+    other = sim.submit_job(Job("bob", (1, 2, 3), 20, Sampling(1)), after_s=5)
+    sim.run_until(other.ended)
+
+    assert (other.tokens, other.failures) == (sim.unsplit(other.job), [])
+
+
+def test_a_request_that_a_stop_ends_early_is_cleared_by_each_whole_answer():
+    sim, probe = Simulation(stages=2, spares=2), Job("monitor", (1, 2, 3), 50, Sampling(1), speculate=False)
+    for turn in range(8 * 6):
+        (sent := sim.submit_job(probe, retries=False)).stop_after = 2
+        if turn % 6 == 5:
+            sim.run_for(0.02)
+            crash_and_restart(sim, sim.stage(1))
+        sim.run_until(sent.ended)
+        sim.run_for(1)
+
+    assert not any(each.failures for each in sim.streams)
+
+
+def test_a_harmful_request_is_found_though_a_stop_ends_it_just_before_the_harm():
+    sim, dead = fragile_cluster(stages=2, spares=2)
+    job = Job("mallory", (1, 2, 3), 50, Sampling(FATAL_SEED), speculate=False)
+    for _ in range(12):
+        (sent := sim.submit_job(job, retries=False)).stop_after = FATAL_POSITION - len(job.prompt)
+        sim.run_until(sent.ended)
+        sim.run_for(3)
+
+    assert Reason.HARMFUL in refusals(sim, "mallory") and len(dead) < 12
+
+
 def refusals(sim: Simulation, tenant: str) -> list[Reason]:
     return [reason for each in sim.streams if each.job.tenant == tenant for _, reason in each.failures]
 

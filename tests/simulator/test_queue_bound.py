@@ -90,3 +90,17 @@ def test_no_chat_waits_behind_prompts_of_just_under_2048_tokens(tenant):
     sim.run_until(lambda: all(chat.tokens for chat in chats))
 
     assert max(map(wait_s, chats)) < 3
+
+
+@pytest.mark.parametrize("paused", ["first stage", "later stage", "gateway"])
+def test_a_pause_while_requests_are_waiting_is_no_wait_behind_others(paused):
+    sim = cluster(0.0003, max_queue_s=10, spares=0, checkpoint=tiny_checkpoint(4096), poison=False)
+    streams = [sim.submit_job(job(sim.rng, f"t{n}", 1000, 2), retries=False) for n in range(8)]
+    sim.run_for(1)
+    names = {"first stage": sim.stage(0), "later stage": sim.stage(2), "gateway": "gateway-0"}
+    (process := sim.node(names[paused]).process).pause()
+    sim.run_for(15)
+    process.resume()
+    sim.finish()
+
+    assert all(each.tokens == sim.unsplit(each.job) for each in streams)

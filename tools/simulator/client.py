@@ -27,6 +27,7 @@ class Stream:
         self.resumes, self.retry_after_s = 0, 0.0
         self._retries = retries
         self.cancelled = False
+        self.stop_after = job.max_tokens  # Any fewer, and its gateway finds a stop string there.
         self.is_out_of_room = False  # It ended with `length`, short of `max_tokens`.
         self.is_too_large = False  # It was refused for good.
         self.promised_slots = 0  # The largest cache that etcd had shown its gateway, as its answer began.
@@ -36,7 +37,7 @@ class Stream:
 
     def ended(self) -> bool:
         is_cut = self.cancelled or self.is_out_of_room or self.is_too_large
-        return is_cut or len(self.tokens) >= self.job.max_tokens
+        return is_cut or len(self.tokens) >= self.stop_after
 
     @property
     def length(self) -> int:
@@ -70,6 +71,8 @@ class Stream:
                     self._clock.record(str(fresh).encode())
                     self.tokens += fresh
                     self.arrivals_s += [self._clock.now_s] * len(fresh)
+                if self.stop_after < self.job.max_tokens and not self.cancelled:
+                    reader.finish()
         except StreamError as error:
             self._clock.record(error.reason.encode())
             self.failures.append((self._clock.now_s, error.reason))

@@ -23,7 +23,7 @@ from tokenizers import Tokenizer
 
 from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.backend.grammar_parser import GrammarError as GrammarError
-from relay.backend.schema_numbers import rounded_keyword, without_rounded_keywords
+from relay.backend.schema_numbers import rounded_keyword, with_bounds_kept, without_rounded_keywords
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
@@ -51,7 +51,7 @@ def json_rule(schema: Mapping[str, object], *, lenient: bool = False) -> str:
     """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
     # As `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens.
     spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
-    guided = {**schema, "x-guidance": {**spacing, "lenient": lenient}}
+    guided = {**with_bounds_kept(schema), "x-guidance": {**spacing, "lenient": lenient}}
     return f"%json {json.dumps(without_rounded_keywords(guided) if lenient else guided)}"
 
 

@@ -1,4 +1,4 @@
-"""Finds the numbers of a JSON schema that llguidance would round, and so enforce as other numbers.
+"""Finds the numbers of a JSON schema that llguidance would enforce as other numbers.
 
 It holds every number as a double, reads long decimals inexactly, and cuts an integer's bounds to 64 bits.
 """
@@ -6,7 +6,7 @@ It holds every number as a double, reads long decimals inexactly, and cuts an in
 import json
 from collections.abc import Iterator
 from decimal import Decimal
-from typing import Any
+from typing import Any, TypeGuard
 
 _EXACT_INTEGERS = 2**53
 _EXACT_POWERS_OF_TEN = 22
@@ -15,6 +15,8 @@ _INT64_LIMITS = (("minimum", _INT64[0]), ("maximum", _INT64[-1]))  # Rounded, an
 _STEPPED = {"exclusiveMinimum", "exclusiveMaximum", "multipleOf"}  # The next integer must be exact too.
 _ENFORCED = {"const", "enum", "minimum", "maximum", *_STEPPED}
 _BY_NAME = {"properties", "patternProperties", "$defs", "definitions"}  # Their keys are no keywords.
+_VALUES = {"const", "enum", "default", "examples"}  # What they hold is no schema.
+_MARGIN = Decimal("1e-9")
 
 _decode = json.JSONDecoder(parse_float=Decimal).raw_decode
 
@@ -29,6 +31,38 @@ def without_rounded_keywords(schema: dict[str, Any]) -> dict[str, Any]:
     for holder, keyword in list(_rounded(copy)):
         del holder[keyword]
     return copy
+
+
+def with_bounds_kept(schema: Any) -> Any:
+    """llguidance lets an excluded whole number through if the other bound is less than one away.
+
+    Such a bound is moved inwards by a hair. Whatever that misses is found when the output is checked.
+    """
+    if isinstance(schema, list):
+        return [with_bounds_kept(each) for each in schema]
+    if not isinstance(schema, dict):
+        return schema
+    kept = dict(schema)
+    for keyword, value in schema.items():
+        if keyword in _BY_NAME and isinstance(value, dict):
+            kept[keyword] = {name: with_bounds_kept(each) for name, each in value.items()}
+        elif keyword not in _VALUES:
+            kept[keyword] = with_bounds_kept(value)
+    for keyword, rivals, inwards in (
+        ("exclusiveMinimum", ("maximum", "exclusiveMaximum"), 1),
+        ("exclusiveMaximum", ("minimum", "exclusiveMinimum"), -1),
+    ):
+        bound, others = schema.get(keyword), [schema.get(each) for each in rivals]
+        if _is_small(bound) and bound % 1 == 0:
+            gaps = [inwards * (other - bound) for other in others if _is_small(other)]
+            if 2 * _MARGIN < min(gaps, default=1) < 1:
+                kept[keyword] = float(int(bound) + inwards * _MARGIN)
+    return kept
+
+
+def _is_small(value: object) -> TypeGuard[float]:
+    """A double can still hold it with the margin."""
+    return isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 10**6
 
 
 def _rounded(schema: object) -> Iterator[tuple[dict[str, Any], str]]:

@@ -13,7 +13,7 @@ import msgspec
 from relay.model.checkpoint import Checkpoint
 
 PROTOCOL_VERSION = 9  # Raise it when a message, or what one means, changes.
-PROMPTING_VERSION = 1  # Raise it when the same request would become another job: other tokens or settings.
+PROMPTING_VERSION = 2  # Raise it when the same request would become another job: other tokens or settings.
 
 _GATEWAY_PARTS = ("template", "sampling", "prompting")  # These decide only how a request becomes a job.
 

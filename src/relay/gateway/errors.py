@@ -113,6 +113,10 @@ def invalid_tool_call(call: int, flaw: str) -> ApiError:
     return ApiError(500, "invalid_tool_call", f"The model's tool call {call + 1} {flaw}. Do not run it.")
 
 
+def invalid_output(flaw: str) -> ApiError:
+    return ApiError(500, "invalid_output", f"The model's answer {flaw}. Do not use it.")
+
+
 def error_for(reason: Reason, retry_after_s: float = 0) -> ApiError:
     status, message = _REASONS[reason]
     error = ApiError(status, reason.value, message)

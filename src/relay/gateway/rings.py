@@ -97,6 +97,10 @@ class Stream:
         """Free the request on every stage. Must be called, however the stream ends."""
         self._rings.release(self._record)
 
+    def finish(self) -> None:
+        """`close`, for an answer that has met one of its stops, and so was not abandoned."""
+        self._rings.release(self._record, is_answered=True)
+
 
 class Rings:
     def __init__(
@@ -203,9 +207,9 @@ class Rings:
             raise
         return reader
 
-    def release(self, record: Record) -> None:
+    def release(self, record: Record, *, is_answered: bool = False) -> None:
         self._readers.pop(record, None)
-        self._perform(self._placer.cancel(record, self._now_s()))
+        self._perform(self._placer.cancel(record, self._now_s(), is_answered=is_answered))
 
     def drain(self) -> None:
         self.membership.publish(draining=True)

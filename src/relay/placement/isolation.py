@@ -32,7 +32,7 @@ FEW = 6  # So few go one by one from the start: a second split would cost a fail
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
-MAX_CLOSED_CASES = 4096
+MAX_CLOSED_CASES, MAX_ANSWERED = 4096, 256
 BARRED_S, BARRED_GROWTH = 20.0, 10  # The first time, and how many times longer for each time after.
 MAX_TENANT_BARRED_S = 600.0  # Its innocent requests are refused too.
 BEQUEST_S = 60.0  # How long a case waits for its tenant's next request, and may then keep that one waiting.
@@ -75,6 +75,7 @@ class Isolation:
         self._cases: dict[Record, _Case] = {}
         self._closed: dict[int, _Case] = {}  # By their jobs' digests, the oldest first.
         self._bequeathed: dict[str, _Case] = {}  # By tenant, likewise.
+        self._answered: dict[Record, _Case] = {}  # Likewise.
         self._unproven: set[Record] = set()
         # By the ring on which they met their latest failure.
         self._on_trial: dict[int, list[Record]] = {}
@@ -165,6 +166,13 @@ class Isolation:
             self._cases[record] = case
         return [record for record in present if self._cases[record].ends_request]
 
+    def on_answered(self, record: Record) -> None:
+        """A whole answer clears it, unless the ring fails just afterwards: a ring runs on past a stop."""
+        if self._failures(record):
+            self._answered[record] = self._cases.pop(record)
+        if len(self._answered) > MAX_ANSWERED:
+            del self._answered[next(iter(self._answered))]
+
     def on_close(self, record: Record) -> None:
         if self._failures(record) and not record.is_complete:
             case = self._closed[_digest(record)] = self._cases[record]
@@ -184,6 +192,9 @@ class Isolation:
 
     def reopen(self, record: Record, now_s: float) -> bool:
         """Take up the case that the same job left, if any. Returns whether it is barred."""
+        if record in self._answered:
+            self._open(record, self._answered.pop(record))
+            return False
         if not (self._closed and (case := self._closed.get(digest := _digest(record)))):
             return False
         if now_s < case.barred_until_s:

@@ -49,6 +49,7 @@ class Placer:
         self._rings, self._router, self._isolation = self.monitor.rings, Router(), Isolation()
         self._records: dict[str, dict[Record, None]] = {}  # All that are open, by tenant.
         self._count = 0
+        self._ticked_s = 0.0
         self._versions: dict[int, int] = {}
         self._most_slots_ever = 0  # In any ring, even before this gateway started.
         self._crowded: set[str] = set()  # Tenants whose lost streams want the room that a new one would take.
@@ -115,8 +116,10 @@ class Placer:
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         return [ring for ring in alive if record.length < ring.slots]
 
-    def cancel(self, record: Record, now_s: float) -> list[Effect]:
+    def cancel(self, record: Record, now_s: float, *, is_answered: bool = False) -> list[Effect]:
         """Its client has finished with it, or has given up."""
+        if is_answered:
+            self._isolation.on_answered(record)
         if not (record.tokens or record.failure) and now_s - record.arrived_s > self.timing.confirm_s:
             self.admission.queues[record.queue].leaving_s = now_s - record.arrived_s
         return self.close(record)
@@ -257,7 +260,7 @@ class Placer:
 
     def _count_wait(self, record: Record, ring: Ring | None, now_s: float) -> list[Effect]:
         """Enforces `--max-queue-s`. Give a `ring` if the request has been behind others, waiting for that."""
-        if not ring or record.tokens or self._isolation.is_suspect(record):
+        if not ring or self._was_paused(now_s) or record.tokens or self._isolation.is_suspect(record):
             record.queue_time.count(0, now_s)
             return []
         record.queue_time.count(counted_share(record, ring), now_s)
@@ -331,7 +334,16 @@ class Placer:
             if not (record.tokens or record.placements):
                 ring = next((ring for ring in taking if record.length < ring.slots), None)
                 effects += self._count_wait(record, ring, now_s)
+            elif not record.tokens and (
+                self._was_paused(now_s) or not any(each.ring.takes("hedge") for each in record.placements)
+            ):
+                record.queue_time.count(0, now_s)  # A ring that has stopped reports nothing until it is back.
+        self._ticked_s = now_s
         return effects
+
+    def _was_paused(self, now_s: float) -> bool:
+        """Whether this gateway has stood still, and with it its queue."""
+        return now_s - self._ticked_s > self.timing.straggle_s
 
     def _retry_abandoned(self, now_s: float) -> list[Effect]:
         for record in self._isolation.begin_retrials(now_s):

@@ -61,7 +61,10 @@ class Retrials:
         others = [e for e in recent if e.digest != mark.digest and e.generation != mark.generation]
         if mark.is_guilty and (record in self.running or any(each.is_guilty for each in others)):
             history.barred_until_s = mark.at_s + TENANT_BARRED_S
-        elif not mark.is_guilty and len(others) >= RETRIED_AFTER and record not in self.running:
+        elif (
+            not mark.is_guilty and len(others) >= RETRIED_AFTER and record.last and record not in self.running
+        ):
+            # One that never began has only the case of an earlier copy, and no place to go on from.
             self._due[mark.digest] = record
         if len(self._due) > MAX_DUE:
             del self._due[next(iter(self._due))]

@@ -1,7 +1,7 @@
 """One of a request's `n` outputs: its job, and the text and tool calls that its tokens have made so far.
 
-How an output ends is decided here, for every dialect. It has a `finish_reason` only if each of its calls is
-whole and passed its checks, or with `length` if a limit that the request set cut it. Any other end is an
+How an output ends is decided here, for every dialect. It has a `finish_reason` only if each of its calls, or
+its JSON, is whole and passed its checks, or if a limit that the request set cut it. Any other end is an
 `error`.
 """
 
@@ -21,7 +21,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.checks import SchemaCheck, flaw_in_form, schema_question
 from relay.gateway.api.tools.parser import Delta, OutputParser, joined
 from relay.gateway.api.tools.syntax import Syntax
-from relay.gateway.errors import ApiError, invalid_tool_call
+from relay.gateway.errors import ApiError, invalid_output, invalid_tool_call
 from relay.gateway.interface import Progress
 from relay.ring.messages import TraceEvent
 
@@ -59,6 +59,8 @@ class Choice:
         self.committed_tokens, self.committed_blocks = 0, Blocks()
         self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
+        self._answer_schema = request.answer_schema  # Until the answer has been held to it.
+        self._end_tokens = model.end_tokens
         self._is_call_cut = False  # By a stop string.
         self._syntax = request.syntax or Syntax()
         self._parser = OutputParser(request.syntax) if request.syntax else None
@@ -96,20 +98,35 @@ class Choice:
     def take(self, progress: Progress) -> Piece:
         """Detokenize and parse new tokens. Any past the choice's end are dropped. See `checked` too."""
         piece = self._read(progress)
-        return piece if self._unchecked else self._commit(piece)
+        return piece if self._needs_check else self._commit(piece)
 
     async def checked(self, piece: Piece, check: SchemaCheck) -> Piece:
-        """What may be sent of the piece just taken, once its calls have been held to their schemas."""
-        if not self._unchecked:
+        """What may be sent of the piece just taken, once what it finishes has been held to its schema."""
+        if not self._needs_check:
             return piece
-        assert self._parser
         for number in self._unchecked:
+            assert self._parser
             call = self._parser.finished[number]
-            if flaw := await check(schema_question(call, self._syntax.schemas[call.name])):
+            if flaw := await check(schema_question(call.arguments, self._syntax.schemas[call.name])):
                 piece = piece._replace(deltas=self._reject(number, flaw, piece.deltas))
                 break
         self._unchecked.clear()
+        if self._answer_schema and self._is_answer_whole:
+            answer = self.committed_blocks.joined("text") + piece.text
+            if flaw := await check(schema_question(answer, self._answer_schema)):
+                self.error = invalid_output(flaw)
+            self._answer_schema = None
         return self._commit(piece)
+
+    @property
+    def _needs_check(self) -> bool:
+        return bool(self._unchecked or (self._answer_schema and self._is_answer_whole))
+
+    @property
+    def _is_answer_whole(self) -> bool:
+        """The model ended it, and not one of the request's own stops."""
+        is_text = self.finish_reason == "stop" and not self.calls and self.output.stop_string is None
+        return is_text and self.output.tokens[-1] in self._end_tokens
 
     def scored_prompt(self, logprobs: Sequence[Logprobs]) -> Iterator[Piece]:
         scored = list(zip(self.job.prompt, [None, *logprobs], strict=False))

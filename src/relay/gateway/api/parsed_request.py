@@ -55,6 +55,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     syntax: Syntax | None = None  # None if the output is only text.
     # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
     call_salt: bytes = b""
+    answer_schema: bytes | None = None  # What a finished answer must satisfy, unless it calls a tool.
 
     def with_options(self, **changes: object) -> "ParsedRequest":
         return replace(self, options=replace(self.options, **changes))
@@ -73,8 +74,9 @@ class ParsedRequest(Struct, frozen=True, tag=True):
         """About how much it holds that its count of tokens does not bound."""
         syntax = self.syntax or Syntax()
         echoed = len(self.options.echoed_fields) + sum(len(each.echo) for each in self.prompts)
-        # Each choice copies a schema while its call waits to be checked.
-        return echoed + syntax.tools_bytes + sum(map(len, syntax.schemas.values())) * len(self.seeds)
+        # Each choice copies a schema while its call, or its answer, waits to be checked.
+        schemas = sum(map(len, syntax.schemas.values())) + len(self.answer_schema or b"")
+        return echoed + syntax.tools_bytes + schemas * len(self.seeds) * len(self.prompts)
 
 
 class DirectReply(Struct, frozen=True, tag=True):

@@ -57,7 +57,9 @@ def parse_generation(
         )
         prompts.append(Prompt(job, stop_criteria))
     scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0
-    return ParsedRequest(tuple(prompts), _seeds(seed, body.n), _reply_options(body, dialect), resumed, scored)
+    seeds, options = _seeds(seed, body.n), _reply_options(body, dialect)
+    schema = dialect.constraint.schema if dialect.constraint else None
+    return ParsedRequest(tuple(prompts), seeds, options, resumed, scored, answer_schema=schema)
 
 
 def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:

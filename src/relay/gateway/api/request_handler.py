@@ -153,7 +153,7 @@ class RequestHandler(Response):
                 piece = await self._pass_on(choice, part, writer)
                 timer.lap(len(piece.tokens), choice.finish_reason, time.monotonic())
                 if choice.finish_reason is not None:
-                    self._streams.pop(choice.index).close()
+                    self._streams.pop(choice.index).finish()
                     return
             progress = await stream.read(writer.wait_s)
 

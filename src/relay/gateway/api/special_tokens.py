@@ -6,6 +6,7 @@ with a mark that our normalizer then removes, and it is tokenized as the ordinar
 """
 
 import re
+import unicodedata
 from collections.abc import Iterator
 from itertools import groupby, pairwise
 
@@ -16,6 +17,7 @@ from relay.gateway.errors import ApiError
 
 _BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
+_IN_TERMS = "-\u2010\u2011\u2013'\u2019.,/+&#@%$\u00b7\u00b0"
 # Gemma has added tokens for these, and has learned web pages with them.
 _HTML = re.compile(
     r"</?(?:[abisu]|h[1-6]|t[rhd]|t(?:able|head|body|foot)|caption|blockquote|strong|em|su[bp]|code|html|body"
@@ -30,7 +32,21 @@ def _is_control(token: AddedToken, template: str) -> bool:
         return bool(text)
     if _HTML.fullmatch(text):
         return text in template
-    return bool(re.search(r"\w", text) and re.search(r"[^\w\s]", text))
+    signs = "".join(char for char in text if not _is_of_words(char))
+    if not signs or not re.search(r"\w", text):
+        return False
+    return text in template or not _is_term(text, signs)
+
+
+def _is_of_words(char: str) -> bool:
+    """Python's `\\w` leaves out vowel signs, accents and joiners."""
+    kind = unicodedata.category(char)
+    return kind[0] in "LMN" or kind == "Cf" or char == "_" or char.isspace()
+
+
+def _is_term(text: str, signs: str) -> bool:
+    """Such as `COVID-19`, `C++` or `.NET`, which fine-tunes add. A mark has brackets, or opens with signs."""
+    return not signs.strip(_IN_TERMS) and any(char.isalnum() for char in text[:2])
 
 
 class SpecialTokens:

@@ -1,5 +1,6 @@
 """Structured output: from the many fields that ask for it to one grammar, which the last stage enforces."""
 
+import json
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -8,12 +9,14 @@ from llguidance.gbnf_to_lark import any_to_lark
 
 from relay.backend.grammar import choice_grammar, json_grammar, regex_grammar
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
+from relay.gateway.api.tools.checks import flaw_in_schema
 from relay.gateway.errors import bad_field
 
 
 class OutputConstraint(NamedTuple):
     field: str  # To blame if the grammar is bad.
     grammar: str
+    schema: bytes | None = None  # If the answer is JSON, it is checked against this once it is finished.
 
 
 # The fields of vLLM's older versions and of llama.cpp, each with its name in `structured_outputs`.
@@ -45,20 +48,26 @@ def _in_response_format(body: GenerationBody) -> Iterator[OutputConstraint]:
     if form.type == "json_schema" and form.json_schema is None:
         raise bad_field("response_format", "its field 'json_schema' is required")
     schema = form.json_schema.definition if form.json_schema else form.definition
-    yield OutputConstraint("response_format", json_grammar({"type": "object"} if schema is None else schema))
+    yield _json("response_format", {"type": "object"} if schema is None else schema)
 
 
 def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[OutputConstraint]:
     if asked.json_schema is not None:
-        yield OutputConstraint(field, json_grammar(_schema(asked.json_schema, field)))
+        yield _json(field, _schema(asked.json_schema, field))
     if asked.json_object:
-        yield OutputConstraint(field, json_grammar({"type": "object"}))
+        yield _json(field, {"type": "object"})
     if asked.regex is not None:
         yield OutputConstraint(field, regex_grammar(asked.regex))
     if asked.choice is not None:
         yield OutputConstraint(field, choice_grammar(asked.choice))
     if asked.grammar is not None:
         yield OutputConstraint(field, _lark(asked.grammar, field))
+
+
+def _json(field: str, schema: JsonObject) -> OutputConstraint:
+    """A schema that is valid in no draft, and that llguidance takes all the same, has only its grammar."""
+    is_checked = schema != {"type": "object"} and not flaw_in_schema(schema)
+    return OutputConstraint(field, json_grammar(schema), json.dumps(schema).encode() if is_checked else None)
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

@@ -120,14 +120,12 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
         one = not body.parallel_tool_calls or isinstance(body.tool_choice, NamedTool)
         instead = answer.grammar if answer and not _must_call(body) else None
         grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
-        answer = OutputConstraint(answer.field if answer and instead else "tools", grammar)
+        answer = (answer if answer and instead else OutputConstraint("tools", ""))._replace(grammar=grammar)
     elif _is_restricted(body, tools):
         answer = OutputConstraint("tools", grammars.optional_calls(form, tools))
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
-    return answer and OutputConstraint(
-        answer.field, grammars.after_reasoning(answer.grammar, reasoning, form)
-    )
+    return answer and answer._replace(grammar=grammars.after_reasoning(answer.grammar, reasoning, form))
 
 
 def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Syntax | None:
@@ -170,7 +168,9 @@ class ChatReply(ChunkedReply):
     def first_events(self) -> bytes:
         if self._request.resumed:  # A client joins a call's deltas by their index, so it needs no repeat.
             self._choices[0].lead.clear()
-        return b""
+        # OpenAI's SDK files choices in the order of their first chunks.
+        opened = self._choices if len(self._choices) > 1 else ()
+        return b"".join(self.events(choice, Piece((), (), (), (), ())) for choice in opened)
 
     def _delta(self, choice: Choice, piece: Piece) -> Json:
         # Clients join the deltas, so a role is sent only once.

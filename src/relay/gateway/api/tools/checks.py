@@ -1,4 +1,4 @@
-"""Whether a call that the model finished may be reported. Each function returns what is wrong, if anything.
+"""Whether a call or a document that the model finished may be reported. Each function says what is wrong.
 
 A grammar guides the model towards valid calls. These checks do not rely on it: they read what the client
 would get. Nothing is ever repaired, since a repaired call is one that the model did not make.
@@ -38,15 +38,15 @@ def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
     return None
 
 
-def schema_question(call: Call, schema: bytes) -> bytes:
-    return b"[%b,%b]" % (schema, call.arguments.encode())
+def schema_question(document: str, schema: bytes) -> bytes:
+    return b"[%b,%b]" % (schema, msgspec.json.encode(document))
 
 
 def flaw_under_schema(question: bytes) -> str | None:
-    schema, arguments = json.loads(question)
+    schema, document = json.loads(question)
     try:
-        _validator(schema).validate(arguments)
-    except ValueError as error:
+        _validator(schema).validate(json.loads(document))
+    except (ValueError, RecursionError) as error:
         return f"breaks its schema ({str(error).splitlines()[0][:MAX_FLAW_CHARS]})"
     return None
 

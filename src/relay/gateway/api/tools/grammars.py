@@ -2,10 +2,11 @@
 
 import json
 from collections.abc import Sequence
+from typing import Any
 
-from llguidance import regex_to_lark
+from llguidance import LLMatcher, regex_to_lark
 
-from relay.backend.grammar import json_rule
+from relay.backend.grammar import json_grammar, json_rule
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
 from relay.gateway.api.tools.syntax import MARKS, PYTHON_TAG, THOUGHTS, CallFormat, Marks, Reasoning
@@ -76,15 +77,53 @@ def _call_rules(form: CallFormat, tools: Sequence[Function]) -> str:
 def _json_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
     key, named = "parameters" if form is CallFormat.BARE_JSON else "arguments", MARKS[form].named
     schema = {"type": "object", **tool.parameters}
-    if "properties" in schema or not tool.parameters:  # Or a small model invents parameters without end.
-        schema.setdefault("additionalProperties", False)
+    if ("properties" in schema or not tool.parameters) and "additionalProperties" not in schema:
+        schema = _closed(schema)  # Or a small model invents parameters without end.
     if named is None:
         opening, closing = _literal(f'{{"name": {_literal(tool.name)}, "{key}": '), '"}"'
     else:
         numbered = " /[0-9]{1,4}/ ".join(map(_literal, named.split("#")))
         opening, closing = f"{_literal(MARKS[form].namespace + tool.name)} {numbered}", ""
-    arguments = json_rule(schema, lenient=not tool.strict)
+    arguments = _json_rule(schema, tool)
     return [f"{rule}: {opening} {rule}_arguments {closing}", f"{rule}_arguments: {arguments}"]
+
+
+def _closed(schema: dict[str, Any]) -> dict[str, Any]:
+    """With no parameters but those that it names, itself or in any schema that it combines."""
+    own = schema.get("properties", {})
+    if not isinstance(own, dict):
+        return schema
+    names = (name for each in variants(schema, schema) for name in (*each.properties, *sorted(each.required)))
+    others: dict[str, Schema] = {name: {} for name in names if name not in own}
+    return schema | ({"properties": own | others} if others else {}) | {"additionalProperties": False}
+
+
+def _json_rule(schema: Schema, tool: Function) -> str:
+    if tool.strict:
+        return json_rule(schema)
+    return json_rule(_without_unknown_patterns(schema), lenient=True)
+
+
+def _without_unknown_patterns(schema: Any) -> Any:
+    """Even when lenient, llguidance refuses a regex that it cannot read, such as a lookahead."""
+    if isinstance(schema, list):
+        return [_without_unknown_patterns(each) for each in schema]
+    if not isinstance(schema, dict):
+        return schema
+    kept = {
+        key: each if key in ("const", "enum") else _without_unknown_patterns(each)
+        for key, each in schema.items()
+    }
+    if isinstance(pattern := kept.get("pattern"), str) and not _is_readable(pattern):
+        del kept["pattern"]
+    if isinstance(keyed := kept.get("patternProperties"), dict) and not all(map(_is_readable, keyed)):
+        del kept["patternProperties"]
+        kept.pop("additionalProperties", None)  # It would forbid the keys that those patterns allowed.
+    return kept
+
+
+def _is_readable(pattern: str) -> bool:
+    return not LLMatcher.validate_grammar(json_grammar({"type": "string", "pattern": pattern}))
 
 
 def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
@@ -117,7 +156,7 @@ def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
         definitions: Schema = {
             key: tool.parameters[key] for key in ("$defs", "definitions") if key in tool.parameters
         }
-        value = json_rule({**definitions, **schema}, lenient=not tool.strict)
+        value = _json_rule({**definitions, **schema}, tool)
         return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
     return (
         f"{rule}[lazy]: {_bare_string(schema, tool, end.removesuffix(end.strip()))} {_literal(end.strip())}"

@@ -1,0 +1,24 @@
+# W18: A finished JSON answer broke its schema, and was a success
+
+State: mended. A finished answer is checked, as a tool call is.
+
+## How it showed
+
+Found by a tester of the clients. SmolLM2 wrote `{"rate": 0}` under `0 < rate <= 0.5`, and one key twice under `minProperties: 2`. Both ended with `stop`.
+
+## Cause
+
+Only the grammar held an answer to its schema. llguidance allows an excluded whole number if the other bound is less than one away, and counts a repeated key twice.
+
+## Fix
+
+When the model ends an answer, a validator that shares nothing with the grammar reads it, and a flaw ends the request with `invalid_output`. Such a bound is also
+moved inwards by a billionth, so that the commonest case gets a valid answer and not an error. That helps strict tools too.
+
+## Test
+
+`tests/gateway/test_answers.py`, and the excluded numbers in `tests/gateway/test_schema_numbers.py`.
+
+## Cost
+
+The last chunk of such an answer waits for a helper process. There is a new error code. `format` is left to the grammar, since the drafts make it only a note.

@@ -1,0 +1,107 @@
+"""A finished answer is held to its schema, a valid schema is served, and several choices come in order."""
+
+import json
+
+import anthropic
+import openai
+import pytest
+
+from relay.gateway.api.served_model import ServedModel
+from tests.gateway.scripted import ScriptedGateway
+from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
+
+SCHEMA = {"type": "object", "additionalProperties": {"type": "integer"}, "minProperties": 2}
+FORMAT = {"type": "json_schema", "schema": SCHEMA}
+VALID, INVALID = '{"a": 1, "b": 2}', '{"a": 1, "a": 2}'
+
+
+@pytest.fixture(scope="module")
+def gateway():
+    return ScriptedGateway(ServedModel(CHECKPOINT))
+
+
+def chat(gateway: ScriptedGateway, **fields) -> str:
+    form = {"type": "json_schema", "json_schema": {"name": "x", "schema": SCHEMA}}
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, response_format=form, **fields)
+    return reply.choices[0].message.content
+
+
+def streamed_completion(gateway: ScriptedGateway) -> str:
+    fields = {"max_tokens": 99, "echo": True, "stream": True, "extra_body": {"guided_json": SCHEMA}}
+    chunks = gateway.gpt.completions.create(model="toy", prompt="x = ", **fields)
+    return "".join(chunk.choices[0].text for chunk in chunks).removeprefix("x = ")
+
+
+def response(gateway: ScriptedGateway) -> str:
+    text = {"format": FORMAT | {"name": "x"}}
+    return gateway.gpt.responses.create(model="toy", input="Hello", text=text).output_text
+
+
+def message(gateway: ScriptedGateway) -> str:
+    fields = {"max_tokens": 99, "extra_body": {"output_config": {"format": FORMAT}}}
+    return gateway.claude.messages.create(model="toy", messages=HELLO, **fields).content[0].text
+
+
+@pytest.mark.parametrize("ask", [chat, streamed_completion, response, message])
+def test_an_answer_that_its_grammar_allows_but_its_schema_does_not_is_an_error(gateway, ask):
+    gateway.says(VALID)
+    assert ask(gateway) == VALID
+
+    gateway.says(INVALID)
+    with pytest.raises((openai.APIError, anthropic.APIError), match="breaks its schema"):
+        ask(gateway)
+
+
+@pytest.mark.parametrize("kept", [2, -1, None])
+def test_resuming_does_not_get_round_the_check(gateway, kept):
+    gateway.says(INVALID)
+    with pytest.raises(openai.APIError, match="breaks its schema"):
+        chat(gateway, seed=1, extra_body={"resume": {"token_ids": gateway.tokens[:kept]}})
+
+
+def test_an_answer_that_the_request_itself_cuts_short_is_not_checked(gateway):
+    gateway.says(VALID)
+    assert chat(gateway, stop=",") == '{"a": 1' and VALID.startswith(chat(gateway, max_tokens=2))
+
+
+def test_every_choice_of_a_stream_is_opened_in_order_before_any_has_a_token(gateway):
+    gateway.says("Hello there")
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "n": 3, "stream": True})
+
+    choices = [json.loads(line[6:])["choices"][0] for line in reply.text.splitlines() if line[6:7] == "{"]
+    opening = {"role": "assistant", "content": ""}
+    assert [(each["index"], each["delta"]) for each in choices[:3]] == [(n, opening) for n in range(3)]
+    assert not any("role" in each["delta"] for each in choices[3:])
+
+
+def whole(**properties: dict) -> dict:
+    return {"type": "object", "properties": properties, "required": [*properties]}
+
+
+DIGIT = {"type": "integer"}
+LOOKAHEAD = r"^(?!\.)[a-z.]+$"
+
+
+@pytest.mark.parametrize(
+    ("parameters", "arguments"),
+    [
+        (whole(to={"type": "string", "pattern": LOOKAHEAD}), {"to": "a.b"}),
+        (whole(to={"type": "object", "patternProperties": {LOOKAHEAD: DIGIT}}), {"to": {"a": 1}}),
+        (
+            whole(k=DIGIT) | {"allOf": [{"$ref": "#/$defs/a"}], "$defs": {"a": whole(a=DIGIT)}},
+            {"k": 1, "a": 2},
+        ),
+        (whole(k=DIGIT) | {"anyOf": [whole(a=DIGIT), whole(b=DIGIT)]}, {"k": 1, "b": 2}),
+        (whole(k=DIGIT) | {"allOf": [{"properties": {"a": DIGIT}}]}, {"k": 1, "a": 2}),
+        (whole(k=DIGIT) | {"required": ["k", "a"]}, {"k": 1, "a": 2}),
+    ],
+)
+def test_a_valid_tool_that_is_not_strict_can_be_forced(gateway, parameters, arguments):
+    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
+    grammar = parse(gateway.model, tools=tools, tool_choice="required").prompts[0].job.sampling.grammar
+
+    def is_allowed(arguments: dict) -> bool:
+        call = json.dumps({"name": "f", "arguments": arguments})
+        return allows(gateway.model, grammar, f"<tool_call>\n{call}\n</tool_call>")
+
+    assert is_allowed(arguments) and not is_allowed(arguments | {"invented": 1})

@@ -1,0 +1,44 @@
+"""Under one `system_fingerprint`, a request is one job. So another job needs a new `PROMPTING_VERSION`."""
+
+import hashlib
+
+import msgspec
+from tokenizers import Tokenizer
+
+from relay.control.fingerprint import PROMPTING_VERSION
+from relay.gateway.api.served_model import ServedModel
+from relay.model.checkpoint import TOY, open_checkpoint
+from tests.gateway.test_control_tokens import EVERYWHERE, ORDINARY
+from tests.gateway.test_conversations import parse
+from tests.gateway.test_families import FOLDER, FORMATS
+from tools.random_model import write_random_checkpoint
+
+# Add a line for each version. Never change one that has been released.
+DIGESTS = {2: "ce4f24970edc1bcf"}
+
+NUMBER = {"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}
+SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}, "rate": NUMBER}, "required": ["path"]}
+TOOL = {"name": "read", "parameters": SCHEMA}
+ADDED = [*sorted(EVERYWHERE), *ORDINARY, "<think>"]
+REQUESTS = [
+    {"messages": [{"role": "user", "content": " ".join(ADDED)}]},
+    {"guided_json": SCHEMA, "min_tokens": 2},
+    {"tools": [{"type": "function", "function": TOOL}], "tool_choice": "required"},
+    {"tools": [{"type": "function", "function": TOOL | {"strict": True}}]},
+]
+
+
+def test_requests_become_the_jobs_that_they_did_when_this_version_was_named(tmp_path):
+    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
+    tokenizer.add_tokens(ADDED)
+    folder = write_random_checkpoint(tmp_path, vocabulary=tokenizer.get_vocab_size())
+    tokenizer.save(str(folder / "tokenizer.json"))
+    digest = hashlib.sha256()
+    for template in (FOLDER / f"{name}.jinja" for name in sorted(FORMATS)):
+        model = ServedModel(open_checkpoint(folder), template=template)
+        is_dated = "strftime" in template.read_text()
+        for fields in REQUESTS:
+            job = parse(model, seed=1, max_tokens=8, **fields).prompts[0].job
+            digest.update(msgspec.json.encode([() if is_dated else job.prompt, job.sampling.grammar]))
+
+    assert digest.hexdigest()[:16] == DIGESTS[PROMPTING_VERSION]
