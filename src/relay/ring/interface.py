@@ -5,6 +5,7 @@ from typing import NamedTuple, Protocol
 from relay.ring.messages import Admission, Batch, Commits, Queued, RingStatus, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskRequest
+from relay.store.inheritance import Bequest, Claim
 
 GatewayId = int  #  One connection from a gateway. The shell numbers them, and never reuses a number.
 
@@ -16,10 +17,10 @@ class Forward(NamedTuple):
 
 
 class Respond(NamedTuple):
-    """Send to one gateway."""
+    """Send to one gateway, or a bequest to the stage that claimed it."""
 
     gateway: GatewayId
-    message: Admission | Commits | Queued
+    message: Admission | Commits | Queued | Bequest
 
 
 class Announce(NamedTuple):
@@ -28,7 +29,8 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-Effect = Forward | Respond | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
+# Pages go to the stage's twin or spare, and a claim to its predecessor.
+Effect = Forward | Respond | Announce | Pages | Claim | DiskRequest
 
 
 class Step(NamedTuple):
