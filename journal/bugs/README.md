@@ -32,6 +32,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W18](w18-document-breaks-schema.md) | A finished JSON answer broke its schema, and was a success | mended |  |
 | [W19](w19-added-words-split.md) | A fine-tune's added words were split up in every chat | mended |  |
 | [W20](w20-choices-out-of-order.md) | OpenAI's SDK crashed on a stream of several choices | mended |  |
+| [W21](w21-grammar-forbids-valid-arguments.md) | A grammar forbade valid arguments, so a call arrived with others | mended |  |
+| [W22](w22-llama-cannot-answer.md) | With tools and a JSON format, Llama 3 could never answer | mended |  |
+| [W23](w23-parser-changes-values.md) | The parser changed a value that the model had written | mended |  |
+| [W24](w24-parts-of-requests-dropped.md) | Five parts of a request were dropped without a word | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -10,7 +10,7 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from copy import deepcopy
-from itertools import count, groupby, product
+from itertools import count, groupby, pairwise, product
 from typing import Literal, NamedTuple, cast
 
 import pydantic_core
@@ -36,6 +36,8 @@ from relay.gateway.errors import ApiError, bad_field
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _MARK = "Relay{}Mark"  # Letters and digits, which no template escapes or trims.
+_HIDDEN = "\ufdd3"  # Inside a tag, so that a template does not find it.
+_STRING, _CONTROL = re.compile(r'"(?:[^"\\]|\\.)*+(?:"|\\?\Z)', re.DOTALL), re.compile(r"[\x00-\x1f]")
 _NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
 _BEFORE_TOOLS = "You can call these tools:\n<tools>\n"
 _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
@@ -85,8 +87,11 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
         variables |= {"reasoning_effort": "low"} if variables.get("reasoning_effort") == "none" else {}
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
+    past = turns[:-1] if chat.continue_final_message else turns
+    hidden = [turn for turn in past if turn["role"] == "assistant" and _hide_mentions_of_thoughts(turn)]
     wording = _fit(template, turns, tools, variables)
     text = _worded(wording, template, turns, tools, variables)
+    text = _unhidden(text) if hidden else text
     if chat.continue_final_message:
         text = _cut(text)
     tokens = model.encode(model.escaped(text), add_special_tokens=chat.add_special_tokens)
@@ -122,6 +127,25 @@ def _turn(message: Message) -> Turn:
     return {"role": role, "content": flatten(message.content), **{k: v for k, v in extras.items() if v}}
 
 
+def _hide_mentions_of_thoughts(turn: Turn) -> bool:
+    """Templates drop all of a past reply before its last `</think>`, though it may only speak of that tag.
+
+    Only the first can end a thought: if none was sent apart, and the reply opens one or the tag has a line.
+    """
+    before, tag, rest = turn["content"].partition(END_THINK)
+    ends_thought = "reasoning_content" not in turn and (
+        before.lstrip().startswith(THINK) or (before[-1:] in ("", "\n") and rest[:1] in ("", "\n"))
+    )
+    kept, rest = (before + tag, rest) if ends_thought else ("", turn["content"])
+    turn["content"] = kept + rest.replace(END_THINK, END_THINK[0] + _HIDDEN + END_THINK[1:])
+    return END_THINK in rest
+
+
+def _unhidden(text: str) -> str:
+    cuts = [found.start() + 1 for found in re.finditer(re.escape(f"<{_HIDDEN}{END_THINK[1:]}"), text)]
+    return joined([text[start + 1 : stop] for start, stop in pairwise([-1, *cuts, len(text)])])
+
+
 def _past_call(call: ToolCall) -> JsonObject:
     function = {"name": call.function.name, "arguments": arguments_of(call.function.arguments)}
     return {"id": call.id, "type": "function", "function": function}
@@ -131,11 +155,19 @@ def arguments_of(written: str | JsonObject) -> JsonObject:
     """As far as they can be read. A call that the model botched must not end the conversation."""
     if isinstance(written, dict):
         return written
+    read = _read_leniently(written)
+    read = _read_leniently(read) if isinstance(read, str) else read  # It was encoded twice.
+    if isinstance(read, dict) and (read or not written.strip('{}" \n')):
+        return read
+    return {"arguments": written} if written.strip() not in ("", "null", '""') else {}
+
+
+def _read_leniently(text: str) -> object:
+    """It may be cut short, and its strings may have raw newlines and tabs."""
+    escaped = _STRING.sub(lambda found: _CONTROL.sub(lambda char: json.dumps(char[0])[1:-1], found[0]), text)
     with suppress(ValueError):
-        read = pydantic_core.from_json(written, allow_inf_nan=False, allow_partial="trailing-strings")
-        if isinstance(read, dict):
-            return read
-    return {}
+        return pydantic_core.from_json(escaped, allow_inf_nan=False, allow_partial="trailing-strings")
+    return None
 
 
 def _described(tool: Function) -> JsonObject:

@@ -25,7 +25,7 @@ from relay.gateway.api.replies import Json, encode
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import OutputConstraint, constraint_of
 from relay.gateway.api.tools import checks, grammars, schemas
-from relay.gateway.api.tools.syntax import MARKS, Syntax
+from relay.gateway.api.tools.syntax import MARKS, THOUGHTS, Syntax, around_thought
 from relay.gateway.errors import bad_field
 
 MAX_TOOLS_BYTES = 8 * 2**20  # As the parser keeps them. A `$ref` can repeat a long list any number of times.
@@ -80,7 +80,7 @@ def parse_chat(body: ChatBody, model: ServedModel, tenant: str | None) -> Parsed
     return replace(
         request.with_options(include_reasoning=body.include_reasoning),
         prompts=(replace(request.prompts[0], echo=echo),),
-        syntax=_syntax(body, tools, rendered),
+        syntax=_syntax(body, tools, rendered, dialect.constraint),
         call_salt=hashlib.sha256(encode(rendered.tokens)).digest(),
     )
 
@@ -128,7 +128,9 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
     return answer and answer._replace(grammar=grammars.after_reasoning(answer.grammar, reasoning, form))
 
 
-def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Syntax | None:
+def _syntax(
+    body: ChatBody, tools: Sequence[Function], rendered: Rendered, constraint: OutputConstraint | None
+) -> Syntax | None:
     if not tools and rendered.reasoning == "none":
         return None
     is_xml = MARKS[rendered.call_format].parameter
@@ -137,7 +139,8 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
     if tools_bytes > MAX_TOOLS_BYTES:
         raise bad_field("tools", "their schemas unfold into too many parameters and values")
     form = rendered.call_format if tools else None
-    must_call = _must_call(body)
+    must_call, thought = _must_call(body), THOUGHTS.get(rendered.reasoning)
+    is_answer_forced = constraint is not None and constraint.field != "tools"
     return Syntax(
         rendered.reasoning,
         form,
@@ -146,6 +149,9 @@ def _syntax(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> Sy
         must_call=must_call,
         schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
         one_call=not body.parallel_tool_calls,
+        after_thought=around_thought(thought, rendered.call_format)[1]
+        if thought and is_answer_forced
+        else None,
         tools_bytes=tools_bytes,
     )
 

@@ -20,7 +20,7 @@ from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.structured_output import constraint_of
 from relay.gateway.api.tools.syntax import Syntax
 
-_IGNORED = ("samplers", "t_max_prompt_ms", "t_max_predict_ms", "repeat_last_n")
+_IGNORED = ("samplers", "t_max_prompt_ms", "t_max_predict_ms")
 _ANY_SEED = (-1, 2**32 - 1)
 
 
@@ -51,7 +51,7 @@ class PlainBody(SamplingBody):
     samplers: list[str] = []
     t_max_prompt_ms: float = 0
     t_max_predict_ms: float = 0
-    repeat_last_n: int = 0  # A penalty always looks at the whole text.
+    repeat_last_n: int = -1  # A penalty always looks at the whole text, which is what -1 asks for.
 
     @field_validator("logit_bias", mode="before")
     @classmethod
@@ -104,6 +104,7 @@ def _parse(
     dialect = DialectFields([prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True)
     request = parse_generation(completion, dialect, model, tenant)
     ignored = tuple(name for name in _IGNORED if getattr(body, name))
+    ignored += ("repeat_last_n",) if body.repeat_last_n != -1 else ()
     syntax = Syntax(min_indent=body.n_indent) if body.n_indent else None
     return replace(request, syntax=syntax).with_options(ignored=ignored)
 

@@ -165,10 +165,17 @@ def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) ->
     )
 
 
+def _without_billing_note(part: TextPart) -> TextPart | None:
+    if not part.text.startswith(_BILLING_NOTE):
+        return part
+    rest = part.text.partition("\n")[2]
+    return part.model_copy(update={"text": rest}) if rest.strip() else None
+
+
 def _conversation(body: CountTokensBody) -> JsonObject:
     system = body.system
     if not isinstance(system, str):
-        system = flatten([part for part in system if not part.text.startswith(_BILLING_NOTE)])
+        system = flatten([part for part in map(_without_billing_note, system) if part])
     turns = [{"role": "system", "content": system}] if system else []
     # As at Anthropic, neighbours of one role are one turn, and a final one of the assistant's is continued.
     for role, messages in groupby(body.messages, lambda message: message.role):

@@ -246,11 +246,20 @@ def _client_tools(tools: Sequence[AnyTool]) -> Iterator[tuple[str | None, Functi
     """Each with its namespace."""
     for tool in tools:
         if isinstance(tool, ToolNamespace):
-            yield from ((tool.name, member) for member in tool.tools)
+            yield from ((tool.name, member) for member in _described_members(tool))
         elif not isinstance(tool, WebSearch):
             yield None, tool
         elif all(isinstance(each, WebSearch) for each in tools):
             raise bad_field("tools", "Relay does not support the type 'web_search'", "unsupported_parameter")
+
+
+def _described_members(namespace: ToolNamespace) -> list[FunctionTool | CustomTool]:
+    """A template knows only tools, so the first of them carries what is said of them all."""
+    if not (namespace.description and namespace.tools):
+        return namespace.tools
+    first, *others = namespace.tools
+    description = f"About every {namespace.name} tool: {namespace.description}\n\n{first.description or ''}"
+    return [first.model_copy(update={"description": description.rstrip()}), *others]
 
 
 def _flat(name: str, namespace: str | None) -> str:

@@ -9,7 +9,15 @@ from llguidance import LLMatcher, regex_to_lark
 from relay.backend.grammar import json_grammar, json_rule
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
-from relay.gateway.api.tools.syntax import MARKS, PYTHON_TAG, THOUGHTS, CallFormat, Marks, Reasoning
+from relay.gateway.api.tools.syntax import (
+    MARKS,
+    PYTHON_TAG,
+    THOUGHTS,
+    CallFormat,
+    Marks,
+    Reasoning,
+    around_thought,
+)
 from relay.gateway.errors import bad_field
 
 _ANY = "/(?s:.*)/"
@@ -25,12 +33,16 @@ def forced_calls(
     """Calls and nothing else; or, if there is a grammar `instead`, what that allows."""
     marks, other = MARKS[form], f" | instead\ninstead: {_nested(instead)}" if instead else ""
     calls = f"{_literal(marks.begin + marks.call)} call {'' if one else _more(marks)} {_literal(marks.end)}"
-    return f"start: {calls}{other}\n{_call_rules(form, tools)}"
+    return f"start: {calls}{other}\n{_call_rules(form, tools, guides_all=True)}"
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
-    """Any text, but a call, once begun, is valid. It begins at any opening that the parser takes."""
-    marks, rules = MARKS[form], _call_rules(form, tools)
+    """Any text, but a call, once begun, is valid. It begins at any opening that the parser takes.
+
+    Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it would cost any
+    other tool those that the model wrote late.
+    """
+    marks, rules = MARKS[form], _call_rules(form, tools, guides_all=False)
     if form is CallFormat.BARE_JSON:
         text = f"/\\s*([^{{\\s](?s:.*))?/ & ~({_literal(PYTHON_TAG)} {_ANY})"
         return f"start: {_literal(PYTHON_TAG)}? call | TEXT\nTEXT: {text}\n{rules}"
@@ -53,7 +65,7 @@ def after_reasoning(grammar: str, reasoning: Reasoning, form: CallFormat = CallF
     """The model may think freely first."""
     if not (marks := THOUGHTS.get(reasoning)):
         return grammar
-    before, after = MARKS[form].around_thought or ("", marks.then)
+    before, after = around_thought(marks, form)
     thinking = f"thought {_literal(after)}"
     start = f"{thinking} rest"
     if marks.begin:  # Lazy, or a grammar that begins with any text would take the thought for that.
@@ -65,22 +77,33 @@ def _more(marks: Marks) -> str:
     return "" if marks.between is None else f"({_literal(marks.between + marks.call)} call)*"
 
 
-def _call_rules(form: CallFormat, tools: Sequence[Function]) -> str:
+def _call_rules(form: CallFormat, tools: Sequence[Function], *, guides_all: bool) -> str:
     """Defines `call`: all of one call after its opening."""
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
     rules = [f"call: ({' | '.join(names)}) {_literal(marks.end_call)}"]
     for name, tool in zip(names, tools, strict=True):
-        rules += _xml_rules(name, tool, marks) if marks.parameter else _json_rules(name, tool, form)
+        is_guided = guides_all or tool.strict
+        if marks.parameter:
+            rules += (_xml_rules if is_guided else _free_xml_rules)(name, tool, marks)
+        else:
+            schema = _arguments_schema(tool) if is_guided else {"type": "object"}
+            rules += _json_rules(name, tool, schema, form)
     return "\n".join(rules)
 
 
-def _json_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
-    key, named = "parameters" if form is CallFormat.BARE_JSON else "arguments", MARKS[form].named
+def _arguments_schema(tool: Function) -> Schema:
     schema = {"type": "object", **tool.parameters}
     if ("properties" in schema or not tool.parameters) and "additionalProperties" not in schema:
-        schema = _closed(schema)  # Or a small model invents parameters without end.
+        return _closed(schema)  # Or a small model invents parameters without end.
+    return schema
+
+
+def _json_rules(rule: str, tool: Function, schema: Schema, form: CallFormat) -> list[str]:
+    key, named = "parameters" if form is CallFormat.BARE_JSON else "arguments", MARKS[form].named
     if named is None:
-        opening, closing = _literal(f'{{"name": {_literal(tool.name)}, "{key}": '), '"}"'
+        # In JSON's own lexemes. The lexer never backs up, so a longer one would shut out a document.
+        parts = "{", '"name"', ": ", _literal(tool.name), ", ", f'"{key}"', ": "
+        opening, closing = " ".join(map(_literal, parts)), '"}"'
     else:
         numbered = " /[0-9]{1,4}/ ".join(map(_literal, named.split("#")))
         opening, closing = f"{_literal(MARKS[form].namespace + tool.name)} {numbered}", ""
@@ -147,6 +170,14 @@ def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
     return [f"{rule}: {' | '.join(options)}", *rules]
 
 
+def _free_xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
+    assert marks.parameter
+    before, between, after, then = marks.parameter
+    parameter = f'{_literal(before)} /[^\\n<>"]+/ {_literal(between)} {rule}_value {_literal(then)}'
+    value = f"{rule}_value[lazy]: {_ANY} {_literal(after.strip())}"
+    return [f"{rule}: {_literal(f'{tool.name}{marks.named}')} ({parameter})*", value]
+
+
 def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
     """A value and its closing tag. Strings are written bare, and all else as JSON."""
     if values := constants(schema):
@@ -158,12 +189,10 @@ def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
         }
         value = _json_rule({**definitions, **schema}, tool)
         return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
-    return (
-        f"{rule}[lazy]: {_bare_string(schema, tool, end.removesuffix(end.strip()))} {_literal(end.strip())}"
-    )
+    return f"{rule}[lazy]: {_bare_string(schema, tool, end)} {_literal(end.strip())}"
 
 
-def _bare_string(schema: Schema, tool: Function, newline: str) -> str:
+def _bare_string(schema: Schema, tool: Function, end: str) -> str:
     unmet = schema.keys() - _STRING_KEYWORDS
     if schema.get("anyOf") == [{"type": "string"}, {"type": "null"}]:  # How Pydantic writes `str | None`.
         unmet -= {"anyOf"}
@@ -172,15 +201,14 @@ def _bare_string(schema: Schema, tool: Function, newline: str) -> str:
         raise bad_field("tools", problem, "unsupported_parameter")
     least, most = (n if isinstance(n := schema.get(key), int) else None for key in ("minLength", "maxLength"))
     least, pattern = least or 0, schema.get("pattern")
-    # The closing tag must not come too soon. Saying just that, by negation, is too costly beside a count.
-    # So no `<` is allowed until the value could end.
+    tag, newline = _literal(end.strip()), end.removesuffix(end.strip())
     if isinstance(pattern, str) and tool.strict:
         before, after = "" if pattern.startswith("^") else _ANY, "" if pattern.endswith("$") else _ANY
         found = regex_to_lark(pattern.removeprefix("^").removesuffix("$"), "dw")
-        length = f"/[^<]{{{least},{'' if most is None else most}}}/"
-        return f"({length} & ({before} /{found}/ {after})) {_literal(newline)}"
-    start, end = f"[^<]{{{least - 1}}}[^<\\n]" if least else "", "\\n?" if newline else ""
-    return f"/{start}(?s:.{{0,{'' if most is None else most - least}}}){end}/"
+        length = f"/(?s:.{{{least},{'' if most is None else most}}})/"
+        return f"({length} & ({before} /{found}/ {after}) & ~({_ANY} {tag} {_ANY})) {_literal(newline)}"
+    value = f"/(?s:.{{{least},{'' if most is None else most}}})/ {_literal(newline)}{'?' * (not least)}"
+    return f"(({value}) & ~({_ANY} {tag} {_ANY}))" if least else value
 
 
 def _nested(grammar: str) -> str:

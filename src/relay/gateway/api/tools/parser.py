@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
-from relay.gateway.api.tools.schemas import Parameter
+from relay.gateway.api.tools.schemas import ANY_OTHER, Parameter
 from relay.gateway.api.tools.syntax import (
     END_MESSAGE,
     MARKS,
@@ -133,13 +133,14 @@ class OutputParser:
         scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
         if thought and (not thought.begin or (yield from scanner.accept_after_spaces(thought.begin))):
             yield from self._thought(thought.end)
+            spaces = self._syntax.after_thought
+            yield from (scanner.spaces() if spaces is None else scanner.accept(*filter(None, [spaces])))
 
     def _thought(self, end: str) -> Step[None]:
         self.is_reasoning = True
         yield from self._scanner.spaces()
         yield from self._scanner.until([end], Trimmed(partial(self._emit, "reasoning")))
         self.is_reasoning = False
-        yield from self._scanner.spaces()
 
     def _harmony(self) -> Step[None]:
         """Messages, until one is a call or something has no header."""
@@ -154,6 +155,7 @@ class OutputParser:
                 yield from self._plain_text()
             elif "to=" in header or "analysis" in header:  # Nobody would answer a call to anything else.
                 yield from self._thought(END_MESSAGE)
+                yield from scanner.spaces()
             else:
                 yield from scanner.until([END_MESSAGE], partial(self._emit, "text"))
 
@@ -326,7 +328,7 @@ class OutputParser:
         while (yield from scanner.accept_after_spaces(before)):
             name = yield from self._parameter_name(between)
             arguments(f'{separator}"{_escaped(name)}": ')
-            yield from self._value(declared.get(name, _UNDECLARED), after)
+            yield from self._value(declared.get(name) or declared.get(ANY_OTHER, _UNDECLARED), after)
             separator = ", "
         _require(closing := (yield from scanner.accept_after_spaces(*_lines(marks.end_call))))
         scanner.put_back(closing or "")

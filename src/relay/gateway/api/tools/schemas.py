@@ -3,11 +3,13 @@
 from collections.abc import Mapping
 from itertools import islice, product
 from typing import Any, NamedTuple
+from urllib.parse import unquote
 
 Schema = Mapping[str, Any]
 
 MAX_DEPTH = 8
 MAX_VARIANTS = 64
+ANY_OTHER = "<other>"  # Stands for the parameters that have no name in a schema. No written name has a `<`.
 NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id"})
 _TYPE_OF = {
     str: "string",
@@ -72,12 +74,18 @@ def properties(schema: Schema, root: Schema | None = None) -> dict[str, Schema]:
 
 def parameter_types(schema: Schema) -> dict[str, Parameter]:
     found: dict[str, Parameter] = {}
-    for variant in variants(schema, schema):
-        for name, each in variant.properties.items():
-            types, strings = found.get(name, Parameter(frozenset()))
-            listed = {value for value in constants(each) if isinstance(value, str)}
-            found[name] = Parameter(types | types_of(each, schema), strings | listed)
+    named = [pair for variant in variants(schema, schema) for pair in variant.properties.items()]
+    for name, each in (*named, *((ANY_OTHER, each) for each in _for_other_names(schema))):
+        types, strings = found.get(name, Parameter(frozenset()))
+        listed = {value for value in constants(each) if isinstance(value, str)}
+        found[name] = Parameter(types | types_of(each, schema), strings | listed)
     return {name: Parameter(each.types) if each.types == {"string"} else each for name, each in found.items()}
+
+
+def _for_other_names(schema: Schema) -> list[Schema]:
+    top = _resolved(schema, schema)
+    keyed = patterns.values() if isinstance(patterns := top.get("patternProperties"), dict) else ()
+    return [found for each in (top.get("additionalProperties"), *keyed) if (found := _resolved(each, schema))]
 
 
 def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
@@ -126,5 +134,8 @@ def _target(schema: Schema, root: Schema) -> Schema | None:
         return None
     target: object = root
     for step in reference.split("/")[1:]:
-        target = target.get(step) if isinstance(target, dict) else None
+        if isinstance(target, list):
+            target = {str(at): each for at, each in enumerate(target)}
+        key = unquote(step).replace("~1", "/").replace("~0", "~")
+        target = target.get(key) if isinstance(target, dict) else None
     return target if isinstance(target, dict) else None

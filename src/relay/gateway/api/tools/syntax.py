@@ -164,8 +164,14 @@ class Syntax(Struct, frozen=True):
     must_call: bool = False
     schemas: dict[str, bytes] = {}  # In JSON, for the tools whose calls must keep them.
     one_call: bool = False  # Nothing after its first call is passed on, and a second ends the output.
+    after_thought: str | None = None  # If a grammar forces this, any more white space is the answer's own.
     tools_bytes: int = 0  # About how much memory `tools` takes.
     min_indent: int = 0  # The output ends before a line that is indented less. For fill-in.
+
+
+def around_thought(thought: Thought, form: CallFormat) -> tuple[str, str]:
+    """What a grammar puts before a thought, and after it."""
+    return MARKS[form].around_thought or ("", thought.then)
 
 
 def format_of(template: str) -> CallFormat | None:

@@ -1,0 +1,23 @@
+# W22: With tools and a JSON format, Llama 3 could never answer
+
+State: mended. A call opens with the same lexemes as a document.
+
+## How it showed
+
+Found by a tester of the clients. Under `tool_choice: auto`, 40 draws of 40 were calls, so an agent would loop for ever.
+
+## Cause
+
+Llama's call has no tag. Its opening was one literal, and llguidance's lexer never backs up, so after `{"` only the call was left.
+
+## Fix
+
+The opening is written in JSON's own lexemes, so both stay possible until they differ.
+
+## Test
+
+`test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools`, in `tests/gateway/test_nothing_changed.py`.
+
+## Cost
+
+None. A document that is nothing but a tool's `name` and its arguments is still a call: in that format they are the same text.

@@ -1,0 +1,24 @@
+# W23: The parser changed a value that the model had written
+
+State: mended.
+
+## How it showed
+
+Found by a tester of the clients. An indented `guided_choice` lost its indentation after a thought. In the formats with tags, a string arrived as a number, and a number as a string.
+
+## Cause
+
+All white space after a thought was skipped, even what a grammar had forced as the answer. A `$ref` was not followed through a list, and `additionalProperties` gave no type.
+
+## Fix
+
+Under a forced answer, only the white space that the grammar puts after a thought is skipped. A `$ref` is a whole JSON pointer, and a parameter with no name in the
+schema is typed by `additionalProperties` and `patternProperties`.
+
+## Test
+
+The tests of bare values and of white space, in `tests/gateway/test_nothing_changed.py`.
+
+## Cost
+
+None.

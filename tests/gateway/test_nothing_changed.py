@@ -1,0 +1,152 @@
+"""What a client sent reaches the model, and what the model may write reaches the client."""
+
+import json
+
+import pytest
+
+from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse, prompt
+from tests.gateway.test_endings import gateway_for as gateway_for
+from tests.gateway.test_endings import written
+from tests.gateway.test_families import FOLDER
+
+TEXT, NUMBER = {"type": "string"}, {"type": "integer"}
+WITH_TAGS = [form for form, marks in MARKS.items() if marks.parameter]
+
+
+def tool(name: str = "f", strict: bool = False, **parameters) -> dict:
+    schema = {"type": "object", **parameters}
+    return {"type": "function", "function": {"name": name, "strict": strict, "parameters": schema}}
+
+
+def may_write(model: ServedModel, text: str, **fields) -> bool:
+    """After an empty thought, if the template has opened one."""
+    grammar = parse(model, reasoning_effort="none", **fields).prompts[0].job.sampling.grammar
+    return allows(model, grammar, "</think>\n\n" * grammar.startswith("start: thought") + text)
+
+
+@pytest.mark.parametrize("form", [each for each in CallFormat if each is not CallFormat.HARMONY])
+def test_a_strict_tool_costs_its_neighbour_no_argument(gateway_for, form):
+    loose = tool("rm", properties={"dry_run": {"type": "boolean"}, "path": TEXT}, required=["path"])
+    tools = [loose, tool("ls", True, properties={"depth": NUMBER}, required=["depth"])]
+
+    def is_allowed(name: str, **arguments) -> bool:
+        call = written(form, [(name, arguments)])
+        call = call.replace('"arguments"', '"parameters"') if form is CallFormat.BARE_JSON else call
+        return may_write(gateway_for(form).model, call, tools=tools)
+
+    assert is_allowed("rm", path="/a", dry_run=True, other="<b>")
+    assert is_allowed("ls", depth=1) and not is_allowed("ls", depth="a")
+
+
+@pytest.mark.parametrize("form", WITH_TAGS)
+@pytest.mark.parametrize(
+    "limits", [{"minLength": 3}, {"minLength": 3, "maxLength": 9}, {"pattern": "^<.*>$"}]
+)
+def test_a_string_with_limits_may_be_markup(gateway_for, form, limits):
+    tools = [tool(strict=True, properties={"text": TEXT | limits}, required=["text"])]
+
+    def is_allowed(text: str) -> bool:
+        call = written(form, [("f", {"text": text})])
+        return may_write(gateway_for(form).model, call, tools=tools, tool_choice="required")
+
+    assert all(map(is_allowed, ["<b>", "</p></a>", "<<a>"])) and not any(map(is_allowed, ["", "<a"]))
+
+
+@pytest.mark.parametrize("answer", [{"sunny": True}, {"name": "Perth"}, {}])
+def test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools(gateway_for, answer):
+    model = gateway_for(CallFormat.BARE_JSON).model
+    schema = {"type": "object", "properties": {"name": TEXT, "sunny": {"type": "boolean"}}}
+    fields = {"tools": [tool(properties={"n": NUMBER})], "guided_json": schema}
+
+    assert may_write(model, json.dumps(answer), **fields)
+    assert may_write(model, json.dumps({"name": "f", "parameters": {"n": 1}}), **fields)
+
+
+@pytest.mark.parametrize(
+    ("parameters", "value"),
+    [
+        ({"additionalProperties": NUMBER}, 123),
+        ({"patternProperties": {"^b": NUMBER}}, 123),
+        ({"additionalProperties": True}, "123"),
+        ({"properties": {"a": {"anyOf": [TEXT]}, "b": {"$ref": "#/properties/a/anyOf/0"}}}, "123"),
+        ({"properties": {"a/c d": TEXT, "b": {"$ref": "#/properties/a~1c%20d"}}}, "123"),
+    ],
+)
+def test_a_bare_value_has_the_type_that_any_part_of_its_schema_gives_it(gateway_for, parameters, value):
+    (gateway := gateway_for(CallFormat.XML)).says(written(CallFormat.XML, [("f", {"b": 123})]))
+
+    reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=[tool(**parameters)])
+
+    assert json.loads(reply.choices[0].message.tool_calls[0].function.arguments) == {"b": value}
+
+
+@pytest.mark.parametrize("answer", ["    return 1", "\n\nyes"])
+def test_a_forced_answer_keeps_its_white_space_after_a_thought(gateway_for, answer):
+    (gateway := gateway_for(CallFormat.GLM)).says(f"\n<think>Hm.</think>\n{answer}")
+
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, "guided_choice": [answer]})
+
+    assert reply.json()["choices"][0]["message"]["content"] == answer
+
+
+@pytest.mark.parametrize(
+    "past",
+    [
+        {"content": "KEEP this. Strip the </think> tag."},
+        {"content": "KEEP\n</think>\nthis.", "reasoning_content": "Hm."},
+        {"content": "<think>Hm.</think>KEEP this. Strip the </think> tag."},
+    ],
+)
+def test_a_past_answer_that_speaks_of_a_thoughts_tag_is_shown_whole(past):
+    model = ServedModel(CHECKPOINT, template=FOLDER / "GLM-4.6.jinja")
+
+    shown = prompt(model, messages=[*HELLO, {"role": "assistant", **past}, *HELLO])
+
+    assert past["content"].removeprefix("<think>Hm.</think>") in shown and "Hm." not in shown
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ['{"a": "b\nc", "d": "KEEP"}', json.dumps('{"a": "KEEP"}'), "KEEP", '["KEEP"]', "{'a': 'KEEP'}"],
+)
+def test_a_past_call_whose_arguments_are_not_json_is_shown_with_them(gateway_for, arguments):
+    call = {
+        "role": "assistant",
+        "tool_calls": [{"id": "1", "function": {"name": "f", "arguments": arguments}}],
+    }
+    messages = [*HELLO, call, {"role": "tool", "tool_call_id": "1", "content": "ok"}]
+
+    assert "KEEP" in prompt(gateway_for(CallFormat.TAGGED_JSON).model, messages=messages)
+
+
+NOTED = [{"type": "text", "text": "x-anthropic-billing-header: DROP\nKEEP"}]
+SPACE = {
+    "type": "namespace",
+    "name": "n",
+    "description": "KEEP",
+    "tools": [{"type": "function", "name": "f"}],
+}
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/messages", {"messages": HELLO, "max_tokens": 1, "system": NOTED}),
+        ("/v1/responses", {"input": "Hello", "tools": [SPACE]}),
+    ],
+)
+def test_instructions_reach_the_prompt_wherever_a_dialect_puts_them(gateway_for, path, body):
+    model = gateway_for(CallFormat.TAGGED_JSON).model
+
+    shown = model.decode(ROUTES[path].prepare(json.dumps(body).encode(), model, None).prompts[0].job.prompt)
+
+    assert "KEEP" in shown and "DROP" not in shown
+
+
+@pytest.mark.parametrize(("window", "ignored"), [(0, ("repeat_last_n",)), (-1, ())])
+def test_a_penalty_window_that_is_not_honoured_is_named(window, ignored):
+    body = json.dumps({"prompt": "a", "repeat_last_n": window}).encode()
+    assert ROUTES["/completion"].prepare(body, ServedModel(CHECKPOINT), None).options.ignored == ignored
