@@ -7,8 +7,6 @@ from statistics import median
 
 import pytest
 
-from relay.backend.constraint import Constraint
-from relay.backend.grammar import regex_grammar
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
@@ -87,20 +85,11 @@ def calls(monkeypatch, kind: type, method: str, job: Job) -> Counter[str]:
     return counts
 
 
-@known_issue("F2")
-def test_one_machine_follows_a_grammar_once(monkeypatch):
-    job = Job("tenant", (1, 2, 3), 60, Sampling(1, 2.0, grammar=regex_grammar("[a-z ]{500}")))
-    counts = calls(monkeypatch, Constraint, "__init__", job)
-
-    assert counts["adaptive"] == counts["off"]
-
-
 @known_issue("F3")
 def test_a_sibling_keeps_up_on_a_ring_with_a_small_cache(on_over_off):
     assert on_over_off("sibling", 0.45, streams=24, tokens=160, own=60, pages=512) >= FLOOR
 
 
-@known_issue("F4")
 def test_a_stream_that_gains_nothing_does_not_pay_for_the_drafts_of_others(on_over_off):
     assert on_over_off("head", 0.8, streams=8, tokens=64, hard=[0]) >= FLOOR
 

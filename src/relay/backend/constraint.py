@@ -22,6 +22,7 @@ from relay.model.checkpoint import Checkpoint
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
 QUICK_SHARE, SLOW_SHARE = 0.5, 0.2  # The share of a stage's time that one tenant may take with each.
 MAX_DEBT_S = 0.3
+DRAFTING_DEBT_SHARE = 1 / 3  # Of any debt that is allowed. The rest is kept for committed tokens.
 HELD_SHARE = 0.5  # For slow work, between all the tenants that are waiting off their debts.
 # For all work. A step can spend 2 s on grammars, and one more piece of work, before it must go on.
 JOINT_SHARE, MAX_JOINT_DEBT_S = 0.8, 0.5
@@ -69,6 +70,12 @@ class Constraints:
         return (
             self._pool.start(tenant, grammar) if self._pool else grammars_of(self._checkpoint).start(grammar)
         )
+
+    def has_time_to_spare(self, tenant: str) -> bool:
+        """Whether work for the tenant's drafts would make no committed token wait."""
+        now_s = self.clocks.wall_s()
+        debt_s, joint_debt_s = self._repaid_s.get(tenant, now_s) - now_s, self._all_repaid_s - now_s
+        return max(debt_s / MAX_DEBT_S, joint_debt_s / MAX_JOINT_DEBT_S) <= DRAFTING_DEBT_SHARE
 
     def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
@@ -129,6 +136,10 @@ class Constraint:
         self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
         self._died_at: int | None = None  # The `_length` at which a helper last died with its question.
         self._follows_drafts, self._is_too_costly = True, False
+
+    @property
+    def has_time_to_spare(self) -> bool:
+        return self._constraints.has_time_to_spare(self.tenant)
 
     def forget(self) -> None:
         self._place, self.by_slot = None, {}

@@ -47,6 +47,7 @@ class FirstStage:
         self._ring, self._generation, self._cache = ring, generation, cache
         self._speculation = speculation
         self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
+        self.constraint_of = self._scheduler.constraint_of
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
         self._lanes = Lanes()

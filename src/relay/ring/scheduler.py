@@ -25,6 +25,8 @@ from msgspec.structs import replace
 
 from relay.backend.constraint import Constraints
 from relay.backend.interface import PAGE_SLOTS
+from relay.ring.draft_delay import Carried
+from relay.ring.floor import Floor
 from relay.ring.interface import GatewayId, Respond
 from relay.ring.kv_budget import KvBudget
 from relay.ring.long_prompts import LongPrompts, share_a_page
@@ -99,6 +101,8 @@ class Scheduler:
         )  # Waiters whose gateways are yet to hear that they have pages.
         self._cache, self._history = cache, History()
         self.policy, self._forest = policy, Forest(constraints)
+        self._floor = Floor(self.budget, self._forest)
+        self.constraint_of = self._forest.constraint_of
         self.lead_in_rows: int | None = None  # See `Drafter`. None if no taps are wanted.
         self.draft_ahead: Callable[[Queries, list[Path]], Candidates] | None = None
         self._sequences: dict[int, Sequence] = {}
@@ -165,6 +169,8 @@ class Scheduler:
             self.fetching[sequence] = math.inf
         else:
             self.queue.add(sequence, now_s)
+        if self.policy:
+            self._floor.add(sequence, self._answer_tokens, now_s)
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
         self._grow(sequence, now_s)
@@ -221,6 +227,7 @@ class Scheduler:
         del self._sequences[sequence.number], self._by_ticket[sequence.gateway, sequence.ticket]
         self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
         self.kv.release(sequence)
+        self._floor.remove(sequence)
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
         if sequence.number in self._forest:
@@ -238,6 +245,7 @@ class Scheduler:
         None if there is nothing to run.
         """
         budget = self.budget
+        self._floor.delay.on_free(now_s)
         if not budget.flowing(now_s) or budget.is_backed_up(now_s):
             return None
         self.step_rows = budget.step_rows(self.queue.rows)
@@ -267,6 +275,10 @@ class Scheduler:
             return None
         self._charge(windows, now_s)
         budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
+        if self.policy:
+            needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
+            carried = Carried(len(rows), needed - len(rows), sent - needed, drafting.queries is not None)
+            self._floor.delay.on_step(carried, now_s)
         return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
 
     def schedule_chunk(self, now_s: float) -> StepPlan | None:
@@ -324,7 +336,7 @@ class Scheduler:
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
         budget.streams = len(self) - self.queue.prompts - len(self.long) - len(self.fetching)
-        price = budget.price(waiting_s, now_s)
+        price = budget.price(waiting_s, now_s) + (charge := self._floor.charge)
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
@@ -337,6 +349,7 @@ class Scheduler:
             budget.tokens.per_s(now_s) / len(self._forest),
             float(now_s),
             budget.step_s / budget.row_s,
+            floor_share=charge / price,
         )
         self._forest.begin_step(roots, now_s)
         if (ahead := self.draft_ahead) and not has_prompts:
@@ -384,7 +397,9 @@ class Scheduler:
         return sequence.text
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
-        self.budget.on_answer(message.serial, message.loads, now_s)
+        trip_s = self.budget.on_answer(message.serial, message.loads, now_s)
+        if self.policy and trip_s and message.verdicts:
+            self._floor.delay.on_trip(trip_s, message.loads, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
         for gap in message.gaps:
@@ -428,6 +443,8 @@ class Scheduler:
             if verdict.prompt_logprobs:
                 commit = replace(commit, prompt_logprobs=verdict.prompt_logprobs)
             commits[sequence.gateway].append(commit)
+            if self.policy:
+                self._floor.on_commit(sequence, len(own), now_s)
             self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
             if self.kv.is_short(sequence):

@@ -12,7 +12,7 @@ from relay.speculation.verifier import Verifier
 class SingleStage:
     def __init__(self, first: FirstStage, cache: StageCache, constraints: Constraints) -> None:
         self._first, self._cache = first, cache
-        self._verifier = Verifier(cache.layers, cache.nan_guard, constraints)
+        self._verifier = Verifier(cache.layers, cache.nan_guard, constraints, first.constraint_of)
 
     @property
     def wake_s(self) -> float:

@@ -244,10 +244,11 @@ class TokenBudget:
             self._sent.append((self.serial, began_s))
         return self.serial
 
-    def on_answer(self, serial: int, loads: tuple[Load, ...], now_s: float) -> None:
+    def on_answer(self, serial: int, loads: tuple[Load, ...], now_s: float) -> float | None:
+        """Returns the batch's time round the ring, if it was timed."""
         if not self.answered < serial <= self.serial:
-            return
-        self.answered, self._answered_s = serial, now_s
+            return None
+        self.answered, self._answered_s, trip_s = serial, now_s, None
         while self._sent and self._sent[0][0] <= serial:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
@@ -255,6 +256,7 @@ class TokenBudget:
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:
             self._learn(loads)
+        return trip_s
 
     def _learn(self, loads: tuple[Load, ...]) -> None:
         self.loads = loads

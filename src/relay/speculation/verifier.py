@@ -8,7 +8,7 @@ A sequence's drafts arrive over many steps, so the verifier remembers which toke
 that descends from a rejected draft is never run through the last stage's layers.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -58,8 +58,15 @@ class Verification(NamedTuple):
 class Verifier:
     """In each step: `select` on every window, run the rows that it returns, then `verify` the outputs."""
 
-    def __init__(self, layers: Layers, nan_guard: NanGuard, constraints: Constraints) -> None:
-        self._constraints = constraints
+    def __init__(
+        self,
+        layers: Layers,
+        nan_guard: NanGuard,
+        constraints: Constraints,
+        followed: Callable[[int], Constraint | None] = lambda _: None,
+    ) -> None:
+        """`followed` gives a sequence's grammar, if the same stage follows it already for its drafts."""
+        self._constraints, self._followed = constraints, followed
         self._layers, self._nan_guard = layers, nan_guard
         self._progress: dict[int, _Progress] = {}
         self._begin_step()
@@ -95,7 +102,7 @@ class Verifier:
 
     def _open(self, sequence: int, header: SequenceHeader) -> None:
         before, grammar = self._progress.get(sequence), header.sampling.grammar
-        constraint = before.constraint if before else None  # Keep the grammar's progress.
+        constraint = before.constraint if before else self._followed(sequence)  # Keep the grammar's progress.
         if grammar is not None and not constraint:
             constraint = Constraint(self._constraints, header.tenant, grammar, header.prompt_length)
         self._progress[sequence] = _Progress(header, list(header.text), constraint)

@@ -91,6 +91,9 @@ class Forest:
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
             self._guides[sequence] = GrammarGuide(tree, constraint, info.text)
 
+    def constraint_of(self, sequence: int) -> Constraint | None:
+        return guide.constraint if (guide := self._guides.get(sequence)) else None
+
     def remove(self, sequence: int) -> None:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
@@ -101,6 +104,11 @@ class Forest:
         """Keep the sequence's drafts below this slot, the end of its grant of KV cache."""
         if sequence in self:
             self._limits[sequence][0] = slots
+
+    def let_catch_up(self, sequence: int, is_catching_up: bool) -> None:
+        """Say whether the sequence's drafts are spared the floor's charge."""
+        if sequence in self:
+            _let_catch_up(self._trees, sequence, is_catching_up)
 
     def uproot(self, sequence: int) -> None:
         """Forget the sequence's rows in flight, which a rebuild has abandoned."""
@@ -197,6 +205,11 @@ def _put(trees: Trees, sequence: int, tree: Tree) -> None:
 @kernel
 def _remove(trees: Trees, sequence: int) -> None:
     del trees[sequence]
+
+
+@kernel
+def _let_catch_up(trees: Trees, sequence: int, is_catching_up: bool) -> None:
+    trees[sequence].state[0].is_catching_up = is_catching_up
 
 
 @kernel

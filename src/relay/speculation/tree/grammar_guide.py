@@ -3,6 +3,10 @@
 Forced tokens travel as drafts with a probability of one. Nothing here decides a token: the last stage applies
 the grammar itself. The compiled code that grows the tree knows no grammar, so the guide corrects the tree
 between calls: it rewrites each new node's candidates, and removes drafts that the grammar forbids.
+
+A mask can cost more than a row, and a tenant's time for masks is limited. So the guide works only in time
+that the tenant has to spare, and lets no draft go whose mask it has not computed: the last stage would have
+to wait for that one too.
 """
 
 from collections.abc import Sequence
@@ -20,42 +24,46 @@ _LEAST_UNKNOWN = 0.05  # The least probability that is left for tokens which are
 class GrammarGuide:
     def __init__(self, tree: Tree, constraint: Constraint, text: Sequence[int]) -> None:
         """`text` is the sequence's own list, which grows as tokens are committed."""
-        self._constraint, self._text = constraint, text
+        self.constraint, self._text = constraint, text
         self._state, self._nodes = tree.state[0], tree.nodes
 
     @property
     def _places(self) -> dict[int, Place]:
         """The grammar's state after each slot. A row has none, and no drafts, if its tenant had to wait."""
-        return self._constraint.by_slot
+        return self.constraint.by_slot
 
     def mask(self, slot: int) -> bytes | None:
         return self._places[slot].state.mask if slot in self._places else None
 
     def plant(self) -> None:
         """The tree has a new root."""
-        root, self._constraint.by_slot = int(self._state["root"]), {}
+        root, self.constraint.by_slot = int(self._state["root"]), {}
         with suppress(GrammarError):  # The last stage will meet it too, and end the sequence.
-            if place := self._constraint.at(self._text):
+            if self.constraint.has_time_to_spare and (place := self.constraint.at(self._text)):
                 self._places[root] = place
         self.steer(root)
 
     def check_fresh(self) -> None:
-        """Check this step's drafts, and take them back from the first that the grammar forbids."""
+        """Check this step's drafts, and take them back from the first that is forbidden, or has no mask."""
         state = self._state
         if not state["has_root"] or state["fresh"] == state["stop"]:
             return
         root, fresh, stop = int(state["root"]), int(state["fresh"]), int(state["stop"])
         for slot in range(max(fresh, root + 1), stop):
             node = self._nodes[slot % TREE_SLOTS]
-            parent, token = self._places.get(int(node["parent"])), int(node["token"])
-            if not parent or not parent.state.allows(token):
+            if not (place := self._after(int(node["parent"]), int(node["token"]))):
                 self._state["stop"] = slot
                 break
-            with suppress(GrammarError):
-                if place := self._constraint.child(parent, token):
-                    self._places[slot] = place
+            self._places[slot] = place
             self.steer(slot)
         self._forget_before(root)
+
+    def _after(self, slot: int, token: int) -> Place | None:
+        parent = self._places.get(slot)
+        with suppress(GrammarError):
+            if parent and parent.state.allows(token) and self.constraint.has_time_to_spare:
+                return self.constraint.child(parent, token)
+        return None
 
     def steer(self, slot: int) -> None:
         """Rewrite the candidates after a row."""
@@ -77,9 +85,9 @@ class GrammarGuide:
     def _forget_before(self, root: int) -> None:
         """Drop the states above the root. Without this, a long run of accepted drafts would keep them all."""
         if self._places and next(iter(self._places)) < root:
-            self._constraint.by_slot = {slot: place for slot, place in self._places.items() if slot >= root}
+            self.constraint.by_slot = {slot: place for slot, place in self._places.items() if slot >= root}
             with suppress(GrammarError):
-                self._constraint.at(self._text)
+                self.constraint.at(self._text)
 
 
 def _within(state: GrammarState, named: dict[int, float]) -> dict[int, float]:

@@ -72,6 +72,7 @@ _STATE = np.dtype(
         ("total", "i8"),  # The length of the finished text.
         ("limit_slots", "i8"),
         ("tenant", "i8"),
+        ("is_catching_up", "u1"),  # Its drafts do not pay the floor's charge.
         ("has_root", "u1"),
         ("root", "i8"),
         ("fresh", "i8"),  # Slots from here on belong to the step that is being decided.

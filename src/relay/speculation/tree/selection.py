@@ -58,6 +58,7 @@ class Terms(NamedTuple):
     fixed_rows: float = 0.0  # A step's fixed cost, in rows.
     has_drafter: bool = False  # The drafter will probably be run on this step's rows.
     rules: Rules = Rules()
+    floor_share: float = 0.0  # The share of the price that is the floor's charge: see `relay.ring.floor`.
 
 
 @kernel
@@ -110,7 +111,7 @@ def _candidates_by_tenant(trees: Trees, terms: Terms) -> list[list[Candidate]]:
             heaps.append([(0.0, 0, 0, 0) for _ in range(0)])
         heap = heaps[places[state.tenant]]
         revalue(tree)
-        boost = _fairness_boost(speed(tree, terms.mean_speed, terms.now_s), terms)
+        boost = _fairness_boost(tree, terms)
         for slot in range(state.root, state.stop):
             node = node_at(tree, slot)
             if node.survival * boost * _best_unsent_probability(node) >= terms.price:  # A cheap first test.
@@ -127,30 +128,32 @@ def _best_unsent_probability(node: Node) -> float:
 
 
 @inline
-def _fairness_boost(own_speed: float, terms: Terms) -> float:
+def _fairness_boost(tree: Tree, terms: Terms) -> float:
     """The fairness boost, at least one, by which a stream slower than the mean has its gains multiplied.
 
     It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
-    drafts. It does not apply against the part of the price that is due to waiting prompts.
+    drafts. It does not apply against the part of the price that is due to waiting prompts. A stream that is
+    catching up is spared the floor's charge.
     """
-    relative = own_speed / terms.mean_speed if terms.mean_speed else 1.0
+    relative = speed(tree, terms.mean_speed, terms.now_s) / terms.mean_speed if terms.mean_speed else 1.0
     relative = min(max(relative, 1 / terms.rules.max_boost), 1)
-    return 1 / (terms.load_share * relative + 1 - terms.load_share)
+    waived_share = terms.floor_share if tree.state[0].is_catching_up else 0.0
+    return 1 / (terms.load_share * relative + 1 - terms.load_share - waived_share)
 
 
 @kernel
 def greatest_boost(trees: Trees, terms: Terms) -> float:
-    slowest = terms.mean_speed
+    greatest = 1.0
     for tree in trees.values():
-        slowest = min(slowest, speed(tree, terms.mean_speed, terms.now_s))
-    return _fairness_boost(slowest, terms)
+        greatest = max(greatest, _fairness_boost(tree, terms))
+    return greatest
 
 
 @inline
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
     """The expected gain, for each unit of row weight, of a child of `parent` that is certain to match."""
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
-    boost = _fairness_boost(own_speed, terms) / slot_weight(parent.position, terms.far_share)
+    boost = _fairness_boost(tree, terms) / slot_weight(parent.position, terms.far_share)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     timeliness = 1 - terms.rules.lateness * late_s * own_speed
     # However late, a correct draft still gains the tokens that its stream makes in one step.

@@ -24,5 +24,6 @@ def warm() -> None:
     tokens, probabilities = np.zeros(shape, np.int32), np.zeros(shape, np.float32)
     forest.take_candidates(queries, Candidates(tokens, probabilities))
     forest.commit([(0, 0)], now_s=0.0)
+    forest.let_catch_up(0, True)
     forest.uproot(0)
     forest.remove(0)
