@@ -116,6 +116,8 @@ now counts those in flight too, and no head reads back while there are any.
 
 ## A sibling after a long prompt
 
+*Later, [the ledger](ledger.md) took the place of the shares below, and of a head's fixed 256 rows.*
+
 **At a context of 12,000 a sibling gained nothing, and broke the floor. We found three causes, and its hit rate was not among them.** On
 [four machines](planted-grid.md) it gave 0.96 of off for one stream and 0.92 for eight. The mends have run only in virtual time and on one busy machine,
 so we do not know how much of that miss each cause made. The machine ran a quarter of everything: 8 of the 8B's layers and 4 of the sibling's, on

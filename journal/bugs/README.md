@@ -74,13 +74,13 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended | yes |
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
-| [F2](f2-grammar-twice.md) | A JSON schema on one machine halves speculation's speed | **open** |  |
-| [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halves the speed | **open** |  |
-| [F4](f4-hard-stream-pays.md) | A stream that gains nothing pays for the drafts of others | **open** |  |
+| [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended |  |
+| [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended |  |
+| [F4](f4-hard-stream-pays.md) | A stream that gained nothing paid for the drafts of others | **partly mended** |  |
 | [F5](f5-memory-for-no-drafter.md) | Speculation took memory for a drafter that was not there | mended |  |
-| [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts are slower with a head or a sibling | **open** |  |
-| [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slows a busy ring | **open** |  |
-| [F8](f8-one-stage-overhead.md) | A small model on one stage is slower with speculation | **open** |  |
+| [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts were slower with a head or a sibling | mended |  |
+| [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slowed a busy ring | mended |  |
+| [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended |  |
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens were once much later with speculation | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended |  |

@@ -1,19 +1,44 @@
-# F4: A stream that gains nothing pays for the drafts of others
+# F4: A stream that gained nothing paid for the drafts of others
 
-State: open.
+State: partly mended. Drafts are charged more while the slowest streams are behind. Very short answers on very thin links can still miss.
 
 ## How it showed
 
-One such stream of eight runs at 0.65 of off, in virtual time.
+One such stream of eight ran at 0.65 of off, in virtual time. Found in the review of `bdec4ca`.
 
 ## Cause
 
-Nothing bounds how much drafts lengthen a trip.
+Nothing bounded how much drafts lengthen a trip.
 
 ## Fix
 
-None has been tried yet.
+`ring/floor.py` keeps each stream's lead over speculation off, from an estimate of what drafts add to a trip (`ring/draft_delay.py`). A stream may lose
+2.5% of each token's time, and 1.5% of its whole answer's. As the slowest 1% use that up, a charge is added to the price of drafts. A stream that is
+behind does not pay it until its own drafts have failed. So the cap binds only while some stream is near the floor.
+
+We have no measurement of letting committed rows overtake drafts. By our reasoning it is not enough: a batch's rows are computed together, so a committed
+row would still wait at each stage for the step of drafts that is under way, or else pay for a step of its own.
 
 ## Test
 
-It is expected to fail, in `tests/known_issues/test_floor.py`.
+`tests/simulator/test_slowest_stream.py` has a stream that is never guessed, and one that asks for no drafts, on five rings. The first case is in
+`tests/simulator/test_ledger.py`.
+
+## Cost
+
+While one stream in a hundred gains nothing, the others' drafts are held back. With cheap rows they keep a gain of 1.8 or more, but on a busy or nearby
+ring only 1.05 to 1.2. `steady` [loses nothing on the default profile](../ledger.md#what-it-costs), and on `lan` 4% of its median.
+
+## What is left
+
+On links of 1 Mbit/s, 12 answers of 32 tokens with a poor head run at 0.93 of off beside four that are predicted. The predicted ones send their whole
+answers within a trip or two, with the head's taps, before any verdict can show the others to be behind. The rest of a short answer is too little to make
+that up. It is seed 48 of `tests/simulator/floor.py`, and is expected to fail in `tests/known_issues/test_floor.py`.
+
+| tried | the slowest stream |
+|---|---|
+| Neither the charge nor the ledger | 0.57 |
+| Bounding reading by the poorest stream's funds, which is kept | 0.93 |
+| Bounding drafts by them too | 0.92 |
+| A part of the charge for streams that are catching up | 0.93 to 0.94 |
+| Half the ledger's allowance, which stops good drafters | 0.93 to 0.946 |

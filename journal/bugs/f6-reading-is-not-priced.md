@@ -1,19 +1,27 @@
-# F6: Short answers after cached prompts are slower with a head or a sibling
+# F6: Short answers after cached prompts were slower with a head or a sibling
 
-State: open.
+State: mended. A drafter reads only as much of a prompt as speculation has funds for.
 
 ## How it showed
 
-In virtual time: 0.75 of off with a good head, and 0.86 to 0.92 with a sibling that is never right.
+In virtual time: 0.75 of off with a good head, and 0.86 to 0.92 with a sibling that is never right. Found in the review of `bdec4ca`.
 
 ## Cause
 
-A head's lead-in of 256 rows, and a sibling's reading of the prompt, have no price.
+A head's lead-in of 256 rows, and a sibling's reading of the prompt, had no price.
 
 ## Fix
 
-None has been tried yet.
+[The ledger](../ledger.md) counts every pass of the drafter, and its taps on the links. Reading may take three tenths of the funds, which all streams share.
 
 ## Test
 
-Two are expected to fail, in `tests/known_issues/test_floor.py`.
+`tests/simulator/test_ledger.py` has both cases. `tests/simulator/test_floor_at_random.py` draws the drafter, its hit rate, the texts, the stages, the
+links, the cache and the lengths, and holds the median, the slowest and the total to 0.95.
+
+## Cost
+
+Until speculation has saved something, a drafter reads less of each prompt: for short answers and many streams, a sibling only its last 16 tokens, and a
+head perhaps none. A trained drafter will then be right less often at first. We could not measure by how much, having none.
+
+The three misses on four machines, in `docs/drafters.md`, have not been measured again: those machines were not to be had.

@@ -1,19 +1,25 @@
-# F8: A small model on one stage is slower with speculation
+# F8: A small model on one stage was slower with speculation
 
-State: open.
+State: mended. The trees' own work is timed, and stops when it does not pay.
 
 ## How it showed
 
-The toy runs at 0.84 of off on text that nothing predicts. Single pairs are very noisy.
+The toy ran at 0.84 of off on text that nothing predicts. Single pairs are very noisy. Found in the review of `bdec4ca`.
 
 ## Cause
 
-The trees' own work in each step has no price.
+The trees' own work in each step had no price.
 
 ## Fix
 
-None has been tried yet.
+A stopwatch times all of speculation's work on the first stage, and [the ledger](../ledger.md) counts it. In a rest the trees are left alone, and take
+the tokens that they missed when it ends. Under a modelled cost the stopwatch is off, since that stands for an accelerator, whose step the host's work overlaps.
 
 ## Test
 
-It is expected to fail, in `tests/known_issues/test_floor.py`. It counts the steps that tend trees, since virtual time does not charge for them.
+`test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts` in `tests/simulator/test_ledger.py`. Virtual time does not charge for that work, so the
+test's stopwatch does.
+
+## Cost
+
+A text that becomes predictable during a rest gets no drafts until the rest ends.

@@ -1,16 +1,22 @@
 """No stream waits for ever, and none is failed for waiting its turn."""
 
+import math
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from relay.model.draft_model import DraftModel
 from relay.placement.record import Reason
-from relay.ring.messages import Job, Verdicts
+from relay.ring.messages import Cost, Job, Verdicts
+from relay.speculation.drafters.draft_model import TrainedDrafter
+from relay.speculation.interface import Hints
 from relay.testbed.profile import Profile
 from relay.worker.loading import Loaded
 from tools.simulator import Simulation
 from tools.simulator.faults import HANG_S
-from tools.simulator.models import toy_checkpoint
+from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 
 PROMPT = range(1, 50)
 
@@ -111,3 +117,29 @@ def test_steps_of_many_seconds_are_not_a_stall():
     assert_exact_without_failure(sim)
     assert stream.arrivals_s[1] - stream.arrivals_s[0] > 3 * sim.stall_s
     assert sim.plans == plans
+
+
+def test_a_large_draft_model_that_takes_long_to_catch_up_has_not_hung():
+    """It reads a cached prompt at once, as it may on a ring that has saved much, after a step of one row."""
+    model, layer, passes_s = tiny_checkpoint(4096, layers=8), Cost(0.5, 0.04), []
+
+    class Slow(TrainedDrafter):
+        def draft(self, rows, tokens, states, hints, draws):
+            paths = [path._replace(reading_budget=math.inf) for path in hints.get_paths()]
+            found = super().draft(rows, tokens, states, Hints(*hints[:2], paths.copy), draws)
+            passes_s.append(self.draft_share * layer.of(len(draws) + found.extra_rows))
+            sim.clock.after(0, partial(sim.workers[sim.stage(0)].engine.stall, passes_s[-1]))
+            return found
+
+    def with_sibling(layers: range, loaded: Loaded) -> Loaded:
+        sibling = DraftModel(tiny_checkpoint(4096, layers=2))
+        return loaded._replace(drafter=None if layers.start else Slow(sibling, model, 256))
+
+    profile = slow_profile(step_ms=layer.step_s * 1e3, row_us=layer.row_s * 1e6)
+    sim = Simulation(checkpoint=model, profile=profile, after_loading=with_sibling)
+    job, plans = Job("", tuple(range(64)) * 5 + (1,), 4, Sampling(0)), sim.plans
+    for speculate in False, True:
+        sim.submit_job(replace(job, speculate=speculate))
+        assert_exact_without_failure(sim)
+
+    assert max(passes_s) > 15 and sim.plans == plans

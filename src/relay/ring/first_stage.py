@@ -16,6 +16,7 @@ from relay.fields import MAX_SECONDS
 from relay.ring.checks import check_submit, check_verdicts
 from relay.ring.interface import Announce, Effect, Forward, GatewayId, Respond, Step
 from relay.ring.lanes import Lanes
+from relay.ring.ledger import Stopwatch, timeless
 from relay.ring.load_meter import LoadMeter
 from relay.ring.messages import Admission, Batch, Cost, ProtocolError, Queued, RingStatus, Submit, Verdicts
 from relay.ring.model_runner import ModelRunner, StepResult
@@ -43,10 +44,11 @@ class FirstStage:
         drafter: Drafter | None,
         constraints: Constraints,
         now_s: float,
+        stopwatch: Stopwatch = timeless,
     ) -> None:
         self._ring, self._generation, self._cache = ring, generation, cache
         self._speculation = speculation
-        self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s)
+        self._scheduler = Scheduler(cache, costs, capacity_pages, None, constraints, now_s, stopwatch)
         self.constraint_of = self._scheduler.constraint_of
         self.use_drafter(drafter)
         self._load_meter = LoadMeter(costs[0])
@@ -66,8 +68,8 @@ class FirstStage:
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
         self._scheduler.policy = self._speculation.policy(drafter, self._scheduler.slowest_layers)
-        self._scheduler.lead_in_rows = drafter.lead_in_rows if drafter and drafter.taps else None
-        self._runner = ModelRunner(self._cache, drafter if self._scheduler.policy else None)
+        self._scheduler.ledger.drafter = drafter if self._scheduler.policy else None
+        self._runner = ModelRunner(self._cache, self._scheduler.ledger.drafter)
         self._scheduler.draft_ahead = self._runner.draft_ahead if drafter and drafter.levels_ahead else None
         self._drafter_description = self._speculation.describe(drafter)
 
@@ -95,8 +97,9 @@ class FirstStage:
         if not isinstance(message, Verdicts):
             raise ProtocolError("the first stage takes no windows")
         check_verdicts(message, self._cache.layers)
-        if message.serial > self._scheduler.budget.answered:
-            self._runner.absorb(message, list(map(self._scheduler.text_to_feed, message.verified)))
+        if message.verified and message.serial > self._scheduler.budget.answered:
+            with self._scheduler.ledger.timer:
+                self._runner.absorb(message, list(map(self._scheduler.text_to_feed, message.verified)))
         return [*self._scheduler.on_verdicts(message, now_s)]
 
     def step(self, now_s: float) -> Step | None:
@@ -111,8 +114,7 @@ class FirstStage:
             return None
         result = self._runner.execute(plan)
         self._running = self._undrafted = plan, result
-        drafted, self._runner.drafted_ahead = self._runner.drafted_ahead, 0
-        return Step(len(result.ran.computed), drafted=drafted)
+        return Step(len(result.ran.computed), drafted=self._runner.drafted_ahead)
 
     def _step_long(self, now_s: float) -> Step | None:
         if not self._cache.is_paused:
@@ -130,11 +132,15 @@ class FirstStage:
         if not self._undrafted:
             return Step()
         (plan, result), self._undrafted = self._undrafted, None
-        choices = self._runner.draft(plan, result)
-        self._scheduler.update(plan, choices)
-        return Step(
-            noted=len(result.noted), drafted=len(choices.tokens) + choices.extra_rows if choices else 0
-        )
+        with self._scheduler.ledger.timer:
+            choices = self._runner.draft(plan, result)
+            self._scheduler.update(plan, choices)
+        drafted = len(choices.tokens) + choices.extra_rows if choices else 0
+        ahead, self._runner.drafted_ahead = self._runner.drafted_ahead, 0
+        if self._scheduler.policy:
+            noted, now_s = len(result.noted), self._stepped_s
+            self._scheduler.ledger.charge(plan.windows, plan.draft_rows, noted, ahead + drafted, now_s)
+        return Step(noted=len(result.noted), drafted=drafted)
 
     def finish(self, now_s: float) -> list[Effect]:
         began_s, self._stepped_s = self._lanes.finish(now_s), now_s

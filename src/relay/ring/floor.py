@@ -37,7 +37,7 @@ class _Account:
     committed_s: float  # Or when it began.
     epoch: int = 0  # At its last token. Zero until its first.
     was_drafted: bool = False  # Its newest token was in flight as a draft.
-    misses: float = _MAX_MISSES  # It has yet to show that its drafts are of use.
+    misses: float = 0  # It gets a trial, or what the drafter has read for it could never be repaid.
     is_catching_up: bool = False
 
 

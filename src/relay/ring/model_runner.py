@@ -26,7 +26,7 @@ class StepResult(NamedTuple):
 class ModelRunner:
     def __init__(self, cache: StageCache, drafter: Drafter | None) -> None:
         self._cache, self._drafter = cache, drafter
-        self.drafted_ahead = 0  # Rows, for the testbed's modelled cost.
+        self.drafted_ahead = 0  # Rows, for the ledger and the testbed's modelled cost.
 
     def execute(self, plan: StepPlan) -> StepResult:
         """Run the layers."""
@@ -64,15 +64,17 @@ class ModelRunner:
             drafter.skip(pick(ran.rows, skipped))
         if not (queries := plan.queries):
             return None
-        at, hints = _rows_of(queries, plan.windows), queries.hints._replace(get_paths=plan.get_paths)
+        at = _rows_of(queries, plan.windows)
+        hints = queries.hints._replace(get_paths=plan.get_paths, reading_budget=plan.reading_budget)
         candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
         assert len(candidates.tokens) == len(candidates.probabilities) == len(at), drafter.description
         return _within_vocabulary(candidates, self._cache.layers.vocabulary)
 
-    def draft_ahead(self, queries: Queries, paths: list[Path]) -> Candidates:
+    def draft_ahead(self, queries: Queries, paths: list[Path], reading_budget: float) -> Candidates:
         """Answer queries about rows that the layers have yet to run. See `Drafter.levels_ahead`."""
         assert self._drafter
-        none, hints = np.empty(0, np.int32), queries.hints._replace(get_paths=paths.copy)
+        none = np.empty(0, np.int32)
+        hints = queries.hints._replace(get_paths=paths.copy, reading_budget=reading_budget)
         found = self._drafter.draft(
             Rows(none, none, none), none, np.empty(0, np.float32), hints, queries.draws
         )

@@ -2,7 +2,7 @@
 
 It runs no model. The path of a draft token through this file is:
 1. `schedule` fills the token budget with committed rows, lets the draft policy use the room that is left, and
-   cuts one window for each sequence.
+   cuts one window for each sequence. While the `Ledger` rests, there are no drafts.
 2. `update` stores the drafter's candidates for the next step.
 3. `on_verdicts` commits tokens. After a reject, `Sequence.commit` opens a new epoch, and the sequence goes
    back to the waiting queue. Its next window carries the rollback.
@@ -29,6 +29,7 @@ from relay.ring.draft_delay import Carried
 from relay.ring.floor import Floor
 from relay.ring.interface import GatewayId, Respond
 from relay.ring.kv_budget import KvBudget
+from relay.ring.ledger import Ledger, Stopwatch, timeless
 from relay.ring.long_prompts import LongPrompts, share_a_page
 from relay.ring.messages import (
     Admission,
@@ -51,7 +52,7 @@ from relay.ring.waiting_queue import WaitingQueue
 from relay.speculation.interface import Candidates, Path
 from relay.speculation.prompt_lookup.history import History
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
-from relay.speculation.tree.budget import DraftPlan, DraftPolicy
+from relay.speculation.tree.budget import DraftBudget, DraftPlan, DraftPolicy
 from relay.speculation.tree.forest import Drafts, Forest
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.speculation.tree.queries import Queries
@@ -69,6 +70,8 @@ class StepPlan(NamedTuple):
     queries: Queries | None  # The rows after which the drafter is to propose tokens.
     get_paths: Callable[[], list[Path]] = list  # The token paths to those rows, computed only if asked for.
     is_long: bool = False
+    reading_budget: float = math.inf  # See `Hints`.
+    draft_rows: float = 0  # By their weight.
 
 
 class Scheduler:
@@ -80,6 +83,7 @@ class Scheduler:
         policy: DraftPolicy | None,
         constraints: Constraints,
         now_s: float,
+        stopwatch: Stopwatch = timeless,
     ) -> None:
         """With no `policy`, speculation is off."""
         row_bytes = cache.layers.row_bytes
@@ -87,6 +91,7 @@ class Scheduler:
         # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
         slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
         self.slowest_layers = cache.layers.count * (slowest_s / own_s if own_s else 1)
+        self.ledger = Ledger(self.budget, costs[0], cache.layers.count, stopwatch)
         self.tally = Tally()
         self.long = LongPrompts(self.budget)
         self.queue = WaitingQueue(row_bytes, self.long)
@@ -103,8 +108,7 @@ class Scheduler:
         self.policy, self._forest = policy, Forest(constraints)
         self._floor = Floor(self.budget, self._forest)
         self.constraint_of = self._forest.constraint_of
-        self.lead_in_rows: int | None = None  # See `Drafter`. None if no taps are wanted.
-        self.draft_ahead: Callable[[Queries, list[Path]], Candidates] | None = None
+        self.draft_ahead: Callable[[Queries, list[Path], float], Candidates] | None = None
         self._sequences: dict[int, Sequence] = {}
         self._by_ticket: dict[tuple[GatewayId, int], Sequence] = {}
         self._next_sequence = 0
@@ -171,6 +175,8 @@ class Scheduler:
             self.queue.add(sequence, now_s)
         if self.policy:
             self._floor.add(sequence, self._answer_tokens, now_s)
+        if isinstance(self.policy, DraftBudget):
+            self.ledger.open(sequence, now_s)
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
         self._grow(sequence, now_s)
@@ -228,6 +234,7 @@ class Scheduler:
         self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
         self.kv.release(sequence)
         self._floor.remove(sequence)
+        self.ledger.close(sequence)
         self.queue.discard(sequence)
         self.fetching.pop(sequence, None)
         if sequence.number in self._forest:
@@ -256,9 +263,7 @@ class Scheduler:
             room, self.retry_s = 0, min(self.retry_s, now_s + lacking * budget.row_s)
         elif self.queue.rows > self.step_rows and not budget.links_are_slowest:
             room = self.step_rows  # Throughput is what counts, and half steps would pay twice the fixed cost.
-        committed, left = self.queue.take(
-            room, budget.even_share(len(self)), budget.far_share, self._may_begin, now_s
-        )
+        committed, left = self.queue.take(room, self._share(now_s), budget.far_share, self._may_begin, now_s)
         rows = {sequence.number: count for sequence, count in committed.items()}
         # A sequence whose last waiting row leaves now can have drafts after it: that row is its tree's root.
         roots = {each.number: len(each.text) - 1 for each, count in committed.items() if count == each.unsent}
@@ -279,7 +284,24 @@ class Scheduler:
             needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
             carried = Carried(len(rows), needed - len(rows), sent - needed, drafting.queries is not None)
             self._floor.delay.on_step(carried, now_s)
-        return StepPlan(windows, noted, drafting.queries, partial(self._paths_of, drafting.queries))
+        if not self.policy or self.ledger.is_resting:
+            return StepPlan(windows, noted, None)
+        draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in drafting.drafts.values()])
+        get_paths = partial(self._paths_of, drafting.queries)
+        reading = self.ledger.reading_budget
+        return StepPlan(
+            windows, noted, drafting.queries, get_paths, reading_budget=reading, draft_rows=draft_rows
+        )
+
+    def _share(self, now_s: float) -> int:
+        """How many streams' newest tokens this step may carry.
+
+        Streams that have waited behind speculation would stay bunched, and slow, long after it has stopped.
+        """
+        share = self.budget.even_share(len(self))
+        if self.ledger.has_just_stopped(now_s) and not (self.queue.prompts or self.long):
+            return min(share, self.budget.strict_share(len(self), self.queue.rows))
+        return share
 
     def schedule_chunk(self, now_s: float) -> StepPlan | None:
         """Decide the next chunk of a long prompt. It has no drafts."""
@@ -290,7 +312,9 @@ class Scheduler:
             return None
         sequence, rows = chunk
         self.budget.on_chunk(rows, self.budget.weight(sequence.slots), now_s)
-        drafting = DraftPlan(noting=bool(self.policy and self.policy.always_notes))
+        drafting = DraftPlan(
+            noting=bool(self.policy and self.policy.always_notes and not self.ledger.is_resting)
+        )
         return StepPlan(*self._cut_windows({sequence.number: rows}, drafting, now_s), None, is_long=True)
 
     def _may_begin(self, sequence: Sequence, in_this_step: Iterable[Sequence] = ()) -> bool:
@@ -318,11 +342,9 @@ class Scheduler:
     def _paths_of(self, queries: Queries | None) -> list[Path]:
         assert queries
         sequences = (self._sequences[number] for number in queries.sequences)
-        # Every stream waits while one's prompt is read, so they share each trip.
-        trip_rows = self.budget.trip_s / self.budget.row_s / max(self.budget.streams, 1)
-        a_token = queries.reading_share * trip_rows * self.slowest_layers
+        share = self.ledger.reading_budget / len(self._forest)
         return [
-            Path(each.text, own, a_token * min(each.total - len(each.text), self._answer_tokens), tenant)
+            Path(each.text, own, share, tenant)
             for each, own, tenant in zip(
                 sequences, self._forest.drafts_down_to(queries), queries.tenants, strict=True
             )
@@ -340,21 +362,29 @@ class Scheduler:
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
+        self.ledger.review(self._forest.take_saved_s, self._answer_tokens, charge > 0, now_s)
+        if self.ledger.is_resting:
+            self._forest.rest()
+            return DraftPlan()
         terms = Terms(
             price,
             budget.load_price(now_s) / price,
             budget.far_share,
-            room,
+            self.ledger.draft_room(room, now_s),
             budget.last_step_s,
             budget.tokens.per_s(now_s) / len(self._forest),
             float(now_s),
             budget.step_s / budget.row_s,
             floor_share=charge / price,
         )
-        self._forest.begin_step(roots, now_s)
-        if (ahead := self.draft_ahead) and not has_prompts:
-            return self.policy.plan(self._forest, terms, lambda asked: ahead(asked, self._paths_of(asked)))
-        return self.policy.plan(self._forest, terms, None)
+        with self.ledger.timer:
+            self._forest.begin_step(roots, now_s)
+            may_draft_ahead = self.draft_ahead and not has_prompts
+            return self.policy.plan(self._forest, terms, self._ahead if may_draft_ahead else None)
+
+    def _ahead(self, queries: Queries) -> Candidates:
+        assert self.draft_ahead
+        return self.draft_ahead(queries, self._paths_of(queries), self.ledger.reading_budget)
 
     def _cut_windows(
         self, rows: dict[int, int], drafting: DraftPlan, now_s: float
@@ -365,12 +395,13 @@ class Scheduler:
         # A lead-in costs the links and the head as much as a short prompt, so it gives way to real ones.
         has_prompts = self.queue.prompts or self.long or max(rows.values(), default=0) > 1
         tap_room = 0 if has_prompts else MAX_LEAD_IN_ROWS
+        lead_in_rows = self.ledger.lead_in_rows if tapped else None
         for number in {**rows, **drafts}:
             sequence, speculating = self._sequences[number], number in drafts or number in self._forest
             committed, own = rows.get(number, 0), drafts.get(number, no_drafts)
             tapped_from = None
-            if self.lead_in_rows is not None and number in tapped:
-                tapped_from = sequence.tap(committed, self.lead_in_rows, tap_room)
+            if lead_in_rows is not None and number in tapped:
+                tapped_from = sequence.tap(committed, lead_in_rows, tap_room)
                 tap_room -= 0 if tapped_from is None else max(len(sequence.text) - 1 - tapped_from, 0)
             windows.append(sequence.cut_window(committed, own, tapped_from, now_s))
             noted.append(speculating and noting)
@@ -391,7 +422,7 @@ class Scheduler:
         sequence = self._sequences.get(row.sequence)
         if not sequence or sequence.epoch != row.epoch or row.slot >= sequence.slots:
             return None
-        if self.lead_in_rows and row.position != sequence.next_tapped:
+        if (drafter := self.ledger.drafter) and drafter.lead_in_rows and row.position != sequence.next_tapped:
             return None
         sequence.next_tapped = row.position + 1
         return sequence.text
@@ -435,7 +466,8 @@ class Scheduler:
         news = list(self._new_tokens(verdicts))
         tokens = [(verdict.sequence, token) for _, verdict, fresh in news for token in verdict.tokens[fresh]]
         self.budget.tokens.add(len(tokens), now_s)
-        outcomes = iter(self._forest.commit(tokens, now_s))
+        with self.ledger.timer:
+            outcomes = iter(self._forest.commit(tokens, now_s))
         commits: dict[GatewayId, list[Commit]] = defaultdict(list)
         for sequence, verdict, fresh in news:
             own = verdict.tokens[fresh]

@@ -103,6 +103,10 @@ class Sequence:
         text_tokens = len(self.text) if self.job.sampling.reads_history else 0
         return header_bytes(self.job.sampling, text_tokens, len(self.text) // PAGE_SLOTS)
 
+    def tokens_to_come(self, answer_tokens: float) -> float:
+        """How many more it should gain, if its answer is as long as the usual one."""
+        return max(min(self.total, len(self.job.prompt) + answer_tokens) - len(self.text), 0)
+
     def keys(self) -> list[bytes]:
         """A prefix-cache key for each full page of committed rows that are in place. Tenants share none."""
         return self._keys_up_to(self._committed_slots if self._moved else len(self.text))

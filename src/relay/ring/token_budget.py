@@ -9,6 +9,7 @@ the first stage can put them ahead of prompts and drafts.
 """
 
 import math
+from bisect import bisect_left
 from collections import deque
 from statistics import median_low
 
@@ -70,6 +71,7 @@ class TokenBudget:
         self.stages = len(costs)
         self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
         self.trip_s = 0.0  # Round the ring: a moving mean.
+        self._wire_s = math.inf  # The least that a batch has taken, as an empty one does.
         self.loads: tuple[Load, ...] = ()
         self.rows, self.tokens = Rate(_RATE_SPAN_S), Rate(_RATE_SPAN_S)  # Sent, and committed.
         self.resumed = Rate(_TAKEOVER_SPAN_S)  # Streams that were admitted in mid-answer.
@@ -96,6 +98,11 @@ class TokenBudget:
     @property
     def last_step_s(self) -> float:
         return self.step_s + self._last_rows * self.row_s
+
+    @property
+    def idle_trip_s(self) -> float:
+        """What a trip takes with nothing else on the ring."""
+        return (self._wire_s if self.trip_s else 0) + self.stages * (self.step_s + self.row_s)
 
     @property
     def longest_step_s(self) -> float:
@@ -177,6 +184,20 @@ class TokenBudget:
         """
         return math.ceil(_EVENNESS * streams * self.last_step_s / self.trip_s) + 1 if self.trip_s else streams
 
+    def strict_share(self, streams: int, waiting: int) -> int:
+        """An `even_share` that undoes convoys: the smallest batches that take every stream once a trip.
+
+        It is zero while the ring holds that many batches and fewer are `waiting`: they join the next.
+        """
+        wire_s, row_s = self._wire_s if self.trip_s else 0, self.row_s * self.last_row_weight
+        sizes = range(1, streams + 1)
+        share = 1 + bisect_left(
+            sizes,
+            True,
+            key=lambda rows: (streams / rows - self.stages) * (self.step_s + rows * row_s) <= wire_s,
+        )
+        return 0 if waiting < share and len(self._sent) * share >= streams else share
+
     def spare(self, waiting_rows: int, now_s: float) -> float:
         """The share of the next second that committed rows should leave free."""
         return max(1 - (self.needed_rows.per_s(now_s) + waiting_rows / _RATE_SPAN_S) * self.row_s, 0)
@@ -208,6 +229,20 @@ class TokenBudget:
         age_s = now_s - self._carrying_from_s
         least = _SLOW_START_PRICE * (1 - age_s / _SLOW_START_S) if age_s >= 0 else 0
         return max(price, least, _MIN_PRICE)
+
+    def delay_by_s(self, draft_rows: float, own_s: float, is_extra_step: bool, now_s: float) -> float:
+        """How much a step's drafts, and `own_s` of the first stage's time, hold up the average stream.
+
+        Unlike the price, this is not of one row more, but of all of them against none. So only the rows that
+        would be there anyway pile up behind them. At any load, a stage that is held for a share of a trip
+        keeps that share of the streams waiting.
+        """
+        needed_load, held = min(self.needed_rows.per_s(now_s) * self.row_s, _MAX_LOAD), self._held_share
+        felt = held / (1 - (1 - held) * needed_load)
+        row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
+        rows_s = draft_rows * max(row_s * felt, self._delay_when_idle_s(now_s))
+        met = min((self.last_step_s + own_s) / self.trip_s, 1) if self.trip_s else 1
+        return rows_s + own_s * max(felt, met) + is_extra_step * self.step_s * max(felt / 2, met)
 
     def _delay_when_idle_s(self, now_s: float) -> float:
         """On a nearly idle ring, a row still holds up its own batch at every stage."""
@@ -253,6 +288,7 @@ class TokenBudget:
             sent_serial, sent_s = self._sent.popleft()
             if sent_serial == serial:
                 trip_s = max(now_s - sent_s, _MIN_ROW_S)
+                self._wire_s = min(self._wire_s, trip_s)
                 self.trip_s += (_BLEND if self.trip_s else 1) * (trip_s - self.trip_s)
         if loads and self.trip_s:
             self._learn(loads)

@@ -31,6 +31,7 @@ class Hints(NamedTuple):
     # Returns each row's `Path`. It is a function because building them is slow, and few drafters need them.
     get_paths: Callable[[], Sequence[Path]] = lambda: ()
     tenants: Tenants = None  # Nothing that a drafter keeps of one's text may show in another's drafts.
+    reading_budget: float = math.inf  # As in `Path`, for what one pass reads of all its texts.
 
 
 class Candidates(NamedTuple):
@@ -65,6 +66,11 @@ class Drafter(ABC):
     # What `draft` and `note` cost for a row, as a share of what one of the model's layers costs.
     draft_share = 0.0
     note_share = 0.0
+
+    @property
+    def running_rows(self) -> float:
+        """As in `Layers`, if a pass may be far larger than the rows that it is asked about."""
+        return 0
 
     @abstractmethod
     def draft(

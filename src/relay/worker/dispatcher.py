@@ -16,7 +16,7 @@ from relay.control.plan import MAX_VERSION_LEAP, Member, Peer, Plan, Suspicion, 
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
-from relay.ring.messages import Batch, Cancel, Commits, Cost, ProtocolError, Submit, Verdicts
+from relay.ring.messages import Batch, Cancel, Commits, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskAnswer, DiskRequest, Fetch, Read, Update
 from relay.store.inheritance import Bequest, Claim
@@ -137,11 +137,19 @@ class Dispatcher:
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
 
+    def _expected_s(self) -> float:
+        """What the rows that are running should take, the drafter's included."""
+        ours, loaded = self._assignments.assignment, self._runner.loaded
+        if not (ours and loaded):
+            return 0
+        passes = [(1.0, loaded.layers.running_rows)]
+        if (drafter := loaded.drafter) and drafter.running_rows:
+            passes.append((drafter.draft_share / loaded.layers.count, drafter.running_rows))
+        return sum(share * ours.spec.cost.of(min(rows, MAX_EXPECTED_ROWS)) for share, rows in passes)
+
     def heartbeat(self, now_s: float) -> tuple[Suspicion, ...]:
         """Returns the suspicions to publish. Raises UnfitError."""
-        ours, loaded = self._assignments.assignment, self._runner.loaded
-        cost, rows = ours.spec.cost if ours else Cost(0, 0), loaded.layers.running_rows if loaded else 0
-        self._watchdog.check(self.engine.task, cost.of(min(rows, MAX_EXPECTED_ROWS)), now_s)
+        self._watchdog.check(self.engine.task, self._expected_s(), now_s)
         self.links.heartbeat(now_s)
         self.callers.heartbeat(now_s)
         self._time_paths(now_s)

@@ -17,6 +17,7 @@ from relay.processes import return_freed_memory
 from relay.ring.first_stage import FirstStage
 from relay.ring.interface import Effect, GatewayId, Respond, Stage
 from relay.ring.later_stages import LastStage, MiddleStage
+from relay.ring.ledger import Stopwatch, timeless
 from relay.ring.messages import Admission, Batch, Cancel, Submit, Verdicts
 from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
@@ -48,6 +49,7 @@ class StageRunner:
         constraints: Constraints,
         disk_bytes: int = 0,
         fingerprint: str = "",
+        stopwatch: Stopwatch = timeless,
     ) -> None:
         """`load` takes layers and a capacity in pages. Only pages of this `fingerprint` are loaded."""
         self.files, self._fingerprint = FileIndex(disk_bytes), fingerprint
@@ -57,6 +59,7 @@ class StageRunner:
         self.loaded: Loaded | None = None
         self.nan_guard, self._constraints = NanGuard(), constraints
         self._load, self._speculation, self._floor = load, speculation, floor
+        self._stopwatch = stopwatch
         self._assignment: Assignment | None = None
         self._shard: Shard | None = None
         self._cache: StageCache | None = None
@@ -133,6 +136,7 @@ class StageRunner:
                 drafter,
                 self._constraints,
                 now_s,
+                self._stopwatch,
             )
             self._stage = (
                 self._first_stage

@@ -75,6 +75,10 @@ class TrainedDrafter(Drafter):
         self._network = load_network(draft, served, capacity_pages * PAGE_SLOTS)
         self._paths, self.boost = PathCache(self._network, self.draft_share), HintBoost()
 
+    @property
+    def running_rows(self) -> float:
+        return self._network.layers.running_rows
+
     def absorb(self, feedback: Feedback) -> None:
         states = self._network.state_of(feedback.states)
         for text, position, state in zip(feedback.texts, feedback.positions, states, strict=True):
@@ -89,7 +93,7 @@ class TrainedDrafter(Drafter):
         probabilities = np.zeros(chosen.shape, np.float32)
         probabilities[:, 0] = hints.lengths / (hints.lengths + EVEN_MATCH)
         paths = hints.get_paths()
-        reached, finals, rows_run = self._paths.run(paths)
+        reached, finals, rows_run = self._paths.run(paths, hints.reading_budget)
         if reached:
             own = [paths[row] for row in reached], [draws[row] for row in reached]
             found = self._read_out(np.array(finals), hints.tokens[reached], hints.lengths[reached], *own)

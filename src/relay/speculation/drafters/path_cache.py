@@ -2,11 +2,13 @@
 
 It is never told of a rollback, a preemption or an ending, and any step of the ring may skip it. It runs
 whatever it lacks of a path when it is asked for that path. So while drafting does not pay, it costs nothing.
-It reads only a prompt's end, and a sibling only as much of that as the rest of the answer can repay.
+It reads only a prompt's end, and a sibling only as much of that, or of a gap, as it is given time for.
 
 A head's committed rows are run on the served model's true states, and the rows of its tree on its own.
 """
 
+import math
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
@@ -50,6 +52,9 @@ class _Branches:
     states: dict[int, Floats] = field(default_factory=dict)  # By slot: of the last in place, and of the tree.
     last_pass: int = 0
     tenant: int = 0
+    reach: int = (
+        0  # The most slots that it has had, or may have by the end of this pass. It keeps their pages.
+    )
 
     @property
     def tail(self) -> Sequence[int]:
@@ -58,11 +63,16 @@ class _Branches:
 
     @property
     def most_pages(self) -> int:
-        return (len(self.text) - self.start + MAX_TREE_SLOTS) // PAGE_SLOTS + 1
+        return self.reach // PAGE_SLOTS + 1
 
     @property
     def held_states(self) -> int:
         return len(self.waiting) + len(self.states)
+
+    def reserve(self, drafts: int) -> None:
+        """For a pass, whose paths have this many drafts in all."""
+        tree_slots = min(len(self.children) + drafts, MAX_TREE_SLOTS)
+        self.reach = max(self.reach, len(self.text) - self.start + tree_slots)
 
     def follow(self, tokens: Sequence[int]) -> list[int]:
         """The tree's slots along `tokens`, as far as it has them."""
@@ -89,7 +99,7 @@ class PathCache:
         self._network, self._layers, self._row_cost = network, network.layers, row_cost
         # A sequence's text is one list for all its life, so that list names it. The least recent is first.
         self._sequences: dict[int, _Branches] = {}
-        self._passes = 0
+        self._passes, self._catch_up_rows = 0, CATCH_UP_ROWS
         self._rows: dict[tuple[int, int], _Row] = {}  # This pass's, by handle and slot.
 
     def absorb(self, text: Sequence[int], position: int, state: Floats) -> None:
@@ -102,11 +112,16 @@ class PathCache:
             kept = held.waiting[MAX_LEAD_IN_ROWS:]
             self._open(text, position + 2 - len(kept)).waiting = kept
 
-    def run(self, paths: Sequence[Path]) -> Walk:
+    def run(self, paths: Sequence[Path], reading_budget: float = math.inf) -> Walk:
         self._passes, self._rows = self._passes + 1, {}
-        depths = {self._find(path): len(path.drafts) for path in sorted(paths, key=lambda p: len(p.drafts))}
+        self._catch_up_rows = self._rows_for(reading_budget, CATCH_UP_ROWS)
+        depths, drafts = {}, Counter[_Branches]()
+        for path in sorted(paths, key=lambda path: len(path.drafts)):
+            if found := self._find(path):
+                depths[found], drafts[found] = len(path.drafts), drafts[found] + len(path.drafts)
+                found.reserve(drafts[found])
         self.evict()
-        asked = [each for each in depths if each and self._sequences.get(id(each.text)) is each]
+        asked = [each for each in depths if self._sequences.get(id(each.text)) is each]
         asked.sort(key=lambda each: len(each.tail))
         ready = {each for each in asked if self._catch_up(each, depths[each])}
         ends = {}
@@ -123,11 +138,14 @@ class PathCache:
         text, most_rows = path.text, min(MAX_SIBLING_ROWS, self._layers.context * 3 // 4)
         branches = self._sequences.get(id(text))
         if not self._network.is_head and (not branches or len(text) - branches.start > most_rows):
-            rows = min(max(path.reading_budget / self._row_cost, LEAST_LEAD_IN_ROWS), LEAD_IN_ROWS)
-            branches = self._open(text, max(len(text) - min(int(rows), most_rows // 2), 0))
+            rows = self._rows_for(path.reading_budget, LEAD_IN_ROWS)
+            branches = self._open(text, max(len(text) - min(rows, most_rows // 2), 0))
         if branches:
             self._sequences[id(text)], branches.last_pass = self._sequences.pop(id(text)), self._passes
         return branches
+
+    def _rows_for(self, reading_budget: float, most: int) -> int:
+        return int(min(max(reading_budget / self._row_cost, LEAST_LEAD_IN_ROWS), most))
 
     def _open(self, text: Sequence[int], start: int) -> _Branches:
         if old := self._sequences.pop(id(text), None):
@@ -159,7 +177,7 @@ class PathCache:
             return branches.in_place > 0
         kept = [] if is_head else kept[: due - 1]
         first = branches.in_place + len(kept)
-        count = min(due - len(kept), max(CATCH_UP_ROWS - len(self._rows), 1))
+        count = min(due - len(kept), max(self._catch_up_rows - len(self._rows), 1))
         self._layers.rewind(handle, first, kept)
         self._layers.settle(handle, first + count - 1)
         for slot in range(first, first + count):

@@ -29,8 +29,6 @@ _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pa
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
-# Any drafter may read a prompt for this share of a stream's time, and a proven one more: journal/heads.md.
-_LEAST_READING, _EARNED_READING, _UNPROVEN_TRIALS = 0.015, 0.15, 10
 _AHEAD_SHARE = 0.7  # Of a step's fixed cost, which drafting ahead of it may add.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
@@ -123,8 +121,7 @@ class DraftBudget:
 
     def _ask(self, queries: Queries, terms: Terms) -> Queries:
         self._asked_s = terms.now_s
-        margin = max(self._hits / (self._trials + _UNPROVEN_TRIALS) - terms.price, 0)
-        return queries._replace(reading_share=_LEAST_READING + _EARNED_READING * margin**2)
+        return queries
 
     def _queries(self, forest: Forest, terms: Terms) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""

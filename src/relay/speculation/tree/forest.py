@@ -3,6 +3,7 @@
 A call into compiled code costs far more than the work on one tree, so each method covers a whole step or a
 whole message. A step calls `begin_step`, one of the two `grow` methods, `drafts` and `queries`. The drafter's
 answers come back through `take_candidates`, and verdicts through `commit`.
+A step with no speculation calls only `rest`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -22,6 +23,7 @@ from relay.speculation.tree.nodes import (
     SequenceInfo,
     Tree,
     Trees,
+    catch_up,
     commit,
     depth,
     node_at,
@@ -58,7 +60,9 @@ class Forest:
     def __init__(self, constraints: Constraints | None = None) -> None:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
-        self._limits: dict[int, Table] = {}  # Writable views of each tree's `limit_slots`.
+        self._limits: dict[int, Table] = {}  # Writable views of each tree's `limit_slots`...
+        self._savings: dict[int, NDArray[np.float64]] = {}  # ...and of its `saved_s`.
+        self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
         self._samplings: dict[int, Sampling] = {}
         self._matches = MatchTable()
@@ -86,6 +90,7 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
+        self._savings[sequence] = tree.state["saved_s"]
         if (grammar := info.sampling.grammar) is not None:
             assert self._constraints
             constraint = Constraint(self._constraints, info.tenant, grammar, info.prompt_length)
@@ -98,7 +103,21 @@ class Forest:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
             self._guides.pop(sequence, None)
-            del self._limits[sequence]
+            del self._limits[sequence], self._savings[sequence]
+            if self._missed:
+                self._missed.pop(sequence, None)
+
+    def take_saved_s(self, sequence: int) -> float:
+        """The time that the sequence's right drafts have saved it since the last call."""
+        if (savings := self._savings.get(sequence)) is None:
+            return 0.0
+        saved_s, savings[0] = savings.item(), 0
+        return saved_s
+
+    def rest(self) -> None:
+        """Once the rows in flight are back, leave the trees alone until the next `begin_step`."""
+        if self._missed is None and not _has_roots(self._trees):
+            self._missed = {}
 
     def limit(self, sequence: int, slots: int) -> None:
         """Keep the sequence's drafts below this slot, the end of its grant of KV cache."""
@@ -117,13 +136,20 @@ class Forest:
 
     def commit(self, tokens: Sequence[tuple[int, int]], now_s: float) -> list[Outcome]:
         """Move each tree's root along verified tokens, given in order as `(sequence, token)`."""
-        if not self or not tokens:
+        if self._missed is not None:
+            for sequence, token in tokens:
+                if sequence in self._samplings:
+                    self._missed.setdefault(sequence, []).append(token)
+        if not self or not tokens or self._missed is not None:
             return [Outcome()] * len(tokens)
         outcomes = _commit(self._trees, _table(tokens), float(now_s)).tolist()
         return [Outcome(slot if accepted else None, bool(drafted)) for accepted, slot, drafted in outcomes]
 
     def begin_step(self, roots: Mapping[int, int], now_s: float) -> None:
         """Start a new tree for each sequence in `roots`, whose newest committed token leaves in this step."""
+        missed, self._missed = self._missed or {}, None
+        for sequence, tokens in missed.items():
+            _catch_up(self._trees, sequence, np.array(tokens, np.int32))
         _begin_step(self._trees, _table(list(roots.items())), float(now_s))
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
@@ -215,6 +241,19 @@ def _let_catch_up(trees: Trees, sequence: int, is_catching_up: bool) -> None:
 @kernel
 def _uproot(trees: Trees, sequence: int) -> None:
     trees[sequence].state[0].has_root = False
+
+
+@kernel
+def _has_roots(trees: Trees) -> bool:
+    roots = 0
+    for tree in trees.values():
+        roots += tree.state[0].has_root
+    return roots > 0
+
+
+@kernel
+def _catch_up(trees: Trees, sequence: int, tokens: Ints) -> None:
+    catch_up(trees[sequence], tokens)
 
 
 @kernel

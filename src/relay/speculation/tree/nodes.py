@@ -80,6 +80,7 @@ _STATE = np.dtype(
         ("speed", "f8"),  # Tokens a second, as a moving mean.
         ("speed_at_s", "f8"),
         ("unseen", "f8"),  # The share of that mean which is still a guess: the ring's mean fills it in.
+        ("saved_s", "f8"),  # By how long its accepted drafts have left before their verdicts came, in all.
     ],
     align=True,
 )
@@ -310,11 +311,20 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
     for slot in range(state.root + 1, state.stop):
         node = node_at(tree, slot)
         if node.parent == state.root and node.token == token:
-            state.root = slot
+            state.root, state.saved_s = slot, state.saved_s + now_s - node.sent_s
             return True
         drafted |= node.parent == state.root
     state.has_root = False
     return drafted
+
+
+@inner
+def catch_up(tree: Tree, tokens: Ints) -> None:
+    """Take the tokens that were committed while the tree was left alone. Its speed is unknown again."""
+    state = tree.state[0]
+    state.speed, state.unseen, state.speed_at_s = 0, 1, math.inf
+    for token in tokens:
+        append(tree.ngrams, token)
 
 
 @inline

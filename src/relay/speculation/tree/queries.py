@@ -31,7 +31,6 @@ class Queries(NamedTuple):
     draws: list[Draw]  # For each row, how the token after it will be sampled.
     gain: float  # The tokens that these queries are expected to gain, less their cost.
     offered: int  # How many rows there were to choose from.
-    reading_share: float = 0.0  # Of the time that a stream has left, in which its prompt may be read.
 
     @property
     def sequences(self) -> list[int]:

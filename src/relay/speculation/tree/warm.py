@@ -26,4 +26,7 @@ def warm() -> None:
     forest.commit([(0, 0)], now_s=0.0)
     forest.let_catch_up(0, True)
     forest.uproot(0)
+    forest.rest()
+    forest.commit([(0, 0)], now_s=0.0)
+    forest.begin_step({}, now_s=0.0)
     forest.remove(0)

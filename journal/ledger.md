@@ -1,0 +1,42 @@
+# A ledger for speculation
+
+**The problem.** Each cost of speculation had a price of its own, some had none, and nothing looked at the outcome. So speculation fell to between
+0.5 and 0.9 of off in five ways ([F3](bugs/f3-sibling-reads-again.md), [F4](bugs/f4-hard-stream-pays.md), [F6](bugs/f6-reading-is-not-priced.md),
+[F7](bugs/f7-drafter-runs-for-nothing.md), [F8](bugs/f8-one-stage-overhead.md)).
+
+**The choice.** The price still chooses drafts, and two guards watch what comes of it. Neither binds on the headline.
+
+| guard | whom it watches | what it does |
+|---|---|---|
+| `ring/ledger.py` | The average stream: time saved by right drafts, less all the time that speculation took, plus 2% of its life | Bounds a step's drafts and the drafter's reading by those funds. When they are spent, all of speculation stops. |
+| `ring/floor.py` | The slowest 1%: each stream's lead over speculation off | Adds a charge to the price while they are behind. Reading is then bounded by the poorest stream's funds. |
+
+## What it costs
+
+On over off for `steady` at 300 streams, in virtual time: the median, the slowest 1% and the total.
+
+    python -m experiments.traced.sweep TRACES steady,steady:lan,steady:thin '' ring.floor._MAX_CHARGE=0,ring.ledger.ALLOWANCE=100
+
+| profile | neither guard | both |
+|---|---|---|
+| `harbourline` | 2.80, 2.23, 2.30 | 2.81, 2.20, 2.29 |
+| `thin` | 2.25, 1.70, 1.98 | 2.25, 1.70, 1.98 |
+| `lan` | 1.33, 1.20, 1.18 | 1.25, 1.14, 1.06 |
+
+A rest is hard to end, since the allowance grows only as streams outlive what was expected of them, or as new ones come. So a drafter that gains under
+a fifth may spend its funds on starting, and then gain those streams nothing.
+
+## Making the two work together
+
+Each guard passed its own tests, and together they failed five. The cases are in `tests/simulator/test_ledger.py` and `tests/simulator/floor.py`.
+
+| what went wrong | the change |
+|---|---|
+| The drafter's reading put every stream behind, and the charge then stopped the drafts that would have repaid it: 0.92 with a good head. | A new stream gets a trial of two rejects before it pays the charge. |
+| What predicted streams had saved was spent on reading for a poor head, at the others' cost. | While any is behind, the poorest funds bound reading. |
+| After a rest began, tokens waited 0.8 s for the ring's batches to thin out, though those held prompts. | Only a remnant of a batch waits. |
+| On a busy ring costs are guessed a little too low, and the error grows with the gains: 0.949. | Nine tenths of a saving count. At eight tenths, a sibling that gains 1.2 was rested for good. |
+| Reading took half the funds, and a good sibling ran out before it had repaid that: 1.04, where it can gain 1.8. | It takes three tenths. |
+
+These did not help: an allowance of 1% or 1.5% (good siblings rested too soon), a part of the charge for streams that are catching up (the head fell
+to 0.92), and bounding drafts by the poorest funds too.

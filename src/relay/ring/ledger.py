@@ -1,0 +1,184 @@
+"""The ledger: what speculation has really saved the streams, less what it has cost them, in seconds.
+
+The price chooses drafts by what they should gain. The ledger stops speculation when that proves wrong.
+
+- A right draft *saves* its stream the time by which it left before the verdict that confirmed it.
+- All of speculation's work *costs* every stream the time by which it holds them up: rows of drafts, steps
+  that carry nothing else, the drafter's passes, its taps on the links, and the tending of the trees.
+- Each stream brings an *allowance*, a small share of its life, with which speculation may be tried.
+
+What must always hold: once the average stream's *funds* are spent, speculation *rests*, and does no work.
+Accounts end with their streams, so no stream pays for what an earlier one gained. See journal/ledger.md.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from relay.ring.messages import Cost
+from relay.ring.sequence import Sequence
+from relay.ring.token_budget import TokenBudget
+from relay.speculation.interface import Drafter
+from relay.speculation.windows import Window
+
+ALLOWANCE = 0.02  # The rest of the floor's 5% is for errors in what the costs are taken to be.
+_SAVED_SHARE = 0.9  # Of a saving. The rest is for errors in the costs, which grow with the gains.
+_DRAFTING_SHARE = 0.5  # Of the funds, which drafts may spend in a trip, before their verdicts are back.
+_LEAST_DRAFTS = 2  # A step may always carry these, or a pass of the drafter would outweigh what they save.
+_READING_SHARE = 0.3  # Of the funds. What the drafter reads earns nothing unless some are left for drafts.
+_WAKING_TRIPS = 6  # A rest lasts until the allowance of this many trips is in hand, since each start is dear.
+_SETTLING_TRIPS = 3
+_REVIEW_S = 0.05  # Accounts are added up this often. Costs count at once.
+_TAP_SHARE = 0.5  # Of a row's bytes, at most.
+
+Stopwatch = Callable[[], float]
+
+
+def timeless() -> float:
+    """The stopwatch of a host whose own work takes none of a step's time."""
+    return 0.0
+
+
+class Timer:
+    """Adds up the time that is spent within it."""
+
+    def __init__(self, stopwatch: Stopwatch) -> None:
+        self._stopwatch, self._seconds = stopwatch, 0.0
+
+    def __enter__(self) -> None:
+        self._seconds -= self._stopwatch()
+
+    def __exit__(self, *_: object) -> None:
+        self._seconds += self._stopwatch()
+
+    def take_s(self) -> float:
+        seconds, self._seconds = self._seconds, 0.0
+        return seconds
+
+
+@dataclass(slots=True)
+class _Account:
+    opened_s: float
+    cost_before_s: float  # The ledger's total as it opened.
+    saved_s: float = 0.0
+
+
+class Ledger:
+    """With no accounts it never rests, so a fixed depth opens none."""
+
+    def __init__(self, budget: TokenBudget, own_cost: Cost, layers: int, stopwatch: Stopwatch) -> None:
+        """The first stage has this many `layers`, and costs `own_cost` until it has been measured."""
+        self.timer = Timer(stopwatch)  # For all of speculation's work on this stage.
+        self.drafter: Drafter | None = None
+        self.is_resting = False
+        self._budget, self._own_cost, self._layers = budget, own_cost, layers
+        self._accounts: dict[Sequence, _Account] = {}
+        self._funds_s = 0.0
+        self._short_s = 0.0  # How far the poorest stream's are below that, while the floor is in danger.
+        self._cost_s = 0.0  # In all, to a stream that had always been there.
+        self._past: deque[tuple[float, float]] = deque()  # The times and totals of the last trip's reviews.
+        self._review_s = self._worked_s = -math.inf
+
+    def open(self, sequence: Sequence, now_s: float) -> None:
+        if not self._accounts:
+            self._review_s, self.is_resting = -math.inf, False
+        self._accounts[sequence] = _Account(now_s, self._cost_s)
+
+    def close(self, sequence: Sequence) -> None:
+        self._accounts.pop(sequence, None)
+
+    def review(
+        self, take_saved_s: Callable[[int], float], answer_tokens: float, is_any_behind: bool, now_s: float
+    ) -> None:
+        """Decide whether to rest. `answer_tokens` is the usual length of an answer.
+
+        The floor's charge does not reach reading. While `is_any_behind`, the poorest funds bound that.
+        """
+        if not self._accounts:
+            return
+        trip_s = self._budget.idle_trip_s
+        if now_s >= self._review_s:
+            # What is saved is part of a trip, which without speculation would have been shorter.
+            unslowed, funds_s = _SAVED_SHARE * (1 - self._slowing(now_s)), []
+            for sequence, account in self._accounts.items():
+                account.saved_s += unslowed * take_saved_s(sequence.number)
+                life_s = now_s - account.opened_s + trip_s * sequence.tokens_to_come(answer_tokens)
+                funds_s.append(ALLOWANCE * life_s + account.saved_s - (self._cost_s - account.cost_before_s))
+            self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
+            self._short_s = is_any_behind * (self._funds_s - min(funds_s))
+        self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
+
+    def _slowing(self, now_s: float) -> float:
+        """The share of the last trip that was due to speculation."""
+        past = self._past
+        while len(past) > 1 and past[1][0] <= now_s - self._budget.trip_s:
+            past.popleft()
+        then_s, cost_then_s = past[0] if past else (-math.inf, 0)
+        past.append((now_s, self._cost_s))
+        return min((self._cost_s - cost_then_s) / max(now_s - then_s, _REVIEW_S), 1)
+
+    def has_just_stopped(self, now_s: float) -> bool:
+        return self.is_resting and now_s - self._worked_s < _SETTLING_TRIPS * self._budget.trip_s
+
+    def charge(
+        self, windows: tuple[Window, ...], draft_rows: float, noted_rows: int, drafter_rows: int, now_s: float
+    ) -> None:
+        """For a step that has been run. Work counts as what it took, or should have taken if that is more."""
+        budget, due_s = self._budget, 0.0
+        if drafter := self.drafter:
+            passes = (drafter.note_share, noted_rows), (drafter.draft_share, drafter_rows)
+            due_s = sum(share * self._layer_cost.of(rows) for share, rows in passes if rows)
+        if tap_s := self._tap_s:
+            due_s += tap_s * sum([len(window.tapped_slots) for window in windows])
+        took_s = min(
+            self.timer.take_s(), 3 * due_s + budget.longest_step_s
+        )  # More is a pause of the process.
+        is_extra = draft_rows > 0 and all(window.start >= window.committed_slots for window in windows)
+        cost_s = budget.delay_by_s(draft_rows, max(due_s, took_s), is_extra, now_s)
+        self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
+        if not self.is_resting:
+            self._worked_s = now_s
+
+    def draft_room(self, room: int, now_s: float) -> int:
+        """How much of a step's `room` for drafts can be paid for."""
+        budget = self._budget
+        if not (self._accounts and budget.trip_s):
+            return room
+        step_funds_s = _DRAFTING_SHARE * self._funds_s * min(budget.last_step_s / budget.trip_s, 1)
+        return min(
+            room,
+            max(int(step_funds_s / budget.delay_by_s(1, self._drafter_row_s, False, now_s)), _LEAST_DRAFTS),
+        )
+
+    @property
+    def reading_budget(self) -> float:
+        """What the drafter may spend on reading the texts of all streams. See `Hints`."""
+        return self._rows_to_read(self._layer_cost.row_s)
+
+    @property
+    def lead_in_rows(self) -> int | None:
+        """Of a prompt's end, for one stream. None if the drafter wants no taps."""
+        if not (self.drafter and self.drafter.taps):
+            return None
+        rows = self._rows_to_read(self._drafter_row_s) / max(len(self._accounts), 1)
+        return int(min(rows, self.drafter.lead_in_rows))
+
+    def _rows_to_read(self, row_s: float) -> float:
+        return _READING_SHARE * max(self._funds_s - self._short_s, 0) / row_s if row_s else math.inf
+
+    @property
+    def _layer_cost(self) -> Cost:
+        """Of one of the first stage's layers. A drafter's work is a share of that."""
+        own = self._budget.loads[0].cost if self._budget.loads else self._own_cost
+        return Cost(own.step_s / self._layers, own.row_s / self._layers)
+
+    @property
+    def _tap_s(self) -> float:
+        """How long a head's taps of one row hold the slowest link."""
+        taps = len(self.drafter.taps) if self.drafter and self.drafter.lead_in_rows else 0
+        return taps and taps * _TAP_SHARE * self._budget.link_row_s
+
+    @property
+    def _drafter_row_s(self) -> float:
+        return self.drafter.draft_share * self._layer_cost.row_s + self._tap_s if self.drafter else 0
