@@ -26,7 +26,10 @@ and the ring's queue explain is hedged (`Ring.passed_over`).
 
 A token is overdue by the steps that the waiting work can cause. Hedges go longest gap first and prompts last, within the share of three
 timeouts that the twin had spare before they came. A full twin still gets none. A worker reads messages for 20 ms, or as long as its last step took, and then steps.
-A placement wins only with a new token.
+A placement wins only with a new token. And a first stage sends no drafts while streams are resuming on it at over 80 a second
+(`ring/token_budget.py`), since each draft would delay a stream that is late already.
+
+With seed 61, the audit's `twins` saw at most 0.82 s, and `twins-300` 0.97 s on cores that were 95% busy. What sending no drafts gains was not measured by itself.
 
 Twins without room for each other's streams once made some wait 154 s. That did not show again: with caches that hold half of the streams, the longest
 wait is 9 s with a spare and 11 s without.
@@ -37,5 +40,5 @@ wait is 9 s with a spare and 11 s without.
 
 ## Cost
 
-A hiccup of a quarter of a second now starts some hedges that are then withdrawn. `RingStatus` has a new field.
+A hiccup of a quarter of a second now starts some hedges that are then withdrawn. The twin's own streams go without drafts for a few tenths of a second. `RingStatus` has a new field.
 The twin must compute each stream's last, unfinished page, so where that alone takes half a second, the gap is 0.98 s, and no order of hedges can shorten it much.

@@ -4,7 +4,7 @@ import pytest
 
 from tests.known_issues.marks import known_issue
 from tests.simulator.test_overload import completed_per_s
-from tests.simulator.test_slack import CAPACITY, cold_cluster, offer
+from tests.simulator.test_slack import CAPACITY, assert_recovers_in_time, cold_cluster, offer
 
 pytestmark = pytest.mark.long
 
@@ -20,13 +20,9 @@ def test_a_ring_whose_pages_are_kept_nowhere_completes_most_of_its_capacity_in_a
 
 
 @known_issue("T4")
-def test_a_stage_lost_while_a_backlog_is_worked_off_stalls_streams_no_longer_than_at_another_time():
+def test_a_stage_lost_under_300_dear_requests_stalls_streams_no_longer_than_under_cheap_ones():
     sim = cold_cluster(max_queue_s=300)
-    streams = offer(sim, 100, 1.5)
+    offer(sim, 90, 1)
     sim.run_for(40)
-    running = {each: len(each.tokens) for each in streams if each.tokens and not each.ended()}
-    sim.crash(name := sim.stage(2))
-    sim.restart(name)
-    sim.run_for(12)
 
-    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
+    assert_recovers_in_time(sim)

@@ -28,19 +28,28 @@ def offer(sim: Simulation, multiple: float, for_s: float, *, retries: bool = Fal
     return [sim.submit_job(each, number / per_s, retries=retries) for number, each in enumerate(jobs)]
 
 
+def under_way(sim: Simulation) -> list[Stream]:
+    return [each for each in sim.streams if each.tokens and not each.ended()]
+
+
+def assert_recovers_in_time(sim: Simulation) -> None:
+    lengths = {each: len(each.tokens) for each in under_way(sim)}
+    sim.crash(name := sim.stage(2))
+    sim.restart(name)
+    sim.run_for(12)
+
+    assert lengths
+    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in lengths.items())
+
+
 def test_a_stage_lost_in_a_flood_stalls_streams_no_longer_than_at_another_time():
     sim = cluster(0.008, max_queue_s=10, capacity_pages=8000, spares=0, disk_bytes=0, poison=False)
     rng = Random(0)
     for number in range(100):
         sim.submit_job(job(rng, f"t{int(40 * rng.random() ** 3)}", 238, 128), float(number), retries=False)
     sim.run_for(100)
-    running = {each: len(each.tokens) for each in sim.streams if each.tokens and not each.ended()}
-    sim.crash(name := sim.stage(2))
-    sim.restart(name)
-    sim.run_for(12)
 
-    assert running
-    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
+    assert_recovers_in_time(sim)
 
 
 @pytest.mark.parametrize("gateways", [1, 3])
@@ -87,6 +96,16 @@ def test_a_tenant_that_seldom_asks_is_served_in_a_flood_of_more_tenants_than_the
     assert all(each.tokens and wait_s(each) < 10 for each in quiet)
 
 
+def test_tenants_whose_long_answers_fill_the_limit_keep_no_other_from_starting():
+    sim = cold_cluster(checkpoint=tiny_checkpoint(1024))
+    for number in range(300):
+        sim.submit_job(job(sim.rng, f"hog{number % 2}", 60, 600), number / 10, retries=False)
+    other = sim.submit_job(job(sim.rng, "other", 60, 40), after_s=25, retries=False)
+    sim.run_for(30)
+
+    assert other.tokens
+
+
 def test_a_prompt_that_takes_longer_than_a_recovery_may_is_served_in_a_flood_and_keeps_no_chat_out():
     sim = cold_cluster(checkpoint=tiny_checkpoint(4096))
     chats = offer(sim, 4, 60)
@@ -104,10 +123,51 @@ def test_a_flood_that_is_queued_and_not_yet_refused_is_recovered_in_time_too():
     sim = cold_cluster(max_queue_s=3000)
     streams = offer(sim, 10, 60)
     sim.run_for(45)
-    running = {each: len(each.tokens) for each in streams if each.tokens and not each.ended()}
-    sim.crash(name := sim.stage(2))
-    sim.restart(name)
-    sim.run_for(12)
 
-    assert running and not any(each.failures for each in streams)
-    assert all(each.ended() or len(each.tokens) > before + 1 for each, before in running.items())
+    assert_recovers_in_time(sim)
+    assert not any(each.failures for each in streams)
+
+
+def test_a_stage_lost_while_a_backlog_is_worked_off_stalls_streams_no_longer_than_at_another_time():
+    sim = cold_cluster(max_queue_s=300)
+    offer(sim, 100, 1.5)
+    sim.run_for(40)
+
+    assert_recovers_in_time(sim)
+
+
+def test_a_stage_lost_under_many_clients_that_each_wait_for_an_answer_is_recovered_in_time():
+    sim = cold_cluster(max_queue_s=3000)
+    clients = offer(sim, 100, 1.5)
+    for _ in range(60):
+        sim.run_for(1)
+        clients = [sim.submit_job(job(sim.rng, "a", 60, 40)) if each.ended() else each for each in clients]
+
+    assert_recovers_in_time(sim)
+
+
+def test_a_backlog_that_grows_only_because_the_ring_holds_less_is_worked_off_at_full_speed():
+    sim = cold_cluster(max_queue_s=3000)
+    offer(sim, 100, 1.5)
+    offer(sim, 0.72, 90)
+    sim.run_for(20)
+    limited = len(under_way(sim))
+    sim.run_for(70)
+
+    assert len(under_way(sim)) > 1.5 * limited
+
+
+def test_a_gateways_backlog_is_not_held_back_for_good_beside_a_gateway_that_sees_no_overload():
+    sim = cold_cluster(max_queue_s=3000, gateway_count=2)
+
+    def ask(gateway: str, after_s: float = 0) -> Stream:
+        asked, at_s = job(sim.rng, gateway, 60, 40), sim.clock.now_s + after_s
+        return Stream(asked, sim.clock, lambda: sim.gateways[gateway], at_s, retries=False)
+
+    clients = [ask("gateway-0", number / 3) for number in range(35)]
+    burst = [ask("gateway-1", 20 + number / 300) for number in range(450)]
+    for _ in range(120):
+        sim.run_for(1)
+        clients = [ask("gateway-0") if each.ended() else each for each in clients]
+
+    assert sum(each.ended() for each in burst) > 60

@@ -1,7 +1,8 @@
 """Whether the rings are overloaded, and how much each may then hold and still recover in time.
 
-Overload is judged by what clients *offer*, and never by the queue alone. A ring that holds fewer streams
-completes fewer, so its queue would keep it overloaded for good under a load that it can serve.
+An overload begins with what clients *offer*, and lasts until its backlog is down to `PROMISED_STREAMS`.
+But a ring that holds fewer streams completes fewer, so a load that it can serve might keep it overloaded for
+good. So it also ends if the backlog grows though the offers are not too many.
 
 It may be only a burst. So a ring keeps `PROMISED_STREAMS` places until requests are being turned away, or
 as many again are queued.
@@ -21,6 +22,9 @@ from relay.store.outlets import LEAST_WRITTEN_S
 PROMISED_STREAMS = 300
 LEAST_LONG_STREAMS = 8  # However long they are. Chats recover first, and so have a limit of their own.
 COPIED_ROWS = 4 * PAGE_SLOTS  # What a stream recomputes though its pages were kept: the latest had not left.
+_FOR_NEWCOMERS = 1 / 8  # Of the limit. Tenants that hold nothing get this, even if others have taken it all.
+# A gateway with less of the rings would keep its backlog only to make room for others that hold nothing back.
+_LEAST_SHARE = 1 / 6
 _FOR_ROWS = 0.9  # The share of a full ring's time. The rest is its steps' fixed cost.
 _BURST_S, _BURST_REQUESTS = 4.0, 10  # The larger of these may be offered beyond what the rings can do.
 _FIRST_ANSWER_TOKENS = 1024.0  # Until answers have been seen to stop, they are taken to be long.
@@ -38,6 +42,7 @@ class _Holding:
 
     streams: int
     recovery_s: float
+    newcomers_s: float  # The part of that for streams that are their tenant's only one.
     token_s: float  # How long each takes for a token.
 
 
@@ -64,6 +69,7 @@ class Overload:
         self._flooded: set[Lane] = set()  # Those in which this overload has proved to be no burst.
         self._excess_s = 0.0  # A leaky bucket of the work offered, for each ring.
         self._drained_s = 0.0
+        self._backlog_growth = 0  # Requests offered less those served, since offers were last too many.
         self._asking, self._asking_often = _Recent(_SOON_S), _Recent(_OFTEN_FOR_S)  # Tenants.
         self._turned_away = _Recent(_RETRY_S)  # Requests' digests.
         # Moving means. Most answers stop well short of `max_tokens`.
@@ -91,6 +97,7 @@ class Overload:
         work_s = rings[0].work_s(rows, record.length) / len(rings)
         self._request_s += _BLEND * (work_s - self._request_s)
         self._excess_s += work_s
+        self._backlog_growth += 1
 
     def on_turned_away(self, record: Record, now_s: float) -> None:
         self._flooded.add(record.lane)
@@ -98,23 +105,31 @@ class Overload:
 
     def on_close(self, record: Record) -> None:
         if record.tokens and not record.failure:
+            self._backlog_growth = max(self._backlog_growth - 1, 0)
             # One that reached its limit says only that answers are at least so long.
             tokens = max(len(record.tokens), self._answer_tokens if record.is_complete else 0)
             self._answer_tokens += _BLEND * (tokens - self._answer_tokens)
             uncached_share = max(1 - record.cached_tokens / len(record.job.prompt), 0)
             self._uncached_share += _BLEND * (uncached_share - self._uncached_share)
 
-    def tick(self, rings: Sequence[Ring], queued: int, now_s: float, *, has_spare: bool) -> None:
+    def tick(self, rings: Sequence[Ring], queued: int, begun: int, now_s: float, *, has_spare: bool) -> None:
         share = sum(ring.our_share for ring in rings) / len(rings) if rings else 1
         burst_s = max(_BURST_S, _BURST_REQUESTS * self._request_s)
         excess_s = self._excess_s - _FOR_ROWS * share * (now_s - self._drained_s)
         self._excess_s, self._drained_s = min(max(excess_s, 0), burst_s), now_s
-        if excess_s <= 0:
+        if excess_s >= burst_s:
+            self._is_overloaded, self._backlog_growth = self._is_overloaded or queued > 0, 0
+        elif excess_s <= 0 and not self._is_working_off(queued, begun, len(rings), share):
             self._is_overloaded, self._flooded = False, set()
-        self._is_overloaded |= queued > 0 and excess_s >= burst_s
         if self._is_overloaded and rings and queued > PROMISED_STREAMS * len(rings):
             self._flooded |= {"short", "long"}
         self._holdings, self._has_spare = {}, has_spare
+
+    def _is_working_off(self, queued: int, begun: int, rings: int, share: float) -> bool:
+        """Even under a light load, as many may come as have begun before any of those ends."""
+        is_growing = self._backlog_growth > begun + _BURST_REQUESTS
+        is_large = queued > 0 and queued + begun > PROMISED_STREAMS * rings
+        return is_large and share >= _LEAST_SHARE and not is_growing
 
     def has_room_for(self, record: Record, ring: Ring, now_s: float) -> bool:
         """Its own length does not count against it. One that resumes is not new, and always has room."""
@@ -122,6 +137,9 @@ class Overload:
             return True
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s
         if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:
+            return True
+        is_newcomer = record.job.tenant not in ring.streams
+        if is_newcomer and holding.newcomers_s / ring.our_share < _FOR_NEWCOMERS * limit_s:
             return True
         held_s = holding.recovery_s / ring.our_share  # Other gateways' streams are taken to be like ours.
         return held_s < limit_s / 2 or (held_s < limit_s and self._paced_s.get(ring.number, 0) <= now_s)
@@ -131,6 +149,7 @@ class Overload:
         if holding := self._holdings.get((ring, record.lane)):
             recovery_s = self._recovery_s(record, ring)
             holding.streams, holding.recovery_s = holding.streams + 1, holding.recovery_s + recovery_s
+            holding.newcomers_s += 0 if record.job.tenant in ring.streams else recovery_s
             if record.lane == "short":
                 lasts_s = self.answer_tokens(record) * holding.token_s
                 spacing_s = lasts_s * min(recovery_s / self._timing.recompute_s, 1) / _PACE
@@ -145,9 +164,11 @@ class Overload:
         if (ring, lane) not in self._holdings:
             ours = [each for each in ring.placements.values() if each.record.lane == lane]
             recovery_s = sum(self._recovery_s(each.record, ring) for each in ours)
+            alone = (each.record for each in ours if ring.streams[each.record.job.tenant] == 1)
+            newcomers_s = sum(self._recovery_s(each, ring) for each in alone)
             tokens = sum(len(each.record.tokens) for each in ours)
             token_s = min(sum(now_s - each.placed_s for each in ours) / max(tokens, 1), ring.status.trip_s)
-            self._holdings[ring, lane] = _Holding(len(ours), recovery_s, token_s)
+            self._holdings[ring, lane] = _Holding(len(ours), recovery_s, newcomers_s, token_s)
         return self._holdings[ring, lane]
 
     def _recovery_s(self, record: Record, ring: Ring) -> float:

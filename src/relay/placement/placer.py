@@ -322,7 +322,8 @@ class Placer:
             for placement in [each for each in ring.waiting if now_s - each.placed_s > self.timing.confirm_s]:
                 effects += self._take_back(placement) if has_room_elsewhere(self.monitor, placement) else []
         self.admission.tick(is_serving=bool(taking))
-        self._overload.tick(taking, len(self.admission), now_s, has_spare=self.monitor.has_spare)
+        queued = len(self.admission)
+        self._overload.tick(taking, queued, self._count - queued, now_s, has_spare=self.monitor.has_spare)
         effects += self._retry_abandoned(now_s) + self._resume_lost(now_s) + self._start_queued(now_s)
         effects += self._end_stalls(taking, now_s) + self._end_queue_waits(taking, now_s)
         return effects + self._end_longest_waits(now_s)
