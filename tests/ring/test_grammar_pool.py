@@ -1,6 +1,7 @@
 """A stage's grammars run where they can be killed. That changes no mask, and ends no other stream."""
 
 import itertools
+import json
 import subprocess
 import sys
 from contextlib import suppress
@@ -213,3 +214,23 @@ def test_helpers_import_nothing_from_the_current_folder_and_end_with_their_stage
         stage.kill()
 
     assert have_ended([parent, helper]) and not (tmp_path / "ran").exists()
+
+
+def rows(count: int) -> list[int]:
+    return TOKENIZER.encode(json.dumps({"rows": [{"id": n, "ok": True} for n in range(count)]})).ids
+
+
+def test_a_long_document_can_be_resumed():
+    grammars_of(TOY).check(json_grammar({"type": "object"}), rows(4000)[:40_000])
+
+
+def test_one_tenants_long_documents_all_catch_up_and_do_not_evict_each_other(constraints):
+    text, grammar = rows(1500), json_grammar({"type": "object"})
+    streams = [Constraint(constraints, "a", grammar, 0) for _ in range(6)]
+    places = [reached(each, text[:12_000]) for each in streams]
+
+    for length in range(12_001, 12_060):
+        assert all(each.at(text[: length - 1]) is place for each, place in zip(streams, places, strict=True))
+        places = [reached(each, text[:length]) for each in streams]
+
+    assert places[0].state.mask == grammars_of(TOY).start(grammar).after(text[:length]).mask

@@ -15,7 +15,7 @@ from weakref import WeakKeyDictionary
 
 import structlog
 
-from relay.backend.grammar import REPLAY_TOKENS, GrammarError, GrammarState, grammars_of
+from relay.backend.grammar import REPLAY_TOKENS, GrammarError, GrammarState, grammars_of, next_run
 from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.model.checkpoint import Checkpoint
 
@@ -27,7 +27,7 @@ HELD_SHARE = 0.5  # For slow work, between all the tenants that are waiting off 
 # For all work. A step can spend 2 s on grammars, and one more piece of work, before it must go on.
 JOINT_SHARE, MAX_JOINT_DEBT_S = 0.8, 0.5
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
-# about 100 MB in a second.
+# about 100 MB in a second. Copying a long parse is slow too, but is left out: each copy frees the last.
 MAX_KEPT_S = 1.5
 
 _TOO_COSTLY = "following it takes too much time, memory or stack"
@@ -84,10 +84,10 @@ class Constraints:
             return None
         if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
             return None
-        began_s = self.clocks.processor_s()
+        began_s, following_s = self.clocks.processor_s(), 0.0
         try:
             state = work()
-            _ = state.mask, state.forced
+            _, following_s = (state.mask, state.forced), state.following_s
             return Place(state)
         except MustWait:
             return None
@@ -101,8 +101,8 @@ class Constraints:
             self._charge(constraint.tenant, spent_s, now_s)
             # Waking a helper takes the stage's time too, but a busy machine must not make work look slow.
             self._repaid_s[constraint.tenant] += max(0, waited_s - spent_s) / QUICK_SHARE
-            if spent_s > QUICK_S:
-                self._keep(constraint, spent_s - QUICK_S)
+            if (built_s := spent_s - following_s - QUICK_S) > 0:
+                self._keep(constraint, built_s)
 
     def _charge(self, tenant: str, spent_s: float, now_s: float) -> None:
         if tenant not in self._repaid_s:
@@ -135,14 +135,15 @@ class Constraint:
         self._place: Place | None = None  # After the first `_length` tokens of the text.
         self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
         self._died_at: int | None = None  # The `_length` at which a helper last died with its question.
-        self._follows_drafts, self._is_too_costly = True, False
+        self._follows_drafts, self._has_killed, self._is_too_costly = True, False, False
+        self._run = REPLAY_TOKENS  # How many tokens to take at once, when it is behind.
 
     @property
     def has_time_to_spare(self) -> bool:
         return self._constraints.has_time_to_spare(self.tenant)
 
     def forget(self) -> None:
-        self._place, self.by_slot = None, {}
+        self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS
 
     def at(self, text: Sequence[int]) -> Place | None:
         """The place after this text, prompt first. Work done before a wait is kept."""
@@ -160,7 +161,7 @@ class Constraint:
         if self._died_at is not None and self._length <= self._died_at:
             self._is_too_costly = True
             raise GrammarError(_TOO_COSTLY)
-        self._died_at = self._length
+        self._died_at, self._has_killed = self._length, True
 
     def _follow(self, text: Sequence[int]) -> Place | None:
         if self._is_too_costly:
@@ -173,10 +174,11 @@ class Constraint:
         while self._place and self._length < len(text):
             if place := self._place.children.get(text[self._length]):
                 self._length += 1
-            elif place := self._after(
-                self._place, tokens := text[self._length : self._length + REPLAY_TOKENS]
-            ):
+            elif place := self._after(self._place, tokens := text[self._length : self._length + self._run]):
                 self._length += len(tokens)
+                # Short runs after a death show whether one run was too long, or the grammar is too costly.
+                if len(tokens) == self._run and not self._has_killed:
+                    self._run = next_run(self._run, place.state.following_s)
             else:
                 return None
             self._place = place

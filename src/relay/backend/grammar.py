@@ -30,7 +30,8 @@ from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 MAX_GRAMMAR_BYTES = 128 * 2**10
 MAX_COMPILE_S = 0.25  # Of processor time, with the first mask. Each end of a ring does the same work.
 MAX_REPLAY_S = 2.0
-REPLAY_TOKENS = 32  # Taken at a time, when a resumed stream catches up.
+# A stream that catches up takes its tokens in runs. Each copies the whole parse, so they grow while quick.
+REPLAY_TOKENS, MAX_REPLAY_TOKENS, QUICK_RUN_S = 32, 4096, 0.05
 MAX_FORCED_TOKENS = 32
 _COMPILED_GRAMMARS = 16  # Each keeps its lexers, which a hostile one fills with several megabytes.
 
@@ -67,6 +68,7 @@ class GrammarState(ABC):
     """A grammar after some output. It never changes, so each node of a draft tree can hold one."""
 
     end_tokens: frozenset[int]
+    following_s: float = 0  # What a helper took to copy the state before, and to take the tokens since.
 
     @property
     @abstractmethod
@@ -182,11 +184,18 @@ class Grammars:
 
     @staticmethod
     def _replay(state: GrammarState, tokens: Sequence[int]) -> None:
-        began_s = time.thread_time()
-        for first in range(0, len(tokens), REPLAY_TOKENS):
-            state = state.after(tokens[first : first + REPLAY_TOKENS])
+        began_s, taken, run = time.thread_time(), 0, REPLAY_TOKENS
+        while taken < len(tokens):
+            before_s = time.thread_time()
+            state, taken = state.after(tokens[taken : taken + run]), taken + run
+            run = next_run(run, time.thread_time() - before_s)
             if time.thread_time() - began_s > MAX_REPLAY_S:
                 raise GrammarError("it is too costly to resume")
+
+
+def next_run(tokens: int, took_s: float) -> int:
+    """How many tokens to replay next, after so many have taken this long."""
+    return min(2 * tokens, MAX_REPLAY_TOKENS) if took_s < QUICK_RUN_S else max(tokens // 2, REPLAY_TOKENS)
 
 
 def _check_numbers(grammar: str, schema_start: int) -> None:

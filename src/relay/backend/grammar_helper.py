@@ -44,6 +44,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     mask: bytes = b""
     forced: tuple[int, ...] = ()
     error: str | None = None
+    following_s: float = 0
 
 
 def framed(message: Question | Answer) -> bytes:
@@ -118,13 +119,14 @@ def _answer(question: Question, grammars: Grammars, states: dict[int, GrammarSta
     before, began_s = question.before, time.thread_time()
     try:
         state = (grammars.start(before) if isinstance(before, str) else states[before]).after(question.tokens)
+        following_s = 0 if isinstance(before, str) else time.thread_time() - began_s
         mask, forced = state.mask, state.forced
     except GrammarError as error:
         if str(error).startswith("panic"):  # It may have spoiled a lexer that other streams share.
             raise
         return Answer(time.thread_time() - began_s, error=str(error))
     states[question.number] = state
-    return Answer(time.thread_time() - began_s, mask, forced)
+    return Answer(time.thread_time() - began_s, mask, forced, following_s=following_s)
 
 
 if __name__ == "__main__":

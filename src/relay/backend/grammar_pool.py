@@ -164,7 +164,7 @@ class _Seat:
 class _RemoteState(GrammarState):
     def __init__(self, pool: "GrammarPool", helper: _Helper, asked: _Asked, answer: Answer) -> None:
         self._pool, self._helper, self._tenant, self._number = pool, helper, asked.key.tenant, asked.number
-        self._answer, self.end_tokens = answer, pool.end_tokens
+        self._answer, self.end_tokens, self.following_s = answer, pool.end_tokens, answer.following_s
         helper.states += 1
 
     def __del__(self) -> None:

@@ -1,0 +1,29 @@
+# H23: Long JSON answers stalled, and could not be resumed
+
+State: mended. A replay takes few copies, and copying no longer counts as memory that a tenant keeps.
+
+## How it showed
+
+Found by a tester of the clients. Of one tenant's eight streams at 7,000 tokens of an array, five ended `stalled` on a sound ring. From about 16,000 tokens, every gateway refused a
+`resume` as too costly.
+
+## Cause
+
+A grammar's state is a copy of the whole parse, which takes 2 ms at 7,000 tokens and 10 at 20,000. A replay made one for every 32 tokens, so it took the square of the
+length. And a stage counts slow work as memory, so each replay evicted another, which began again.
+
+## Fix
+
+A replay's runs double while they are quick, up to 4,096 tokens, and stay short for a grammar that has killed a helper. A helper reports the time that it spent
+following tokens, and only the rest, which builds the lexer, counts as kept.
+
+Rolling one parser back would avoid the copies altogether. It was not tried: [a state that never changes](../grammars.md) is what keeps masks exact.
+
+## Test
+
+The last two tests of `tests/ring/test_grammar_pool.py`.
+
+## Cost
+
+Each token still pays for one copy, out of its tenant's fifth of the stage's time. So one tenant's answers of 20,000 tokens make about 20 tokens a second between them.
+An ambiguous grammar's growing parse is now bounded only by its helper's memory.
