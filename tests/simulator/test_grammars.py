@@ -150,6 +150,25 @@ def test_many_tenants_with_slow_grammars_neither_hang_a_step_nor_shut_out_a_quic
     assert sum(bool(place) for at_s, place in served if at_s > 200) > 1000
 
 
+@pytest.mark.parametrize(("tenants", "rows", "cost_s"), [(8, 10, 0.003), (40, 4, 0.003), (6, 200, 0.0002)])
+def test_tenants_that_fill_a_stage_with_grammars_between_them_all_get_some_of_it(tenants, rows, cost_s):
+    now_s, start = 0.0, grammars_of(TOY).start(choice_grammar(["yes"]))
+    constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: now_s))
+    served_s = {Constraint(constraints, str(number), "", 0): [0.0] for number in range(tenants)}
+
+    def work() -> GrammarState:
+        nonlocal now_s
+        now_s += cost_s
+        return start
+
+    while now_s < 30:
+        for each, times_s in served_s.items():
+            times_s += [now_s for _ in range(rows) if constraints.reach(each, work)]
+        now_s += 0.005
+
+    assert max(b - a for each in served_s.values() for a, b in itertools.pairwise([*each, now_s])) < 4
+
+
 def test_open_streams_keep_a_bounded_amount_of_slow_work_and_rebuild_the_rest():
     wall_s, ticks = itertools.count(), itertools.count()  # Each piece of work seems to take 50 ms.
     constraints = Constraints(TOY, Clocks(lambda: next(wall_s), lambda: 0.05 * next(ticks)))

@@ -26,6 +26,7 @@ DRAFTING_DEBT_SHARE = 1 / 3  # Of any debt that is allowed. The rest is kept for
 HELD_SHARE = 0.5  # For slow work, between all the tenants that are waiting off their debts.
 # For all work. A step can spend 2 s on grammars, and one more piece of work, before it must go on.
 JOINT_SHARE, MAX_JOINT_DEBT_S = 0.8, 0.5
+SHUT_OUT_S = 2.0  # A tenant that the joint debt has made wait raises the price of all work for this long.
 # The slow work whose results one tenant's sequences may keep. llguidance does not tell its memory, but fills
 # about 100 MB in a second. Copying a long parse is slow too, but is left out: each copy frees the last.
 MAX_KEPT_S = 1.5
@@ -56,6 +57,7 @@ class Constraints:
         self._checkpoint, self.clocks, self._pool = checkpoint, clocks, pool
         self._repaid_s: dict[str, float] = {}  # When each tenant's spending will have been earned back.
         self._all_repaid_s = -math.inf
+        self._shut_out_s: dict[str, float] = {}  # When the joint debt last made each wait, the latest last.
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
 
     def prepare(self, layers: range, room_bytes: float) -> None:
@@ -83,6 +85,8 @@ class Constraints:
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
         if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
+            self._shut_out_s.pop(constraint.tenant, None)
+            self._shut_out_s[constraint.tenant] = now_s
             return None
         began_s, following_s = self.clocks.processor_s(), 0.0
         try:
@@ -110,7 +114,17 @@ class Constraints:
         slow_s = max(0, spent_s - QUICK_S)
         held = sum(at_s > now_s + MAX_DEBT_S for at_s in self._repaid_s.values()) if slow_s else 0
         debt_s = (spent_s - slow_s) / QUICK_SHARE + slow_s * max(1 / SLOW_SHARE, held / HELD_SHARE)
+        debt_s = max(debt_s, spent_s * self._rivals(now_s) / HELD_SHARE)
         self._repaid_s[tenant] = max(now_s, self._repaid_s.get(tenant, now_s)) + debt_s
+
+    def _rivals(self, now_s: float) -> int:
+        """If any tenant is being shut out, how many want time. Those that ask first must leave it a share."""
+        shut_out_s = self._shut_out_s
+        while shut_out_s and shut_out_s[oldest := next(iter(shut_out_s))] < now_s - SHUT_OUT_S:
+            del shut_out_s[oldest]
+        if not shut_out_s:
+            return 0
+        return len(shut_out_s.keys() | {each for each, at_s in self._repaid_s.items() if at_s > now_s})
 
     def _keep(self, constraint: "Constraint", slow_s: float) -> None:
         """If its tenant now keeps too much, the costliest of its other sequences forget theirs."""
