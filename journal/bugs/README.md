@@ -66,6 +66,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended |  |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended |  |
+| [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -1,12 +1,16 @@
 """A finished answer is held to its schema, a valid schema is served, and several choices come in order."""
 
 import json
+from types import SimpleNamespace
 
 import anthropic
 import openai
 import pytest
 
+from relay.gateway.api.admission import AdmissionControl
+from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.errors import ApiError
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
 
@@ -105,3 +109,15 @@ def test_a_valid_tool_that_is_not_strict_can_be_forced(gateway, parameters, argu
         return allows(gateway.model, grammar, f"<tool_call>\n{call}\n</tool_call>")
 
     assert is_allowed(arguments) and not is_allowed(arguments | {"invented": 1})
+
+
+def check_room_in_a_cache_of_64(gateway: ScriptedGateway, path: str, **body) -> None:
+    request = ROUTES[path].prepare(json.dumps(body).encode(), gateway.model, None)
+    AdmissionControl(SimpleNamespace(cache_slots=[64]), gateway.model.context).check_room(request)
+
+
+def test_a_completions_limit_must_fit_a_cache_that_is_smaller_than_the_models_context(gateway):
+    check_room_in_a_cache_of_64(gateway, "/v1/completions", prompt=[5] * 60, max_tokens=4)
+    check_room_in_a_cache_of_64(gateway, "/v1/chat/completions", messages=HELLO, max_tokens=999)
+    with pytest.raises(ApiError, match="Ask for at most 4"):
+        check_room_in_a_cache_of_64(gateway, "/v1/completions", prompt=[5] * 60, max_tokens=5)

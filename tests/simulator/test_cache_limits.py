@@ -46,6 +46,16 @@ def assert_ended_with_an_error(sim: Simulation, stream: Stream, tokens: int) -> 
     assert not stream.is_out_of_room
 
 
+def test_a_stream_that_filled_the_cache_and_lacks_only_its_ending_gets_that_when_it_resumes():
+    sim = cluster({}, stages=2)
+    first = longest(sim, LARGE * PAGE_SLOTS - 5)
+    sim.run_until(first.ended)
+    (again := sim.submit_job(first.job)).tokens += first.tokens
+    sim.run_until(again.ended)
+
+    assert (again.tokens, again.failures, again.is_out_of_room) == (first.tokens, [], True)
+
+
 def test_a_stream_with_no_limit_ends_with_length_on_filling_the_cache_that_it_was_admitted_to():
     sim = cluster({}, stages=2)
     stream = longest(sim, LARGE * PAGE_SLOTS - 60)

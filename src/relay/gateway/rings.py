@@ -70,6 +70,11 @@ class Stream:
         return self._read > self._resumed
 
     @property
+    def was_full(self) -> bool:
+        """It resumes an answer that had just filled the largest cache, and lacks only its ending."""
+        return self._resumed > 0 and self._record.length == self._record.room_slots
+
+    @property
     def cached_tokens(self) -> int:
         return self._record.cached_tokens
 
@@ -84,7 +89,7 @@ class Stream:
             finally:
                 timer.cancel()
         if self._read == len(record.tokens) and record.failure:
-            if record.failure is Reason.TOO_LARGE and self.has_begun:
+            if record.failure is Reason.TOO_LARGE and (self.has_begun or self.was_full):
                 return Progress((), (), (), is_out_of_room=True)
             raise StreamError(record.failure)
         progress = Progress(
@@ -200,7 +205,9 @@ class Rings:
         try:
             self._perform(effects)
             await reader.news.wait()
-            if record.failure and not record.is_accepted:
+            if record.failure and not (
+                record.is_accepted or (record.failure is Reason.TOO_LARGE and reader.was_full)
+            ):
                 raise StreamError(record.failure, self.problem, record.retry_s - self._now_s())
         except BaseException:
             reader.close()

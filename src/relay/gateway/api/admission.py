@@ -44,6 +44,10 @@ class AdmissionControl:
         """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
         if (longest := max(len(prompt.job.prompt) for prompt in request.prompts)) >= self.context:
             raise context_exceeded("prompt", self.context, longest)
+        if request.must_fit and longest + request.prompts[0].stop_criteria.max_tokens > self.context:
+            raise context_exceeded(
+                "max_tokens", self.context, longest, f"Ask for at most {self.context - longest}."
+            )
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")

@@ -55,6 +55,7 @@ class ParsedRequest(Struct, frozen=True, tag=True):
     syntax: Syntax | None = None  # None if the output is only text.
     # A digest of the prompt, so that tool calls' ids differ between turns with one seed.
     call_salt: bytes = b""
+    must_fit: bool = False  # Its limit on output is refused if it passes the context, and not lowered.
     answer_schema: bytes | None = None  # What a finished answer must satisfy, unless it calls a tool.
 
     def with_options(self, **changes: object) -> "ParsedRequest":

@@ -59,7 +59,10 @@ def parse_generation(
     scored = body.resume.scored_tokens if body.resume and body.prompt_logprobs is None else 0
     seeds, options = _seeds(seed, body.n), _reply_options(body, dialect)
     schema = dialect.constraint.schema if dialect.constraint else None
-    return ParsedRequest(tuple(prompts), seeds, options, resumed, scored, answer_schema=schema)
+    must_fit = dialect.max_tokens is not None and not dialect.cuts_to_fit and not resumed
+    return ParsedRequest(
+        tuple(prompts), seeds, options, resumed, scored, must_fit=must_fit, answer_schema=schema
+    )
 
 
 def _check(body: GenerationBody, dialect: DialectFields, model: ServedModel) -> None:

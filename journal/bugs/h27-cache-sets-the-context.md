@@ -1,0 +1,28 @@
+# H27: Three rules went by the model's context, where the KV cache was smaller
+
+State: partly mended. `truncate_prompt_tokens: -1` is still refused there.
+
+## How it showed
+
+Found by a tester of the clients. A stream that had filled the cache got a 400 when it was resumed for its ending. A completion's limit past `max_model_len` got none.
+And `truncate_prompt_tokens: -1` got one, and not a shorter prompt.
+
+## Cause
+
+Requests are parsed in helper processes, which know only the model's context.
+
+## Fix
+
+A resumed stream whose length is exactly that of the largest cache ends with `length`. A completion's limit is checked again at admission.
+
+Truncating to the cache is left undone on purpose. The cache's size changes with each failover, so the same request would have another prompt, and a `resume` would join two
+different streams with no sign of it. A refusal is the lesser fault. Give a number, or set `--max-model-len`.
+
+## Test
+
+`test_a_stream_that_filled_the_cache_and_lacks_only_its_ending_gets_that_when_it_resumes`, in `tests/simulator/test_cache_limits.py`, and the last of `tests/gateway/test_answers.py`.
+What is left is expected to fail, in `tests/known_issues/test_refusals.py`.
+
+## Cost
+
+A completion whose limit passes a small cache is now refused, where it used to run until the cache was full.
