@@ -36,6 +36,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W22](w22-llama-cannot-answer.md) | With tools and a JSON format, Llama 3 could never answer | mended |  |
 | [W23](w23-parser-changes-values.md) | The parser changed a value that the model had written | mended |  |
 | [W24](w24-parts-of-requests-dropped.md) | Five parts of a request were dropped without a word | mended |  |
+| [W25](w25-agent-kills-gateway.md) | The agent ended its gateway by SIGKILL, so streams were cut without a word | mended |  |
+| [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

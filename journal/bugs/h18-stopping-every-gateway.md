@@ -12,7 +12,7 @@ Each stops its gateway, and then waits for another gateway to move its stage. It
 
 ## Fix
 
-Gossip says whether the sender's gateway has drained.
+Gossip said whether the sender's gateway had drained. Since [W26](w26-no-drain-when-not-serving.md) the worker sees for itself that no gateway has a link to it.
 
 ## Test
 
@@ -20,4 +20,4 @@ Gossip says whether the sender's gateway has drained.
 
 ## Cost
 
-`Gossip` has a new field, `can_plan`.
+The last machine waits 2 s.

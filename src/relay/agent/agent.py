@@ -23,6 +23,7 @@ from relay.terminal import Terminal
 from relay.transport.tcp import is_loopback
 
 DRAIN_LIMIT_S = 600.0
+GATEWAY_GRACE_S = 8.0  # To end its streams with `shutdown`. It gives slow readers 5 s of that.
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
 
@@ -32,6 +33,8 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
     async def run(agent: Agent) -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGINT, agent.stop)
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, agent.drain)
+        if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As it is under `nohup`.
+            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, agent.stop)
         await agent.run()
 
     try:
@@ -65,7 +68,7 @@ class Agent:
         self._printer = StatusPrinter(terminal, _announcement(machine))
         self._poller = NewsPoller(machine, model_files, self._printer, terminal)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
-        self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT)
+        self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self.services = (
             GatewayServices(machine, machine.api, model_files, terminal, group) if machine.api else None
         )
@@ -133,21 +136,12 @@ class Agent:
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()
-        if self._printer.problem is None:
-            self._printer.on_leaving()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(DRAIN_LIMIT_S):
-                    await self._gateway.drain(lambda: True)
-                    if self.services:
-                        self.services.gossiper.can_plan = False
-                    await self._worker.drain(self._is_any_gateway_left)
+        self._printer.on_leaving()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_LIMIT_S):
+                await self._gateway.drain()
+                await self._worker.drain()
         self._stop.set()
-
-    def _is_any_gateway_left(self) -> bool:
-        """Whether any gateway is left to give our stage to another machine."""
-        if self.services:
-            return any(each.can_plan for each in self.services.gossiper.answering.values())
-        return not self._poller.is_cut_off
 
 
 def _announcement(machine: Machine) -> str:

@@ -30,8 +30,11 @@ Event = dict[str, Any]
 
 
 class Child:
-    def __init__(self, name: str, group: ProcessGroup, logs: Path, environment: Mapping[str, str]) -> None:
-        self.name = name
+    def __init__(
+        self, name: str, group: ProcessGroup, logs: Path, environment: Mapping[str, str], grace_s: float = 0
+    ) -> None:
+        """With `grace_s`, it owes somebody a last word, and has that long after SIGINT before we end it."""
+        self.name, self.grace_s = name, grace_s
         self.failure: str | None = None  # Why it last ended, until it starts again.
         self.log = LogFile(logs / f"{name}.log")
         self.process: Process | None = None
@@ -42,7 +45,7 @@ class Child:
         self._is_wanted = True
 
     async def run(self, command: Sequence[str], on_event: Callable[[Event], None] = lambda _: None) -> None:
-        """Run the command until it exits. Cancelling this kills it."""
+        """Run the command until it exits. Cancelling this ends it."""
         await self._until_released()
         output, self.failure = _Output(self.log, on_event), None
         try:
@@ -53,6 +56,9 @@ class Child:
                 while process.poll() is None and not self.is_held and not output.is_overdue(process):  # noqa: ASYNC110
                     await asyncio.sleep(POLL_S)
                 was_silent = process.poll() is None and not self.is_held
+            except asyncio.CancelledError:
+                await self._interrupt(process)
+                raise
             finally:
                 process.kill()
                 process.wait()
@@ -64,6 +70,16 @@ class Child:
             reason = f"it had been silent for {output.promised_s:.0f} s"
         self.failure = f"the {self.name} {describe_exit(process.returncode)}: {reason}"
         await self._until_released()
+
+    async def _interrupt(self, process: Process) -> None:
+        """A second reason to end it, such as Ctrl-C during a change of settings, takes none of its grace."""
+        deadline_s = time.monotonic() + self.grace_s
+        if self.grace_s:
+            process.send_signal(signal.SIGINT)
+            process.send_signal(signal.SIGCONT)
+        while process.poll() is None and time.monotonic() < deadline_s:
+            with suppress(asyncio.CancelledError):
+                await asyncio.sleep(POLL_S)
 
     async def _until_released(self) -> None:
         while self.is_held:  # noqa: ASYNC110
@@ -83,12 +99,12 @@ class Child:
                 backoff.reset()
             await backoff.wait()
 
-    async def drain(self, is_worth_waiting: Callable[[], bool]) -> None:
-        """Ask it to hand over its work and end, for good."""
+    async def drain(self) -> None:
+        """Ask it to hand over its work and end, for good. It alone knows whether it has any."""
         self._is_wanted = False
         if process := self.process:
             process.terminate()
-            while process.poll() is None and is_worth_waiting():  # noqa: ASYNC110
+            while process.poll() is None:  # noqa: ASYNC110
                 await asyncio.sleep(POLL_S)
 
 

@@ -38,7 +38,7 @@ class Gossiper:
         self.name = name
         self.roster = self._saved = folder.roster
         self._digest = self.roster.digest()
-        self.etcd, self.can_plan = EtcdState(), True
+        self.etcd = EtcdState()
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
@@ -54,7 +54,7 @@ class Gossiper:
         spec_stamp = self._model_files.replica.spec.stamp
         standing = self._catching_up.standing(self.roster)
         is_saved = self._saved is self.roster
-        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, self.can_plan)
+        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved)
 
     @property
     def problem(self) -> str | None:

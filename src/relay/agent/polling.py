@@ -32,7 +32,6 @@ class NewsPoller:
     def __init__(
         self, machine: Machine, model_files: ModelFiles, printer: StatusPrinter, terminal: Terminal
     ) -> None:
-        self.is_cut_off = False
         self._machine, self._model_files, self._printer, self._terminal = (
             machine,
             model_files,
@@ -50,7 +49,6 @@ class NewsPoller:
                 try:
                     await self._take(await asyncio.to_thread(self._ask))
                 except NoAnswerError as error:
-                    self.is_cut_off = True
                     self._printer.on_news(f"no gateway answers this machine ({error})")
                 except RefusedError:
                     raise
@@ -72,7 +70,6 @@ class NewsPoller:
         return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
 
     async def _take(self, news: News) -> None:
-        self.is_cut_off = False
         self._printer.on_news(news.problem)
         self._note_removed(news.removed)
         if not self._is_gateway:

@@ -7,6 +7,7 @@ import ipaddress
 import signal
 import socket
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import structlog
@@ -118,10 +119,21 @@ async def serve(
         gc.freeze()  # Without this, each full collection walks every imported module while tokens wait.
         gc.set_threshold(*GC_THRESHOLDS)
         log.info("listening", url=settings.address)
-        await server.serve([listener.dup() for _ in range(ACCEPTS_A_PASS)])
+        sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
+        await _ended_by(partial(stop, 0), asyncio.create_task(server.serve(sockets)))
         for task in filter(None, (renewing, following)):
             task.cancel()
     log.info("stopped")
+
+
+async def _ended_by(stop: Callable[[], Awaitable[None]], serving: asyncio.Task[None]) -> None:
+    """A gateway that cannot go on, as when its cluster refuses it, still tells its clients."""
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        await stop()
+        await serving
+        raise
 
 
 class _Server(uvicorn.Server):

@@ -55,6 +55,11 @@ class Callers:
         self._by_number: dict[int, Caller] = {}
         self._turns, self._latest = 0, -1
 
+    @property
+    def has_gateway(self) -> bool:
+        """A gateway keeps a link to every worker that it knows of."""
+        return any(caller.hello.role == "gateway" for caller in self._by_number.values())
+
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
             kind = wire.kind_of(frame)

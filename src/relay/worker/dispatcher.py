@@ -22,6 +22,7 @@ from relay.store.files import DiskAnswer, DiskRequest, Fetch, Read, Update
 from relay.store.inheritance import Bequest, Claim
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
+from relay.worker.departure import Outlook
 from relay.worker.engine import Engine
 from relay.worker.path_meter import PathMeter
 from relay.worker.stage_runner import StageRunner
@@ -29,7 +30,6 @@ from relay.worker.watchdog import MAX_EXPECTED_ROWS, Watchdog
 
 # Copying pages pauses beyond this, far short of the point at which a link is dropped.
 MAX_UNSENT_PAGE_BYTES = 4 * 2**20
-DRY_S = 2.0  # A draining ring must be empty for this long, so that every gateway has heard.
 CONFIRM_WITHIN_S = 1.0
 
 StartDisk = Callable[[Callable[[DiskAnswer], None]], Callable[[DiskRequest], None]]
@@ -60,7 +60,7 @@ class Dispatcher:
         self._watchdog = Watchdog(runner.nan_guard)
         self._shard: Shard | None = None
         self._claimed_turn: int | None = None  # One answer is taken for each claim.
-        self._needed_s: float | None = None
+        self._windows = 0
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
         self._given: list[Plan] = []  # The plans in which etcd now gives us a stage.
@@ -82,6 +82,7 @@ class Dispatcher:
         self._assignments.detector.hear_caller(hello.peer, now_s := self._now_s())
         match message:
             case Batch() | Verdicts() | Submit() | Cancel() | Pages() | Claim():
+                self._windows += isinstance(message, Batch | Verdicts)
                 self.engine.deliver(message, caller)
             case Plan() if hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring):
                 self._take_peers_plan(message, now_s)
@@ -164,12 +165,9 @@ class Dispatcher:
         for peer in self._paths.to_ping(now_s):
             self.links.ping(peer, now_s)
 
-    def can_leave(self, now_s: float) -> bool:
-        """Call often, once draining. True when our stage has gone to another, or the ring has run dry."""
-        ours = self._assignments.assignment
-        if self._needed_s is None or (ours and not (ours.plan.draining and self._runner.idle)):
-            self._needed_s = now_s
-        return ours is None or now_s - self._needed_s >= DRY_S
+    def outlook(self, *, has_etcd: bool) -> Outlook:
+        plan = ours.plan if (ours := self._assignments.assignment) else None
+        return Outlook(plan, self._runner.idle, self.callers.has_gateway, has_etcd, self._windows)
 
     def perform(self, effects: list[Effect]) -> None:
         for effect in effects:

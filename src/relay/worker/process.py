@@ -39,6 +39,7 @@ from relay.ring.ledger import timeless
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
+from relay.worker.departure import Departure
 from relay.worker.dispatcher import Dispatcher, StartDisk
 from relay.worker.drafter_watch import DrafterWatch
 from relay.worker.engine import Engine
@@ -120,6 +121,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         runner,
         serving.suspect_after_s,
         partial(start_disk, settings.kv_cache),
+        stall_s=serving.stall_s,
     )
     pulsing = partial(_keep_pulsing, worker.engine, max(MIN_HANG_S, serving.suspect_after_s))
     watching = partial(watch.run, worker.engine.change_drafter)
@@ -172,8 +174,9 @@ class Worker:
         suspect_after_s: float,
         start_disk: StartDisk,
         make_engine: Callable[..., Engine] = Engine,
+        stall_s: float = ServingOptions.stall_s,
     ) -> None:
-        self._host, self.runner = host, runner
+        self._host, self.runner, self._departure = host, runner, Departure(stall_s)
         self._survey_is_outdated = asyncio.Event()
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, suspect_after_s)
@@ -203,12 +206,12 @@ class Worker:
         await self.membership.leave()
 
     async def _drain(self) -> None:
-        """Keep working until the planner has given our stage to another, or the ring has run dry."""
+        """Keep working until the planner has given our stage to another, or no stream can need it."""
         log.info("draining")
         self.membership.publish(draining=True)
         deadline_s = self._host.now_s() + DRAIN_LIMIT_S
         while (now_s := self._host.now_s()) < deadline_s:
-            if self._dispatcher.can_leave(now_s):
+            if self._departure.is_due(self._dispatcher.outlook(has_etcd=self.membership.is_in_touch), now_s):
                 return
             await asyncio.sleep(HEARTBEAT_S)
 

@@ -93,7 +93,6 @@ class Gossip(Struct, frozen=True):
     standing: Standing = Standing()
     roster_digest: bytes = b""  # Of the sender's whole roster.
     is_saved: bool = True  # That roster is on the sender's disk.
-    can_plan: bool = True  # Not once its gateway's process has drained.
 
 
 class Sealed(Struct, frozen=True):

@@ -23,7 +23,7 @@ import uvloop
 
 from relay.agent import startup
 from relay.agent.admin import new_token
-from relay.agent.agent import Agent
+from relay.agent.agent import GATEWAY_GRACE_S, Agent
 from relay.agent.child import Child
 from relay.agent.network import Listeners
 from relay.agent.preflight import check_api, check_serving, find_draft_model
@@ -240,6 +240,10 @@ class Supervisor:
         threading.Thread(target=uvloop.run, args=(child.keep(command, lambda _: None),), daemon=True).start()
 
     def close(self) -> None:
+        for agent, _ in self._agents:
+            agent.stop()
+        owing = [each.child.process for each in list(self.services.values()) if each.child.grace_s]
+        wait_until(lambda: all(each.poll() is not None for each in owing if each), GATEWAY_GRACE_S)
         for service in list(self.services.values()):
             service.child.is_held = True
         self._group.close()

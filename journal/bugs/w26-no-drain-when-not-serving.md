@@ -1,0 +1,28 @@
+# W26: SIGTERM skipped the drain whenever the last news said "not serving"
+
+State: mended. The agent always drains, and each node decides for itself when it may go.
+
+## How it showed
+
+Found by a tester of the operator's tools. SIGTERM to a gateway's machine, and 2 s later to a stage's, stalled the stream that was
+being drained. SIGTERM to a gateway's machine while a stage restarted cut its streams.
+
+## Cause
+
+The agent guessed from the news whether its nodes had work. But the news says whether one gateway takes *new* requests. It
+also killed a draining worker on one missed call to the gateways.
+
+## Fix
+
+The agent no longer guesses. A gateway goes when its replies are sent. A worker goes by `worker/departure.py`: when its stage has gone to
+another; when it is idle, and its ring is marked or etcd is down; when no gateway has a link to it, which keeps
+[H18](h18-stopping-every-gateway.md) mended; or when nothing has reached it for `--stall-s`.
+
+## Test
+
+`tests/agent/test_departure.py`, and `test_a_stage_that_is_told_to_stop_after_its_gateway_finishes_its_streams` in `tests/agent/test_stopping.py`.
+
+## Cost
+
+A machine of a cluster that is not serving used to stop at once. It now takes 2 s, or up to `--stall-s` if a broken ring had streams.
+`Gossip` loses `can_plan`.

@@ -1,0 +1,42 @@
+"""When a worker that has been told to stop may go. No I/O.
+
+It stays for as long as a stream may need its stage, and goes by what it sees itself. That the cluster is not
+serving, or that etcd is down, says nothing of the streams that have begun.
+"""
+
+from dataclasses import dataclass
+
+from relay.control.plan import Plan
+from relay.control.stopwatch import Stopwatch
+
+DRY_S = 2.0  # For every gateway to hear that a ring is draining, or to make a broken link again.
+
+
+@dataclass(frozen=True, slots=True)
+class Outlook:
+    plan: Plan | None  # That in which it has a stage.
+    is_idle: bool  # It holds no sequence.
+    has_gateway: bool
+    has_etcd: bool
+    windows: int  # How many batches and verdicts have come, which stops once the ring is broken.
+
+
+class Departure:
+    def __init__(self, stall_s: float) -> None:
+        self._limits_s = {"dry": DRY_S, "deserted": DRY_S, "stalled": stall_s + DRY_S}
+        self._lasting, self._windows = Stopwatch[str](), 0
+
+    def is_due(self, seen: Outlook, now_s: float) -> bool:
+        """Call often."""
+        if seen.plan is None:
+            return True
+        conditions = {
+            # Until its ring is marked, a successor may be loading. Without etcd, nobody can mark it.
+            "dry": seen.is_idle and (seen.plan.draining or not seen.has_etcd),
+            "deserted": not seen.has_gateway,
+            # Nothing frees the sequences beyond a break, but by then their streams have moved or failed.
+            "stalled": len(seen.plan.stages) > 1 and not seen.is_idle and seen.windows == self._windows,
+        }
+        self._windows = seen.windows
+        self._lasting.observe((name for name, holds in conditions.items() if holds), now_s)
+        return any(name in self._lasting.past(limit_s) for name, limit_s in self._limits_s.items())
