@@ -93,7 +93,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
-| [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |
+| [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | **partly mended** |  |
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |

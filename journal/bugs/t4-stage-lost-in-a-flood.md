@@ -36,7 +36,7 @@ The audit, with seed 61 on seven cores:
 | scenario | longest gap, for 12 s | longest first token, for 27 s |
 |---|---|---|
 | `flood-kill` | 9.7 | 15.7 |
-| `flood-cold` | 9.4 | 14.8 |
+| `flood-cold` | 9.4 | 14.5 |
 | `flood-twins` | 5.6 | 16.2 |
 
 An earlier run of `flood-twins` shared its cores with simulations, and they were 96% busy. It kept both bounds, but its rings stalled for up to 2.3 s with no fault, a fifth
