@@ -86,7 +86,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts were slower with a head or a sibling | mended |  |
 | [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slowed a busy ring | mended |  |
 | [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended |  |
-| [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens were once much later with speculation | **open** |  |
+| [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended |  |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | mended |  |

@@ -35,7 +35,10 @@ On links of 1 Mbit/s, 12 answers of 32 tokens with a poor head run at 0.93 of of
 answers within a trip or two, with the head's taps, before any verdict can show the others to be behind. The rest of a short answer is too little to make
 that up. It is seed 48 of `tests/simulator/floor.py`, and is expected to fail in `tests/known_issues/test_floor.py`.
 
-| tried | the slowest stream |
+On real processes, on `saturated` and a busy machine, an answer of 16 tokens that asked for no drafts ran at 0.94, 0.90 and 1.18 of off beside twelve that drafted.
+That is at the floor or under it, and wants measuring on a quiet machine.
+
+| tried, on seed 48 | the slowest stream |
 |---|---|
 | Neither the charge nor the ledger | 0.57 |
 | Bounding reading by the poorest stream's funds, which is kept | 0.93 |

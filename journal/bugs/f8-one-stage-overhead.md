@@ -13,7 +13,10 @@ The trees' own work in each step had no price.
 ## Fix
 
 A stopwatch times all of speculation's work on the first stage, and [the ledger](../ledger.md) counts it. In a rest the trees are left alone, and take
-the tokens that they missed when it ends. Under a modelled cost the stopwatch is off, since that stands for an accelerator, whose step the host's work overlaps.
+the tokens that they missed when it ends. Once its last drafts are back, the accounts of the ledger and of the floor stop too: with those running, the toy
+still made only 0.93 of off. Under a modelled cost the stopwatch is off, since that stands for an accelerator, whose step the host's work overlaps.
+
+The toy then made 0.98 of off for one stream and 1.02 for eight, in 25 pairs on a busy machine. Two clusters with it off differed by up to a tenth there, so that is weak evidence.
 
 ## Test
 

@@ -9,6 +9,7 @@ import pytest
 from relay.backend.interface import Sampling
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
+from relay.ring.floor import Floor
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters import draft_model
@@ -100,12 +101,15 @@ def test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts(monkeypa
     monkeypatch.setattr(
         simulation, "StageRunner", partial(StageRunner, stopwatch=lambda: len(commits) * 0.003)
     )
+    counted, count = [], Floor.on_commit
+    monkeypatch.setattr(Floor, "on_commit", lambda *given: counted.append(1) or count(*given))
     sim = Simulation(stages=1, checkpoint=toy_checkpoint())
     stream = sim.submit_job(job)
     sim.finish()
 
     assert stream.tokens == sim.unsplit(job)
     assert len(commits) < job.max_tokens / 2
+    assert len(counted) < job.max_tokens / 2
 
 
 def test_trees_that_were_left_alone_still_find_the_text_that_they_missed():

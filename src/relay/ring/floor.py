@@ -35,6 +35,7 @@ class _Account:
     allowed: float  # How far it may fall behind.
     lead: float
     committed_s: float  # Or when it began.
+    length: int  # Of its text then.
     epoch: int = 0  # At its last token. Zero until its first.
     was_drafted: bool = False  # Its newest token was in flight as a draft.
     misses: float = 0  # It gets a trial, or what the drafter has read for it could never be repaid.
@@ -61,7 +62,7 @@ class Floor:
         """One that asks for no speculation will have no good luck, so it begins with nothing to spend."""
         allowed = _ANSWER_SLACK * max(min(sequence.total - len(sequence.text), usual_tokens), 1)
         self._accounts[sequence] = account = _Account(
-            allowed, 0 if sequence.job.speculate else -allowed, now_s
+            allowed, 0 if sequence.job.speculate else -allowed, now_s, len(sequence.text)
         )
         self._judge(sequence, account)
 
@@ -70,9 +71,12 @@ class Floor:
         self._behind.pop(sequence, None)
 
     def on_commit(self, sequence: Sequence, tokens: int, now_s: float) -> None:
-        """Call once the sequence has taken them."""
+        """Call once the sequence has taken them. Tokens that no draft can have delayed may be left out."""
         account = self._accounts[sequence]
         token_s = max(self._token_s, self._budget.trip_s)
+        if left_out := len(sequence.text) - tokens - account.length:
+            account.lead += _TOKEN_SLACK * left_out
+            account.committed_s, account.was_drafted = now_s - token_s, False
         took_s = min(now_s - account.committed_s, _STALL_TRIPS * token_s)
         if account.epoch and not account.was_drafted:
             self._token_s = token_s + (took_s - token_s) / (_TOKENS_A_MEAN * len(self._accounts))
@@ -87,7 +91,7 @@ class Floor:
             account.misses = (
                 account.misses * _MISS_FADE if sequence.epoch == account.epoch else account.misses + 1
             )
-        account.epoch = sequence.epoch
+        account.epoch, account.length = sequence.epoch, len(sequence.text)
         self._judge(sequence, account)
 
     def _judge(self, sequence: Sequence, account: _Account) -> None:

@@ -72,6 +72,7 @@ class Ledger:
         self.timer = Timer(stopwatch)  # For all of speculation's work on this stage.
         self.drafter: Drafter | None = None
         self.is_resting = False
+        self.is_asleep = False  # It has rested so long that no draft is left. Counting would only cost time.
         self._budget, self._own_cost, self._layers = budget, own_cost, layers
         self._accounts: dict[Sequence, _Account] = {}
         self._funds_s = 0.0
@@ -82,7 +83,7 @@ class Ledger:
 
     def open(self, sequence: Sequence, now_s: float) -> None:
         if not self._accounts:
-            self._review_s, self.is_resting = -math.inf, False
+            self._review_s, self.is_resting, self.is_asleep = -math.inf, False, False
         self._accounts[sequence] = _Account(now_s, self._cost_s)
 
     def close(self, sequence: Sequence) -> None:
@@ -97,6 +98,8 @@ class Ledger:
         """
         if not self._accounts:
             return
+        if self.is_asleep and now_s < self._review_s:
+            return
         trip_s = self._budget.idle_trip_s
         if now_s >= self._review_s:
             # What is saved is part of a trip, which without speculation would have been shorter.
@@ -108,6 +111,7 @@ class Ledger:
             self._funds_s, self._review_s = sum(funds_s) / len(funds_s), now_s + _REVIEW_S
             self._short_s = is_any_behind * (self._funds_s - min(funds_s))
         self.is_resting = self._funds_s < (ALLOWANCE * _WAKING_TRIPS * trip_s if self.is_resting else 0)
+        self.is_asleep = self.is_resting and now_s - self._worked_s >= _SETTLING_TRIPS * self._budget.trip_s
 
     def _slowing(self, now_s: float) -> float:
         """The share of the last trip that was due to speculation."""
@@ -125,6 +129,9 @@ class Ledger:
         self, windows: tuple[Window, ...], draft_rows: float, noted_rows: int, drafter_rows: int, now_s: float
     ) -> None:
         """For a step that has been run. Work counts as what it took, or should have taken if that is more."""
+        if self.is_asleep:
+            self.timer.take_s()
+            return
         budget, due_s = self._budget, 0.0
         if drafter := self.drafter:
             passes = (drafter.note_share, noted_rows), (drafter.draft_share, drafter_rows)

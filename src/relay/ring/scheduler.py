@@ -128,6 +128,11 @@ class Scheduler:
     def waiting_rows(self) -> int:
         return self.queue.rows + self.long.rows
 
+    @property
+    def _is_counting(self) -> bool:
+        """Whether the floor's accounts are kept. In a rest they would only slow a small model's steps."""
+        return self.policy is not None and not self.ledger.is_asleep
+
     def take_ended(self) -> tuple[int, ...]:
         """The sequences that have ended since the last call."""
         ended, self._ended = tuple(self._ended), []
@@ -280,7 +285,7 @@ class Scheduler:
             return None
         self._charge(windows, now_s)
         budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
-        if self.policy:
+        if self._is_counting:
             needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
             carried = Carried(len(rows), needed - len(rows), sent - needed, drafting.queries is not None)
             self._floor.delay.on_step(carried, now_s)
@@ -358,7 +363,7 @@ class Scheduler:
         budget = self.budget
         waiting_s = self.queue.longest_wait_s(now_s) + waiting_rows * budget.row_s
         budget.streams = len(self) - self.queue.prompts - len(self.long) - len(self.fetching)
-        price = budget.price(waiting_s, now_s) + (charge := self._floor.charge)
+        price = budget.price(waiting_s, now_s) + (charge := self._floor.charge if self._is_counting else 0)
         self.price = min(price, 1.0)
         if not self._forest:
             return DraftPlan()
@@ -429,7 +434,7 @@ class Scheduler:
 
     def on_verdicts(self, message: Verdicts, now_s: float) -> list[Respond]:
         trip_s = self.budget.on_answer(message.serial, message.loads, now_s)
-        if self.policy and trip_s and message.verdicts:
+        if self._is_counting and trip_s and message.verdicts:
             self._floor.delay.on_trip(trip_s, message.loads, now_s)
         self.long.on_cleared(min(message.cleared, self.budget.answered))
         commits = self._commit(message.verdicts, now_s)
@@ -475,7 +480,7 @@ class Scheduler:
             if verdict.prompt_logprobs:
                 commit = replace(commit, prompt_logprobs=verdict.prompt_logprobs)
             commits[sequence.gateway].append(commit)
-            if self.policy:
+            if self._is_counting:
                 self._floor.on_commit(sequence, len(own), now_s)
             self._after_commit(sequence, now_s)
         for sequence, _, _ in news:
