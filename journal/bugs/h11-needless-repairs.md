@@ -1,6 +1,6 @@
 # H11: Sound stages were replaced again and again
 
-State: mended. The first repair for a fault is as quick as ever. If it proves needless or useless, the next must wait longer.
+State: partly mended. The first repair for a fault is as quick as ever. If it proves needless or useless, the next must wait longer.
 
 ## How it showed
 
@@ -26,6 +26,11 @@ That left three repairs in 150 s among pausing machines: now and then one was th
 their worst of the last 10 s, and the case against one stage weakens while another is slow.
 
 Over six seeds each, pauses of up to 1 s then cost one repair in 150 s, with one gateway or three, and with twins. Pauses of up to 2 or 3 s cost two to five.
+
+## What is left
+
+`python -m tools simulate --seed 20007 --liveness` fails with 20 repairs in 70 s. Workers there keep falling silent for a moment, and one of two rings is repaired
+again and again while the other keeps its generation. It was one of 44 fresh seeds. Its cause has not been found, and it has no test.
 
 ## Test
 
