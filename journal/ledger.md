@@ -21,7 +21,7 @@ On over off for `steady` at 300 streams, in virtual time: the median, the slowes
 |---|---|---|
 | `harbourline` | 2.80, 2.23, 2.30 | 2.81, 2.20, 2.29 |
 | `thin` | 2.25, 1.70, 1.98 | 2.25, 1.70, 1.98 |
-| `lan` | 1.33, 1.20, 1.18 | 1.25, 1.14, 1.06 |
+| `lan` | 1.33, 1.20, 1.18 | 1.20, 1.16, 1.03 |
 
 A rest is hard to end, since the allowance grows only as streams outlive what was expected of them, or as new ones come. So a drafter that gains under
 a fifth may spend its funds on starting, and then gain those streams nothing.

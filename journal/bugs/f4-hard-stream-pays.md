@@ -1,6 +1,6 @@
 # F4: A stream that gained nothing paid for the drafts of others
 
-State: partly mended. Drafts are charged more while the slowest streams are behind. Very short answers on very thin links can still miss.
+State: partly mended. Drafts are charged more while the slowest streams are behind. Very short answers, and very thin links, can still miss.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ row would still wait at each stage for the step of drafts that is under way, or 
 ## Cost
 
 While one stream in a hundred gains nothing, the others' drafts are held back. With cheap rows they keep a gain of 1.8 or more, but on a busy or nearby
-ring only 1.05 to 1.2. `steady` [loses nothing on the default profile](../ledger.md#what-it-costs), and on `lan` 4% of its median.
+ring only 1.05 to 1.2. `steady` [loses nothing on the default profile](../ledger.md#what-it-costs), and on `lan` the charge alone takes 4% of its median.
 
 ## What is left
 
@@ -45,3 +45,10 @@ That is at the floor or under it, and wants measuring on a quiet machine.
 | Bounding drafts by them too | 0.92 |
 | A part of the charge for streams that are catching up | 0.93 to 0.94 |
 | Half the ledger's allowance, which stops good drafters | 0.93 to 0.946 |
+
+Of 40 fresh draws, seeds 100 to 139, two more miss, and are expected to fail too. Each has a stream that is never guessed. Their causes have not been looked for.
+
+| seed | case | on over off |
+|---|---|---|
+| 110 | 8 streams and a poor sibling, on short links of 1 Mbit/s | the slowest, 0.92 |
+| 126 | 16 answers of 8 tokens after prompts of 200, on two stages | the median, 0.86 |

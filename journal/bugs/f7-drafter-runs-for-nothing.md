@@ -21,4 +21,4 @@ taps. For three trips after that, steps are cut evenly, since streams that had w
 
 ## Cost
 
-Speculation may stop where it would have gained up to a fifth. `steady` on `lan` [loses a tenth of its total](../ledger.md#what-it-costs).
+Speculation may stop where it would have gained up to a fifth. `steady` on `lan` [loses a tenth of its median, and an eighth of its total](../ledger.md#what-it-costs).

@@ -16,6 +16,12 @@ def test_short_answers_keep_up_beside_predicted_ones_on_a_very_thin_link():
     assert min(on_over_off(draw(KNOWN_MISS))) >= FLOOR
 
 
+@known_issue("F4")
+@pytest.mark.parametrize("seed", [110, 126])
+def test_fresh_draws_with_a_stream_that_is_never_guessed_keep_up(seed):
+    assert min(on_over_off(draw(seed))) >= FLOOR
+
+
 @known_issue("F9")
 def test_first_tokens_on_a_thin_link_keep_their_bound_in_every_pair():
     offs_s = [first_tokens("off", seed) for seed in range(4)]
