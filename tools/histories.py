@@ -12,12 +12,13 @@ from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
 from relay.control.joining.catching_up import LISTEN_ROUNDS, PATIENCE_ROUNDS, CatchUp, Standing
-from relay.control.joining.keyring import parse
-from relay.control.joining.keys_file import Edit, KeysFile, Kind
+from relay.control.joining.keyring import BYTE_ORDER_MARK, Keyring, parse, short_digest
+from relay.control.joining.keys_file import NS_PER_MS, Edit, KeysFile, Kind
 from relay.control.joining.roster import Gateway, Roster, rumour_of
 
 GATEWAYS, WORKERS = ("g-a", "g-b", "g-c"), ("w-a", "w-b", "w-c")
 STEPS = 70
+UPGRADED_AT = NS_PER_MS  # Histories begin then, some with a folder of Relay 0.3.
 
 
 class BrokenPromiseError(AssertionError):
@@ -59,6 +60,7 @@ class Machine:
     name: str
     disk: Disk
     copies: list[Disk] = field(default_factory=list)
+    buffer: str = ""  # Of an editor that is open on the keys file.
     is_up: bool = False
     is_full: bool = False
     side: int = 0  # Of a partition.
@@ -88,14 +90,25 @@ class History:
     def __init__(self, seed: int, rules: Rules) -> None:
         self._draws, self._rules = random.Random(seed), rules
         self.story: list[str] = []
-        self._now = self._rounds = self._last_cut = 0
+        self._now, self._rounds, self._last_cut = UPGRADED_AT, 0, 0
         self._confirmed: dict[Change, int] = {}
         self._written: set[str] = set()  # Keys, as the operator meant them.
         self._unwanted: set[str] = set()
         self._tokens: dict[str, Roster] = {}  # The gateways that each names.
         first = Machine(GATEWAYS[0], Disk(Roster(machines={GATEWAYS[0]: ""})))
         self._machines = {first.name: first}
+        self._backups: list[tuple[str, int]] = []  # Of the keys file, from before the upgrade.
+        if self._draws.random() < 0.3:
+            self._inherit(first)
         self._start(first, is_new=True)
+
+    def _inherit(self, first: Machine) -> None:
+        """Under Relay 0.3 one key replaced another, which left no record of the deletion."""
+        keys = Keyring(UPGRADED_AT // NS_PER_MS, "key-kept-end tenant\nkey-later-end tenant\n")
+        taken, roster = KeysFile.of_last_version(keys, Kind.STATE), Roster(api_keys=keys)
+        first.disk = Disk(first.disk.roster.merge(roster), taken, keys.old_text, UPGRADED_AT)
+        self._backups.append((keys.old_text.replace("later", "leaked"), 1))
+        self._written.update(keys.shared)
 
     def run(self) -> None:
         """Raises BrokenPromiseError."""
@@ -104,6 +117,8 @@ class History:
             self._join: 5,
             self._add_key: 3,
             self._delete_key: 3,
+            self._open_editor: 3,
+            self._save_editor: 3,
             self._make_token: 1,
             self._revoke: 2,
             self._remove: 0.5,
@@ -237,7 +252,9 @@ class History:
 
     def _edit(self, gateway: Machine, text: str, change: Change) -> None:
         """It is confirmed once it has taken effect. One made while the gateway is off may never be."""
-        gateway.disk = replace(gateway.disk, text=text, written=self._now)
+        mark = BYTE_ORDER_MARK * (self._draws.random() < 0.1)
+        text = mark + text.removeprefix(BYTE_ORDER_MARK)
+        gateway.disk, gateway.buffer = replace(gateway.disk, text=text, written=self._now), ""
         if gateway.is_up:
             self._look_at_file(gateway)
             if not change.is_in(gateway.disk.roster):
@@ -248,6 +265,7 @@ class History:
         """An operator who saves a damaged file, or one that Relay has not yet mended, means what it says."""
         disk = machine.disk
         is_sound = disk.text == (machine.taken if machine.is_up else disk.taken).text
+        is_sound &= not disk.text or disk.text.endswith("\n")
         return machine.is_gateway and not machine.is_full and is_sound
 
     def _add_key(self, gateway: Machine) -> None:
@@ -258,8 +276,18 @@ class History:
     def _delete_key(self, gateway: Machine) -> None:
         if self._can_edit(gateway) and (keys := list(parse(gateway.disk.text))):
             self._unwanted.add(key := self._draws.choice(keys))
-            text = gateway.disk.text.replace(f"{key} tenant\n", "") or "# None.\n"
-            self._edit(gateway, text, Change("deleted", key))
+            text = gateway.disk.text.replace(f"{key} tenant\n", "").removeprefix(BYTE_ORDER_MARK)
+            self._edit(gateway, text or "# None.\n", Change("deleted", key))
+
+    def _open_editor(self, gateway: Machine) -> None:
+        if self._can_edit(gateway) and not gateway.buffer:
+            gateway.buffer = gateway.disk.text
+
+    def _save_editor(self, gateway: Machine) -> None:
+        """It adds a line, and knows nothing of what Relay has written since it was opened."""
+        if self._can_edit(gateway) and gateway.buffer:
+            self._written.add(key := f"key-{self._now}-end")
+            self._edit(gateway, f"{gateway.buffer}{key} tenant\n", Change("added", key))
 
     def _make_token(self, gateway: Machine) -> None:
         if gateway.is_gateway:
@@ -310,7 +338,7 @@ class History:
         """It comes back old, or with nothing but the machine's identity, or with the roster alone lost."""
         self._kill(machine)
         choices = [*machine.copies, *machine.copies, Disk(), replace(machine.disk, roster=Roster())]
-        machine.disk = self._draws.choice(choices)
+        machine.disk, machine.buffer = self._draws.choice(choices), ""
         self._note_holders()
         if self._draws.random() < 0.7:
             self._restart(machine)
@@ -318,18 +346,24 @@ class History:
     def _spoil_file(self, gateway: Machine) -> None:
         """No cut is at the very end of a line, since that is exactly how deleting the rest looks."""
         disk = gateway.disk
+        if disk.written < disk.taken.written_ns and short_digest(disk.text) not in disk.taken.versions:
+            return  # Only its time shows that it is a backup, and any harm would give it the present one.
         cut = disk.text[: self._draws.randrange(len(disk.text) + 1)].rstrip("\n")
-        texts = ["", cut, cut + "\0" * 9, disk.text + "\0" * 9] + [disk.text + "key-"] * bool(disk.text)
+        texts = ["", cut, cut + "\0" * 9, disk.text + "\0" * 9]
+        texts += [disk.text + "key-"] * disk.text.endswith("\n")
         choices = [(text, self._now) for text in texts]
         choices += [
             (copy.text, copy.written)
             for copy in gateway.copies
             if copy.written < disk.taken.written_ns and copy.taken.text == copy.text
-            if copy.taken.versions[:1] and copy.taken.versions[0] in disk.taken.versions
         ]
+        if disk.taken.known.old_stamp:  # Without that, nothing says that Relay 0.3 deleted any key.
+            choices += self._backups
         text, written = self._draws.choice(choices)
         if gateway.is_gateway and disk.taken.versions:
             gateway.disk = replace(disk, text=text, written=written)
+            if written < self._now:  # Whoever puts a backup there has closed their editor.
+                gateway.buffer = ""
 
     def _fill_disk(self, machine: Machine) -> None:
         machine.is_full = not machine.is_full

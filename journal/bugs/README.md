@@ -11,6 +11,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended | yes |
 | [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
 | [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
+| [L6](l6-another-keys-file.md) | `serve --api-keys` with another file deleted the first file's keys | mended |  |
+| [L7](l7-old-copies-delete-keys.md) | A backup with its own time, or an editor's buffer, deleted newer keys | mended |  |
+| [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended |  |
+| [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended |  |
+| [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |

@@ -73,5 +73,11 @@ Three of the six reproductions then could not even begin. In two, an operator to
 working. In the third, an operator listed a key again, and nothing happened. The meant and the unmeant have the same bytes and the same times, so one
 of them must be misread. A key that is deleted by mistake is seen at once, and can be replaced. One that is kept by mistake is not seen at all.
 
+**A second attempt narrowed the first, and left the second.** [L7](l7-old-copies-delete-keys.md) gave `api-keys` a version line, so a plain copy of a backup
+that has one no longer deletes keys that arrived since from other gateways. For keys that were added on that very gateway, Relay would have to write a new
+version after each edit. Then `full_disk_keeps_key.py`, which deletes a leaked key by writing what the file said before, would keep that key.
+[L6](l6-another-keys-file.md) gave a revival a sign that no tool makes by accident: Relay's second comment, without its first. Asking for that sign would close the
+second case. But `deleted_key_returns.py` and `admitted_old_keys.py` bring a key back by a whole new text, with the very steps of that case, and expect it to work.
+
 With real gateways, `echo >>`, `sed -i`, a move over the file, a rewrite beside a backup, CRLF and a swapped link, as Kubernetes
 makes, each took effect.

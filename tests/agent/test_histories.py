@@ -41,6 +41,14 @@ def takes_any_text_for_an_edit(taken: KeysFile, text: str, written_ns: int, kind
     return edit._replace(change=edit.change.merge(Keyring(records=gone)))
 
 
+def forgets_what_it_wrote_in(taken: KeysFile, text: str, written_ns: int, kind: Kind) -> Edit:
+    return replace(taken, arrivals=()).edit(text, written_ns, kind)
+
+
+def takes_a_backup_for_new(taken: KeysFile, text: str, written_ns: int, kind: Kind) -> Edit:
+    return taken.edit(text, max(written_ns, taken.written_ns), kind)
+
+
 def prefers_the_others_keys(ours: Roster, theirs: Roster) -> Roster:
     return replace(
         ours.merge(theirs), api_keys=Keyring(records=ours.api_keys.records | theirs.api_keys.records)
@@ -53,6 +61,8 @@ def prefers_the_others_keys(ours: Roster, theirs: Roster) -> Roster:
         Rules(catch_up=BelievesOneOther),
         Rules(catch_up=BelievesItIsAlone),
         Rules(edit=takes_any_text_for_an_edit),
+        Rules(edit=forgets_what_it_wrote_in),
+        Rules(edit=takes_a_backup_for_new),
         Rules(merge=prefers_the_others_keys),
         Rules(are_workers_witnesses=False),
     ],

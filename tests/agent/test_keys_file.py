@@ -9,6 +9,7 @@ import pytest
 
 from relay.agent.key_sharing import is_remote
 from relay.agent.state_folder import StateFolder
+from relay.control.joining.arrivals import VERSION
 from relay.control.joining.keyring import Keyring, parse
 from relay.control.joining.keys_file import Flaw, KeysFile, Kind
 from relay.control.joining.roster import Roster
@@ -41,6 +42,11 @@ class Copy:
         return text
 
 
+def without(text: str, start: str) -> str:
+    """As an operator deletes lines."""
+    return "".join(line for line in text.splitlines(keepends=True) if not line.startswith(start))
+
+
 def pair(kind: Kind = Kind.STATE) -> tuple[Copy, Copy]:
     ours, theirs = Copy(kind), Copy()
     ours.save(BOTH)
@@ -53,8 +59,8 @@ def test_edits_on_gateways_that_are_out_of_touch_both_hold() -> None:
     ours.save("# Mine.\nfirst carol\n")
     theirs.save(BOTH + "third\n")
 
-    assert ours.hear(theirs) == "# Mine.\nfirst carol\nthird\n"
-    assert theirs.hear(ours) == "third\nfirst carol\n"
+    assert without(ours.hear(theirs), VERSION) == "# Mine.\nfirst carol\nthird\n"
+    assert without(theirs.hear(ours), VERSION) == "third\nfirst carol\n"
 
 
 @pytest.mark.parametrize("kind", Kind)
@@ -193,7 +199,7 @@ def test_nor_does_it_delete_the_key_that_replaced_that_one(steps: list[str]) -> 
 
     for _ in range(2):
         ours.save("second bob\nthird carol\n")
-        assert ours.hear(theirs) == "third carol\nnew bob\n"
+        assert without(ours.hear(theirs), VERSION) == "third carol\nnew bob\n"
 
     ours.save("third carol\n")
     assert ours.keys.shared == {"third": "carol"}
@@ -235,7 +241,7 @@ def folder_of_last_version(path: Path, stamp: int, text: str) -> Copy:
     path.mkdir()
     (path / "roster.json").write_bytes(msgspec.json.encode({"api_keys": {"stamp": stamp, "text": text}}))
     folder = StateFolder(path)
-    return Copy(Kind.STATE, folder.keys_file(Kind.STATE), folder.roster.api_keys)
+    return Copy(Kind.STATE, folder.keys_file(Kind.STATE), folder.roster.api_keys, now_ns=stamp * 10**6)
 
 
 def test_state_folders_of_the_last_version_keep_every_key_and_no_deleted_one(tmp_path: Path) -> None:
@@ -244,8 +250,8 @@ def test_state_folders_of_the_last_version_keep_every_key_and_no_deleted_one(tmp
     behind.save(BOTH + "deleted eve\nunshared dan\n")
     latest.save("")
 
-    assert latest.hear(behind) == BOTH + "alone\nunshared dan\n"
-    assert behind.hear(latest) == BOTH + "unshared dan\nalone\n"
+    assert without(latest.hear(behind), VERSION) == BOTH + "alone\nunshared dan\n"
+    assert without(behind.hear(latest), VERSION) == BOTH + "unshared dan\nalone\n"
 
 
 @pytest.mark.parametrize(("written_ms", "is_shared"), [(1, False), (3, True)])

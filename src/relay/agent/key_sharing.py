@@ -1,7 +1,7 @@
 """Keeps a gateway's files of API keys and its roster in step, and says which keys its API takes.
 
-An edit is synced, and then saved in the roster, before it is shared or lets anybody in. The API is told its
-keys from memory, so a deletion holds here even when the disk is full.
+An edit is synced, and then saved in the roster, before it is shared or lets anybody in. Only a deletion
+does not wait for room on the disk: the API and the other gateways are told of it from memory.
 """
 
 import asyncio
@@ -15,15 +15,21 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from msgspec.structs import replace
+
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.keyring import Keyring, by_digest
+from relay.control.joining.keyring import Keyring, by_digest, parse
 from relay.control.joining.keys_file import Edit, Flaw, Kind
 from relay.control.joining.roster import Roster
 from relay.disk import write_whole
 
 LOOK_EVERY_S = 0.1
 SETTLE_S = 0.5  # A file that has changed more lately than this may be half written.
+LACKED_S = (
+    5.0  # One that never rests is not being built again, if none of its keys has come back for so long.
+)
+RECENT_NS = 60 * 10**9  # A file of this age is no backup, even if the clock has since been set back.
 REMOTE_KINDS = ("nfs", "cifs", "smb")  # Of file system.
 
 
@@ -47,8 +53,11 @@ class WatchedKeys:
         self, path: Path, kind: Kind, folder: StateFolder, gossiper: Gossiper, say: Callable[[str], None]
     ) -> None:
         self._path, self._kind, self._folder, self._gossiper, self._say = path, kind, folder, gossiper, say
-        self._taken = self._saved = folder.keys_file(kind)
+        self._taken = self._saved = folder.keys_file(kind, path)
         self._seen, self._seen_s = Contents("", 0), 0.0
+        self._restless_s = 0.0  # Since when it has not rested.
+        self._lacked_s: dict[str, float] = {}  # Since when it has lacked each key, in that time.
+        self._awaited: set[str] | None = None  # As `_edit` was told.
         self._settled: Contents | None = None
         self._edit: Edit | None = None  # What `_settled` meant.
         self._is_unsaved = False
@@ -68,7 +77,9 @@ class WatchedKeys:
         if self._edit is None or self._settled is None:
             return {}
         if self._kind == Kind.STATE:  # A deletion holds here even before it is saved.
-            with_edit = keys.merge(self._edit.change).shared
+            with_edit = set(keys.merge(self._edit.change).shared)
+            if self._awaited and not self._edit.flaw:
+                with_edit -= self._awaited
             return {key: tenant for key, tenant in keys.shared.items() if key in with_edit}
         listed = self._taken.still_in(self._settled.text)
         return {key: tenant for key, tenant in listed.items() if not keys.record(key).is_deleted}
@@ -79,17 +90,24 @@ class WatchedKeys:
             self._gossiper.merge(Roster(api_keys=self._taken.known))  # In case the roster alone is old.
         with suppress(OSError):
             self._seen = Contents.of(self._path)
-        self._try_to_look()
+        is_first = not self._taken.versions
+        self.look(time.monotonic())
+        others = self._gossiper.roster.api_keys.shared.keys() - self._taken.listed.keys()
+        if others and is_first and self._kind == Kind.SERVE:
+            self._say(
+                f"{self._path} was not read here before, so it deletes no key, and other gateways still "
+                f"take {len(others)} that it lacks; to delete those, edit {self._folder.api_keys}"
+            )
 
     async def run(self) -> None:
         """For ever."""
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            self._try_to_look()
+            self.look(time.monotonic())
 
-    def _try_to_look(self) -> None:
+    def look(self, now_s: float) -> None:
         try:
-            self._look()
+            self._look(now_s)
         except OSError as error:
             if self._failure != (failure := error.strerror or str(error)):
                 self._failure = failure
@@ -97,37 +115,74 @@ class WatchedKeys:
         else:
             self._failure = ""
 
-    def _look(self) -> None:
+    def _look(self, now_s: float) -> None:
         if (contents := Contents.of(self._path)) != self._seen:
-            self._seen, self._seen_s = contents, time.monotonic()
-        if self._seen_s and time.monotonic() < self._seen_s + SETTLE_S:
-            return
+            self._on_change(contents, now_s)
+        awaited = None
+        if self._seen_s and now_s < self._seen_s + SETTLE_S:
+            if now_s < self._restless_s + SETTLE_S:
+                return
+            awaited = {key for key, since_s in self._lacked_s.items() if now_s < since_s + LACKED_S}
         is_finished = self._edit and self._edit.flaw == Flaw.OPEN and not _is_open_for_writing(self._path)
-        if contents != self._settled or self._edit is None or is_finished:
-            is_open = contents.text != self._taken.text and _is_open_for_writing(self._path)
-            self._settled, self._edit = contents, self._taken.edit(*contents, self._kind, is_open=is_open)
-            self._is_unsaved = True
-            self._explain(self._edit)
+        if (contents, awaited) != (self._settled, self._awaited) or self._edit is None or is_finished:
+            self._read(contents, awaited)
+        assert self._edit
         if self._is_unsaved:
             if self._edit.change.records:
                 _sync(self._path)
-                self._gossiper.record(Roster(api_keys=self._edit.change))
+                self._share(self._edit.change)
             self._taken, self._is_unsaved = self._edit.taken, False
         try:
-            self._write_back(contents, self._edit.flaw)
+            if awaited is None:
+                self._write_back(contents, self._edit.flaw)
         finally:
             if self._saved is not self._taken:
-                self._folder.save_keys_file(self._kind, self._taken)
+                self._folder.save_keys_file(self._kind, self._taken, self._path)
                 self._saved = self._taken
+
+    def _read(self, contents: Contents, awaited: set[str] | None) -> None:
+        if self._taken.written_ns > (now_ns := time.time_ns()):  # Or no edit would seem later than that.
+            self._taken = replace(self._taken, written_ns=now_ns - RECENT_NS)
+        is_open = contents.text != self._taken.text and _is_open_for_writing(self._path)
+        last, self._edit = (
+            self._edit,
+            self._taken.edit(*contents, self._kind, is_open=is_open, awaited=awaited),
+        )
+        self._settled, self._awaited, self._is_unsaved = contents, awaited, True
+        if awaited is None or not (last and last.flaw):
+            self._explain(self._edit)
+
+    def _on_change(self, contents: Contents, now_s: float) -> None:
+        if now_s >= self._seen_s + SETTLE_S:
+            self._restless_s, self._lacked_s = now_s, {}
+        lacked = self._taken.listed.keys() - (present := parse(contents.text)).keys()
+        is_being_built = any(key in present for key in self._lacked_s)
+        self._lacked_s = {key: now_s if is_being_built else self._lacked_s.get(key, now_s) for key in lacked}
+        self._seen, self._seen_s = contents, now_s
+
+    def _share(self, change: Keyring) -> None:
+        try:
+            self._gossiper.record(Roster(api_keys=change))
+        except OSError:
+            deletions = {digest: key for digest, key in change.records.items() if key.is_deleted}
+            self._gossiper.merge(Roster(api_keys=Keyring(records=deletions)))
+            raise
 
     def _explain(self, edit: Edit) -> None:
         if edit.flaw:
             self._say(
                 f"{self._path} {edit.flaw.value}, so only its whole new lines count, and no key is deleted"
             )
+        way_back = "" if self._kind == Kind.STATE else ", or do as the comment that Relay appends there says"
         for tenant in edit.refused:
             self._say(
-                f"{self._path} has a deleted key, which stays deleted; give {tenant or 'its owner'} a new one"
+                f"{self._path} has a deleted key, which stays deleted; "
+                f"give {tenant or 'its owner'} a new one{way_back}"
+            )
+        for tenant in edit.unshared:
+            self._say(
+                f"{self._path} predates the last edit under Relay 0.3, which may have deleted the key of "
+                f"{tenant or 'no tenant'}; to share that key all the same, add it to {self._folder.api_keys}"
             )
         for tenant in edit.spared:
             self._say(

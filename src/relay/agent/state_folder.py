@@ -1,6 +1,7 @@
 """A machine's state folder: all that it needs to come back after a reboot."""
 
 import itertools
+import os
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from relay.control.joining.keyring import short_digest
 from relay.control.joining.keys_file import KeysFile, Kind
 from relay.control.joining.roster import Roster, site_of
 from relay.disk import LOCK, FolderInUseError, claimed, state_home, write_whole
@@ -78,21 +80,29 @@ class StateFolder:
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return Roster()
 
-    def keys_file(self, kind: Kind) -> KeysFile:
-        """As it was last taken. Relay 0.3 kept the state folder's text in the roster."""
+    def keys_file(self, kind: Kind, path: Path | None = None) -> KeysFile:
+        """As it was last taken. Each `path` of an operator's has its own past, and is no edit of another."""
         try:
-            return msgspec.json.decode(self._keys_taken(kind).read_bytes(), type=KeysFile)
+            return msgspec.json.decode(self._keys_taken(kind, path).read_bytes(), type=KeysFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             keys = self.roster.api_keys
-            if kind != Kind.STATE:  # An operator's file that is older than ours cannot undo a deletion.
-                return KeysFile(written_ns=self.keys_file(Kind.STATE).written_ns, known=keys)
-            return KeysFile("" if keys.records else keys.old_text, known=keys)
+            if not keys.records and (kind == Kind.STATE or not any(self.path.glob("keys-taken-*.json"))):
+                return KeysFile.of_last_version(keys, kind)
+            # An operator's file that is older than ours cannot undo a deletion.
+            written_ns = 0 if kind == Kind.STATE else self.keys_file(Kind.STATE).written_ns
+            return KeysFile(written_ns=written_ns, known=keys)
 
-    def save_keys_file(self, kind: Kind, taken: KeysFile) -> None:
-        write_whole(self._keys_taken(kind), msgspec.json.encode(taken))
+    def save_keys_file(self, kind: Kind, taken: KeysFile, path: Path | None = None) -> None:
+        write_whole(self._keys_taken(kind, path), msgspec.json.encode(taken))
 
-    def _keys_taken(self, kind: Kind) -> Path:
-        return self.path / f"keys-taken-{kind.name.lower()}.json"
+    def _keys_taken(self, kind: Kind, path: Path | None) -> Path:
+        """Links are not followed, since Kubernetes changes a file by pointing one elsewhere."""
+        which = (
+            f"-{short_digest(ascii(os.path.normpath(path.absolute())))}"
+            if path and kind != Kind.STATE
+            else ""
+        )
+        return self.path / f"keys-taken-{kind.name.lower()}{which}.json"
 
     def save_roster(self, roster: Roster) -> None:
         write_whole(

@@ -12,6 +12,8 @@ from msgspec import Struct, field
 
 OPERATOR = "operator"
 UNNAMED_TENANT_CHARS = 16  # Of the key's digest, since tenants are logged and keys must not be.
+SHORT_DIGEST_CHARS = 16
+BYTE_ORDER_MARK = "\ufeff"  # Some editors begin a file with it.
 
 
 class Key(Struct, frozen=True, order=True):
@@ -66,8 +68,13 @@ def digest_of(secret: str) -> str:
     return hashlib.sha256(secret.encode()).hexdigest()
 
 
+def short_digest(text: str) -> str:
+    return digest_of(text)[:SHORT_DIGEST_CHARS]
+
+
 def parse(text: str) -> dict[str, str]:
     """Each key's tenant. A line is `KEY TENANT`, or a key alone."""
+    text = text.replace(BYTE_ORDER_MARK, "")
     lines = [line for line in map(str.strip, text.splitlines()) if line and not line.startswith("#")]
     return {key: "".join(tenant) for key, *tenant in (line.split(maxsplit=1) for line in lines)}
 

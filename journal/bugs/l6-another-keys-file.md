@@ -1,0 +1,38 @@
+# L6: `serve --api-keys` with another file deleted the first file's keys
+
+State: mended
+
+## How it showed
+
+Found by a tester of the operator's tools. After `serve --api-keys prod`, then `test`, then `prod` again, every key of `prod` was refused
+for good. Taking out Relay's comment, which was the documented way to bring a key back, did nothing. Saving the file with a byte-order
+mark deleted its first key.
+
+## Cause
+
+L6, [L7](l7-old-copies-delete-keys.md) and [L8](l8-deletion-during-upgrade.md) share one. An edit is the difference between two texts, and Relay
+took the last text that it had read for the one that the author began from, without asking whether it was. Here it was another file's.
+
+Taking out the comment restored a text that the file had held before. That is refused, since a tool that writes its template again does the same.
+
+## Fix
+
+A missing line is a deletion only if the text's author had that line: the text is of the same file, whole, no older than the last, and was not
+begun before the line arrived. `control/joining/keys_file.py` holds the rule.
+
+- Each path has its own record. A file that was not read before deletes nothing, and the terminal says how many other keys stay valid elsewhere.
+- Relay appends two comments for a deleted key. Taking out the first leaves a text that the file has never held, which brings the key back.
+- A byte-order mark is no part of a key.
+
+We tried letting a known text bring back a key that this same file had deleted, once it was written twice. It was dropped: a tool that
+restores its template every half hour would bring back a leaked key that had been taken out by hand.
+
+## Test
+
+In `tests/agent/test_keys_evidence.py`: `test_one_file_is_never_an_edit_of_another`, `test_a_byte_order_mark_is_no_part_of_a_key` and
+`test_taking_out_the_note_brings_a_key_back_and_a_tools_usual_text_never_does`. The seeded histories save one edit in ten with the mark.
+
+## Cost
+
+`keys-taken-serve.json` and `keys-taken-join.json` have a digest of the path in their names. A key that is left out while the file is also
+renamed stays valid on other gateways, until it is deleted from `api-keys`.

@@ -1,0 +1,36 @@
+# L7: A backup with its own time, or an editor's buffer, deleted newer keys
+
+State: mended
+
+## How it showed
+
+Found by a tester of the operator's tools. After an upgrade or a rejoin, a backup of `api-keys` that was put back by `cp -p` deleted every
+newer key, and one from 0.3 brought a deleted key back. An editor that saved one added line deleted a key that another gateway had added meanwhile.
+
+## Cause
+
+As in [L6](l6-another-keys-file.md), the text was compared with one that its author never had. An earlier time counted only if this disk remembered the text.
+A buffer was recognised only by a deleted key in it.
+
+## Fix
+
+- Any text with an earlier time than the last deletes nothing. Its new lines still count, so that a backup can restore a lost cluster's keys.
+  One from before the last edit under 0.3 adds none. If the last time lies in the future, it is not believed.
+- A buffer that lacks the newest key and adds another is, byte for byte, an operator replacing that key. So the file must carry the difference:
+  Relay writes a version line with other gateways' keys (`control/joining/arrivals.py`). A text deletes such a key, or undoes a change of its tenant,
+  only if it has a trace of that arrival or a later one. A text with no version also deletes it if that is all it does, or if it was written afresh,
+  since tools that write whole files keep no comment.
+- The histories then found that an edit which was cut just before a line break deleted the rest. It now counts as unfinished.
+
+What no text shows stays out of reach. A plain copy of a backup from 0.3 lists keys whose deletion was never recorded, and brings them back. So does
+one with its own time, on a disk that has not yet heard of the last edit under 0.3. Of two editors on one gateway's file, the last to save wins.
+
+## Test
+
+The tests of backups and editors in `tests/agent/test_keys_evidence.py`. `tools/histories.py` now draws editors that stay open, backups from a disk's
+earlier lives, and folders and backups of 0.3. None of 20,000 histories fails, and two more planted bugs are caught.
+
+## Cost
+
+`api-keys` may have one more comment. A deletion is refused, with a message, if its file bears an earlier time than the last, or if it drops the version
+line, deletes another gateway's newest key and changes something else, all at once. `keys-taken-*.json` has `arrivals` in place of `unseen`.

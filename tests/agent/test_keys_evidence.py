@@ -1,0 +1,230 @@
+"""A missing line deletes a key only if the text's author had it, and only a new text brings one back."""
+
+import os
+import time
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from relay.agent.gossip import Gossiper
+from relay.agent.key_sharing import LACKED_S, WatchedKeys
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.keyring import Keyring, parse
+from relay.control.joining.keys_file import NOTE, Flaw, KeysFile, Kind
+from relay.control.joining.roster import Roster
+from tests.agent.test_keys_file import BOTH, Copy, folder_of_last_version, pair, without
+
+LINES = 60  # At three a second, these take far longer than `LACKED_S`.
+
+
+def gossiper_of(folder: StateFolder) -> Gossiper:
+    """It calls nobody."""
+    return Gossiper(folder, "a", CatchUp("a", is_new=True, needs_company=False), Mock(), Mock(), Mock())
+
+
+def start(folder: StateFolder, own: Path) -> tuple[set[str], list[str]]:
+    """Returns the keys that `serve --api-keys` then shares, and what it says."""
+    said, gossiper = list[str](), gossiper_of(folder)
+    files = {Kind.SERVE: own, Kind.STATE: folder.api_keys}
+    for keys in [WatchedKeys(path, kind, folder, gossiper, said.append) for kind, path in files.items()]:
+        keys.begin()
+    return set(gossiper.roster.api_keys.shared), said
+
+
+def write(path: Path, text: str, at_s: float) -> Path:
+    path.write_text(text)
+    os.utime(path, (at_s, at_s))
+    return path
+
+
+def test_one_file_is_never_an_edit_of_another(tmp_path: Path) -> None:
+    folder = StateFolder(tmp_path / "state")
+    start(folder, real := write(tmp_path / "real", BOTH, 1))
+
+    keys, said = start(folder, write(tmp_path / "trial", "first alice\nthird carol\n", 2))
+    assert keys == {"first", "second", "third"}
+    assert "still take 1 that it lacks" in str(said)
+
+    assert start(folder, write(real, "first alice\n", 3)) == ({"first", "third"}, [])
+
+
+@pytest.mark.parametrize(
+    ("text", "at_s", "keys"),
+    [
+        ("first alice\n", 3, {"first"}),
+        ("new alice\nnewer bob\n", 3, {"new", "newer"}),
+        ("first alice\n", 1, {"first", "second"}),  # The other was added later, on another gateway.
+        ("trial carol\n", 3, {"first", "second", "trial"}),
+    ],
+)
+def test_an_edit_of_an_operators_file_during_the_upgrade_counts(
+    tmp_path: Path, text: str, at_s: int, keys: set[str]
+) -> None:
+    folder = StateFolder(tmp_path / "state")
+    folder.save_roster(Roster(api_keys=Keyring(2000, BOTH)))
+
+    assert start(folder, write(tmp_path / "own", text, at_s))[0] == keys
+
+
+def test_a_clock_that_is_set_back_holds_up_no_deletion(tmp_path: Path) -> None:
+    folder = StateFolder(tmp_path / "state")
+    start(folder, own := write(tmp_path / "own", BOTH, time.time() + 10**6))
+
+    assert start(folder, write(own, "first alice\n", time.time() + 10**5))[0] == {"first"}
+
+
+@pytest.mark.parametrize("kind", [Kind.STATE, Kind.SERVE])
+def test_a_file_that_never_rests_is_still_followed(tmp_path: Path, kind: Kind) -> None:
+    gossiper = gossiper_of(folder := StateFolder(tmp_path))
+    keys = WatchedKeys(write(folder.api_keys, BOTH, 1), kind, folder, gossiper, print)
+    keys.begin()
+
+    text = "first alice\n"
+    for step in range(30):
+        write(folder.api_keys, text := f"{text}key-{step} user-{step}\n", 2 + step)
+        keys.look(10 + (elapsed_s := 0.3 * step))
+        if elapsed_s > 0.5:
+            assert set(keys.tenants.values()) == set(parse(text).values())
+        assert gossiper.roster.api_keys.record("second").is_deleted == (elapsed_s > LACKED_S)
+
+
+def test_a_file_that_is_slowly_built_again_loses_no_key(tmp_path: Path) -> None:
+    gossiper, lines = gossiper_of(folder := StateFolder(tmp_path)), [f"key-{n} user\n" for n in range(LINES)]
+    keys = WatchedKeys(write(folder.api_keys, "".join(lines), 1), Kind.STATE, folder, gossiper, print)
+    keys.begin()
+
+    for step in range(LINES + 4):
+        write(folder.api_keys, "".join(lines[:step]), 2 + min(step, LINES))
+        keys.look(10 + 0.3 * step)
+
+    assert len(keys.tenants) == len(gossiper.roster.api_keys.shared) == LINES
+
+
+class FullFolder(StateFolder):
+    def save_roster(self, roster: Roster) -> None:
+        raise OSError("No space left on device")
+
+
+def test_a_deletion_is_shared_though_there_is_no_room_to_save_it(tmp_path: Path) -> None:
+    start(StateFolder(tmp_path / "state"), own := write(tmp_path / "own", BOTH, 1))
+    write(own, "first alice\nthird carol\n", 2)
+
+    assert start(FullFolder(tmp_path / "state"), own)[0] == {"first"}
+    assert start(StateFolder(tmp_path / "state"), own)[0] == {"first", "third"}
+
+
+def test_a_backup_deletes_nothing_on_a_disk_that_never_held_it() -> None:
+    theirs, _ = pair()
+    theirs.save(BOTH + "third carol\n")
+    ours = Copy(taken=KeysFile(known=theirs.keys), now_ns=10)
+    ours.hear(theirs)
+
+    assert ours.save(BOTH, written_ns=5) == Flaw.OLDER
+    assert ours.keys == theirs.keys
+
+
+def test_a_backup_from_the_last_version_neither_deletes_nor_brings_back(tmp_path: Path) -> None:
+    ours = folder_of_last_version(tmp_path / "state", 2, BOTH)
+    for _ in "before any edit", "and after one":
+        keys = ours.keys
+
+        assert ours.save("first alice\nleaked eve\n", written_ns=10**6) == Flaw.OLDER
+        assert ours.keys == keys
+        ours.save(ours.hear(Copy()) + "third carol\n")
+
+
+def test_an_edit_that_is_cut_just_before_a_line_break_deletes_nothing() -> None:
+    ours, _ = pair()
+
+    assert ours.save("# Edited.\nfirst alice") == Flaw.UNFINISHED
+    assert ours.keys.shared == parse(BOTH)
+
+
+@pytest.mark.parametrize("kind", Kind)
+def test_a_byte_order_mark_is_no_part_of_a_key(kind: Kind) -> None:
+    ours, _ = pair(kind)
+    keys = ours.keys
+
+    for text in "\ufeff" + BOTH, "\ufeff", "\ufeff# Ours.\n" + BOTH, BOTH:
+        ours.save(text)
+        assert (ours.keys, ours.taken.listed) == (keys, parse(BOTH))
+
+
+@pytest.mark.parametrize("has_version", [False, True])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("first", "mine me\nfirst"), ("first alice\n", ""), ("first", "rotated"), ("alice", "anne")],
+)
+@pytest.mark.parametrize(("theirs_old", "theirs_new"), [("second", "late bob\nsecond"), ("bob", "robert")])
+def test_an_editor_that_was_open_meanwhile_changes_only_its_own_lines(
+    has_version: bool, old: str, new: str, theirs_old: str, theirs_new: str
+) -> None:
+    ours, theirs = pair()
+    theirs.save(text := BOTH + "# Ours.\n" + "third carol\n" * has_version)
+    ours.save(BOTH + "# Ours.\n")
+    buffer = ours.hear(theirs)
+    theirs.save(text := text.replace(theirs_old, theirs_new))
+    ours.hear(theirs)
+
+    for _ in range(2):
+        ours.save(buffer.replace(old, new))
+        assert parse(ours.hear(theirs)) == parse(text.replace(old, new))
+
+
+@pytest.mark.parametrize("more", ["", "rotated carol\n"])
+def test_an_editor_that_was_opened_afterwards_deletes_another_gateways_key(more: str) -> None:
+    ours, theirs = pair()
+    for text in BOTH + "third carol\n", BOTH + "third carol\nfourth dan\n", BOTH + "third carol\n":
+        theirs.save(text)
+        ours.hear(theirs)
+
+    ours.save(without(ours.hear(theirs), "third") + more)
+
+    assert ours.keys.shared == parse(BOTH + more)
+
+
+@pytest.mark.parametrize("text", [BOTH, "# Nobody.\n", "fresh alice\n"])
+def test_so_does_a_text_that_is_written_whole(text: str) -> None:
+    ours, theirs = pair()
+    theirs.save(BOTH + "third carol\n")
+    ours.hear(theirs)
+
+    ours.save(text)
+
+    assert ours.keys.shared == parse(text)
+
+
+def test_a_plain_copy_with_an_earlier_version_line_deletes_no_key_that_arrived_since() -> None:
+    ours, theirs = pair()
+    theirs.save(BOTH + "third carol\n")
+    backup = ours.hear(theirs)
+    theirs.save(BOTH + "third carol\nfourth dan\n")
+    ours.hear(theirs)
+
+    ours.save(backup)
+
+    assert ours.keys == theirs.keys
+
+
+@pytest.mark.parametrize("kind", [Kind.SERVE, Kind.JOIN])
+@pytest.mark.parametrize("is_deleted_here", [False, True])
+def test_taking_out_the_note_brings_a_key_back_and_a_tools_usual_text_never_does(
+    kind: Kind, is_deleted_here: bool
+) -> None:
+    ours, other = pair(kind)
+    for _ in "once", "and again":
+        other.hear(ours)
+        if is_deleted_here or kind == Kind.JOIN:
+            ours.save(without(ours.taken.text, "second"))
+        else:
+            other.save("first alice\n")
+        for _ in range(3):
+            ours.hear(other)
+            ours.save(BOTH)
+            assert ours.keys.record("second").is_deleted
+
+        ours.save(without(ours.hear(other), NOTE))
+
+        assert not ours.keys.record("second").is_deleted
