@@ -144,6 +144,12 @@ class Judge:
     def faults_during(self, attempt: dict) -> list[dict]:
         return [each for each in self.faults if each["at"] <= attempt["ended"] and attempt["sent"] <= each["until"]]
 
+    def were_others_served(self, attempt: dict) -> bool:
+        """While this one waited."""
+        others = (each for each in self.lines["request"] if any(overlap(attempt, other) for other in each["attempts"]))
+        times = (at for each in others for reading in readings(each) for at, _ in reading.arrivals)
+        return any(attempt["sent"] < at < attempt["ended"] for at in times)
+
     # Each request.
 
     def request(self, request: dict) -> Outcome:
@@ -236,9 +242,11 @@ class Judge:
                 idle_s = attempt["ended"] - (reading.arrivals[-1][0] if reading.arrivals else attempt["sent"])
                 is_due = abs(idle_s - self.settings.get("stall_s", 60)) <= STALL_SLACK_S
                 self.check("P29", is_due, f"{name} ended as stalled after {idle_s:.1f} s")
-        elif code == "full":  # Only one that has had no token, and has waited out the whole bound.
-            waited_s, has_begun = attempt["ended"] - attempt["sent"], reading.arrivals or attempt["resume"]
-            is_due = not has_begun and waited_s >= self.settings.get("max_queue_s", 300)
+        elif code == "full":  # Only one that has had no token, and has waited out the whole bound behind others.
+            waited_s = attempt["ended"] - attempt["sent"]
+            has_begun = attempt["resume"] or any((part["committed"] or {}).get("token_ids") for part in parts)
+            is_due = not (has_begun or reading.arrivals) and waited_s >= self.settings.get("max_queue_s", 300)
+            is_due = is_due and self.were_others_served(attempt)
             self.check("P6 P69", is_due, f"{name} ended as full after {waited_s:.1f} s")
         elif code != "harmful":
             is_due = code == "shutdown" and any(attempt["url"] in each["gateways"] for each in faults)
@@ -387,8 +395,14 @@ class Judge:
         for phase in (each for each in phases if each["multiple"] > 1):
             span, what = (phase["at"], min(phase["until"], fault_at)), f"at {phase['multiple']}x"
             served = [each for each in sent_in(span) if each.sent + each.wait_s < fault_at]
+            waits_s = [each.wait_s for each in served if each.attempts[-1].arrivals]
+            self.within("P69", f"{what}: first token's p99, s", p99(waits_s), span, at_most=FIRST_TOKEN_S)
+            # One that ends as `full` never has a first token, so the p99 has room for only one in a hundred.
+            share = 1 - len(waits_s) / len(served) if served else 0
+            self.within("P69", f"{what}: share of the accepted that got no token", share, span, at_most=0.01)
+            longest_s = max((each.wait_s for each in served), default=0)
             self.within(
-                "P69", f"{what}: first token's p99, s", p99(each.wait_s for each in served), span, at_most=FIRST_TOKEN_S
+                "P69", f"{what}: longest wait for a token or an error, s", longest_s, span, at_most=FIRST_TOKEN_S
             )
             unharmed = [[at for at in times if at < fault_at] for times in self.timed()]
             self.within("P70", f"{what}: longest gap, s", longest_gap(unharmed, *span), span, at_most=OVERLOAD_GAP_S)
@@ -436,6 +450,10 @@ class Judge:
             self.within("P5", f"{profile}: {name}, on over off", on[name] / off[name], span, at_least=0.95)
         limit_s = max(1.25 * off_wait_s, off_wait_s + 0.25)
         self.within("P77", f"{profile}: first token's p99, s", on_wait_s, span, at_most=limit_s)
+
+
+def overlap(one: dict, other: dict) -> bool:
+    return one["sent"] < other["ended"] and other["sent"] < one["ended"]
 
 
 def starts(whole: list | str, part: list | str) -> bool:

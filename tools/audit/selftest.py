@@ -125,6 +125,8 @@ LIES = {
     "a wrong committed text": ("P25", committed(lambda prefix: prefix.update(text=prefix["text"] + " "))),
     "an error before --stall-s": ("P29", stall_early),
     "an innocent request called harmful": ("P98", swap('"stalled"', '"harmful"', "error")),
+    "the error full before --max-queue-s": ("P69", swap('"stalled"', '"full"', "error")),
+    "a good answer called invalid": ("P6", swap('"stalled"', '"invalid_output"', "error")),
     "a refusal without Retry-After": ("P30", lambda lines: find(lines, "refused").update(retry_after=None)),
     "one late stream": ("P42", lambda lines: delay(lines, 12, everyone=False)),
     "a silence with no keep-alive": ("P28", lambda lines: delay(lines, 7, everyone=False)),

@@ -14,6 +14,7 @@ from run import Run, Skipped
 from workload import TENANTS, excerpt, mixed, plain
 
 COST = "--layer-step-ms=2.5", "--layer-row-us=20"  # As in `harbourline`.
+SMALL_CACHE = "--memory-gb=0.4207"  # The planner allows a process 0.4, so a ring holds about 12,000 tokens.
 DISTANT = list(CITIES[1:])
 EVERY_LINK = None, None
 
@@ -98,7 +99,7 @@ async def preempt(run: Run) -> None:
         }
         return plain(rng, **long) if rng.random() < 0.7 else mixed(rng)
 
-    flags = *COST, "--memory-gb=0.43"  # The planner allows a process 0.4, so a ring holds about 12,000 tokens.
+    flags = *COST, SMALL_CACHE
     async with run.cluster(Machines, standby=True, joiners=[*DISTANT, *CITIES, "perth"], node_flags=flags) as cluster:
         async with run.load(cluster, 70, growing):
             await asyncio.sleep(25)

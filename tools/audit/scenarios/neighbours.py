@@ -9,7 +9,7 @@ import resource
 from clusters import Machines, Up
 from replies import COMPLETIONS, readings
 from run import Run
-from scenarios.machines import COST, DISTANT, power_cut
+from scenarios.machines import COST, DISTANT, SMALL_CACHE, power_cut
 from workload import SCHEMA, excerpt, plain
 
 LARGE_S, ATTACK_S = 60, 60
@@ -50,7 +50,7 @@ async def large_request(run: Run) -> None:
         ends = [each.end for each in readings(await run.ask(cluster, request, hang_up_s=LARGE_S))]
         run.saw("P3", f"the ends of {what}, within {LARGE_S} s", ends, ["complete"])
 
-    flags = *COST, "--memory-gb=0.43"  # As in `preempt`: about 12,000 tokens.
+    flags = *COST, SMALL_CACHE
     async with run.cluster(Machines, joiners=[*DISTANT, "perth"], node_flags=flags) as cluster:
         async with waits_of(run, cluster, 14, small) as waits_s:
             await large("a long prompt", 7000, 8)
