@@ -15,7 +15,6 @@ from relay.control.planner.planner import Planner
 from relay.control.planner.settings import Settings
 from relay.placement.monitor import Observation
 from relay.placement.states import State
-from relay.store.files import EXPIRY_S
 
 SITES = ("syd", "mel", "per", "bri")
 ONE_WAY_MS = {"syd mel": 20, "mel per": 50, "per bri": 60, "bri syd": 30, "syd per": 60, "mel bri": 60}
@@ -514,18 +513,3 @@ def test_a_version_that_a_lying_stage_brought_about_is_believed_by_a_later_gatew
     later.join(*FIRST, version_seen=plan.version)
 
     assert [each.version for each in later.decide()] == [2**50 + 2]
-
-
-def test_a_stage_keeps_its_predecessor_through_a_restart_but_only_for_a_day():
-    cluster = Cluster(2)
-    cluster.accuse(2)
-    cluster.decide()
-    del cluster.members["per0"]
-    cluster.join("per1")
-    cluster.decide(after_s=1)
-    generation, spec = cluster.plans[0].generation, cluster.plans[0].stages[2]
-    assert (spec.worker, spec.predecessor) == (cluster.members["per1"].peer, "per0")
-
-    cluster.decide(after_s=EXPIRY_S)
-
-    assert (cluster.plans[0].generation, cluster.plans[0].stages[2].predecessor) == (generation, None)

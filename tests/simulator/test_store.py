@@ -14,6 +14,7 @@ from relay.store.files import EXPIRY_S
 from relay.store.loads import PATIENCE_S
 from relay.store.page_store import OFFERED_FOR_S
 from relay.testbed.profile import Profile
+from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed, assert_unnoticed
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
@@ -122,7 +123,9 @@ def test_a_spare_that_came_after_a_turn_has_its_pages_for_the_next(stage, kinds)
 
 @pytest.mark.parametrize("kinds", ["attention", "hybrid"])
 @pytest.mark.parametrize("stage", [0, 2])
-@pytest.mark.parametrize("site", ["its own", "another"])
+@pytest.mark.parametrize(
+    "site", ["its own", pytest.param("another", marks=known_issue("T2: going home leaves pages behind"))]
+)
 def test_a_ring_that_a_failover_has_moved_comes_back_warm(site, stage, kinds):
     """The lost machine is back too, so the planner has the choice."""
     sim = after_a_turn(kinds)

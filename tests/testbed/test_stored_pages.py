@@ -42,20 +42,3 @@ def test_a_restart_on_the_same_folder_finds_its_pages_unless_they_are_torn(tmp_p
         assert complete(cluster.url) == (expected, 0)
     with local_cluster(replace(options, kv_disk_gb=0)) as cluster:
         assert complete(cluster.url) == (expected, 0) and not files()
-
-
-def test_a_stage_that_goes_home_takes_its_pages_with_it(tmp_path):
-    (profile := tmp_path / "dear.toml").write_text("hops_ms = [1, 1, 1, 1]\nlayer_row_us = 500\n")
-    options = Options(profile=str(profile), stages=2, spares=1, state_dir=tmp_path / "state")
-    with local_cluster(options) as cluster:
-        home = cluster.stage(1)
-        city = [node.name for node in cluster.nodes() if node.name.startswith(home[:-1])]
-        cluster.stop(*city)
-        tokens, _ = complete(cluster.url)
-        folder = options.state_dir / home / "kv-cache"
-        assert cluster.stage(1) not in city and not folder.exists()
-
-        cluster.resume(home)
-
-        cluster.wait_until(lambda: sum(each.stat().st_size > 0 for each in folder.glob("*")) == PAGES)
-        assert cluster.stage(1) == home and complete(cluster.url) == (tokens, 16 * PAGES)

@@ -66,10 +66,10 @@ class VirtualDisk:
     def sync(self, names: Sequence[str]) -> None:
         self._unsynced.difference_update(names)
 
-    def touch(self, name: str, age_s: float = 0) -> None:
+    def touch(self, name: str) -> None:
         if name not in self.files:
             raise FileNotFoundError(name)
-        self.files[name] = self.files[name][0], self._clock.now_s - age_s
+        self.files[name] = self.files[name][0], self._clock.now_s
 
     def delete(self, name: str) -> None:
         self.files.pop(name, None)

@@ -16,7 +16,6 @@ from relay.control.plan import Member, Peer, Plan
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import LinkReport, ProtocolError, Verdicts
 from relay.store.copies import Pages
-from relay.store.inheritance import Bequest
 from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
 
@@ -73,7 +72,6 @@ class Links:
         self._warm: Container[Peer] = ()
         # Only a gateway's first stages answer with more than heartbeats and echoes.
         self._trusted: set[Peer] = set()
-        self.predecessor: Peer | None = None  # It may answer with files too, but is paced as any spare is.
 
     def keep(self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = ()) -> None:
         """Have links to these peers and no others, and tell each its plan. Those in `warm` take batches."""
@@ -130,7 +128,7 @@ class Links:
             return connection.abort()
         if peer.name in self._host.removed():
             return connection.abort()
-        connection.is_trusted = lambda: peer in self._trusted or peer == self.predecessor
+        connection.is_trusted = lambda: peer in self._trusted
         connection.is_paced = lambda: not self._has_a_stage(peer)
         is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
@@ -148,8 +146,7 @@ class Links:
     def _received(self, peer: Peer, connection: Connection, frame: bytes) -> None:
         self._open[peer].timer.hear(self._host.now_s())
         try:
-            kinds = (wire.Ping, Bequest) if peer == self.predecessor else (wire.Ping,)
-            is_heeded = peer in self._trusted or wire.kind_of(frame) in kinds
+            is_heeded = peer in self._trusted or wire.kind_of(frame) is wire.Ping
             message = wire.decode(frame) if is_heeded else wire.Heartbeat()
             if isinstance(message, wire.Ping):
                 self._open[peer].pad(self._host.now_s())

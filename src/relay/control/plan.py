@@ -71,7 +71,6 @@ class StageSpec(Struct, frozen=True):
     home: Name = ""  # The city that the ring was formed with, to which the stage returns when it can.
     spare: Peer | None = None  # With no twin, the worker that would replace it, and keeps its pages.
     successor: Peer | None = None  # A worker that is to take the stage over, once it has loaded the layers.
-    predecessor: Name | None = None  # The machine that had it before, in any life. It has stored pages.
 
     @property
     def partner(self) -> Peer | None:

@@ -22,7 +22,6 @@ from relay.ring.messages import (
     Verdicts,
 )
 from relay.store.copies import Pages
-from relay.store.inheritance import Bequest, Claim
 
 
 class Hello(Struct, frozen=True, tag=True):
@@ -46,9 +45,9 @@ class Ping(Struct, frozen=True, tag=True):
     sent_s: Seconds
 
 
-ToStage = Batch | Verdicts | Pages | Claim | Submit | Cancel
+ToStage = Batch | Verdicts | Pages | Submit | Cancel
 ToGateway = Admission | Commits | Queued | RingStatus
-Message = Hello | Heartbeat | Ping | Plan | Bequest | ToStage | ToGateway
+Message = Hello | Heartbeat | Ping | Plan | ToStage | ToGateway
 
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 _KINDS: dict[bytes, type] = {msgspec.msgpack.encode(kind.__name__): kind for kind in get_args(Message)}

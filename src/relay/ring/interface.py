@@ -5,7 +5,6 @@ from typing import NamedTuple, Protocol
 from relay.ring.messages import Admission, Batch, Commits, Queued, RingStatus, Verdicts
 from relay.store.copies import Pages
 from relay.store.files import DiskRequest
-from relay.store.inheritance import Bequest, Claim
 
 GatewayId = int  #  One connection from a gateway. The shell numbers them, and never reuses a number.
 
@@ -17,10 +16,10 @@ class Forward(NamedTuple):
 
 
 class Respond(NamedTuple):
-    """Send to one gateway, or a bequest to the stage that claimed it."""
+    """Send to one gateway."""
 
     gateway: GatewayId
-    message: Admission | Commits | Queued | Bequest
+    message: Admission | Commits | Queued
 
 
 class Announce(NamedTuple):
@@ -29,8 +28,7 @@ class Announce(NamedTuple):
     message: RingStatus
 
 
-# Pages go to the stage's twin or spare, and a claim to its predecessor.
-Effect = Forward | Respond | Announce | Pages | Claim | DiskRequest
+Effect = Forward | Respond | Announce | Pages | DiskRequest  # Pages go to the stage's twin or spare.
 
 
 class Step(NamedTuple):

@@ -7,7 +7,6 @@ one row may bring a long prompt's page keys, its text and a grammar.
 from relay.backend.interface import Sampling
 from relay.ring.messages import Batch, Submit
 from relay.store.copies import Pages
-from relay.store.inheritance import Claim
 
 # The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes.
 # The sum must fit in a frame of 32 MiB.
@@ -15,7 +14,7 @@ MAX_STEP_BYTES = 8 * 2**20
 
 _TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15
 _BOXED_TOKEN_BYTES = 40  # In a Python tuple.
-_MESSAGE_BYTES, _FILE_NAME_BYTES = 512, 96
+_MESSAGE_BYTES = 512
 
 
 def header_bytes(sampling: Sampling, text_tokens: int, keys: int) -> int:
@@ -34,8 +33,6 @@ def message_bytes(message: object) -> int:
             return _MESSAGE_BYTES + len(message.states) + extra + sum([len(w.taps) for w in message.windows])
         case Pages():
             return _MESSAGE_BYTES + len(message.contents)
-        case Claim():
-            return _MESSAGE_BYTES + _FILE_NAME_BYTES * len(message.wanted)
         case Submit(job=job):
             tokens = len(job.prompt) + len(job.prediction) + len(message.committed)
             return _MESSAGE_BYTES + _BOXED_TOKEN_BYTES * tokens + header_bytes(job.sampling, 0, 0)

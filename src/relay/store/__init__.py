@@ -5,5 +5,4 @@ can do no harm, and one that is missing is computed again. No token depends on a
 
 Start at `page_store`. `outlets` says which pages are worth keeping, and how fast they may leave. `files` is
 what the disk holds, `loads` reads it back, and `copies` supplies the stage's twin or spare.
-`inheritance` fetches the files of the machine that had the stage before.
 """

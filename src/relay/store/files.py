@@ -2,8 +2,7 @@
 
 One hash of a page's key and its *scope* (the model, its arithmetic and the layers) gives both the file's name
 and the secret that encrypts it. So a file cannot be read without its tenant and its text, and one that is
-torn, damaged, or put under another's name fails its check. Nothing need ever be repaired. The names of one
-scope begin alike, so that its files can be handed to another machine unopened.
+torn, damaged, or put under another's name fails its check. Nothing need ever be repaired.
 
 What must always hold: the files, with those being written, take no more than the limit.
 """
@@ -29,10 +28,6 @@ MAX_FILES_AT_ONCE = 4096
 MAX_UNLISTED_MISSES = 2**16  # After so many, no more files are looked for until the disk has been listed.
 
 
-def name_prefix(scope: bytes) -> str:
-    return blake2b(scope, digest_size=3).hexdigest()
-
-
 class Address(NamedTuple):
     name: str
     secret: bytes
@@ -40,7 +35,7 @@ class Address(NamedTuple):
     @classmethod
     def of(cls, scope: bytes, key: bytes) -> "Address":
         digest = blake2b(key, key=scope, digest_size=48).digest()
-        return cls(f"{name_prefix(scope)}{digest[:13].hex()}.page", digest[16:])
+        return cls(f"{digest[:16].hex()}.page", digest[16:])
 
     def encrypt(self, page: bytes | memoryview, random_bytes: Callable[[int], bytes]) -> bytes:
         nonce = random_bytes(NONCE_BYTES)
@@ -64,21 +59,12 @@ def _disk_bytes(size_bytes: int) -> int:
 Files = OrderedDict[str, tuple[int, float]]  # Size on disk and last use, oldest first.
 
 
-class SealedFile(NamedTuple):
-    """From another machine's disk."""
-
-    name: str
-    contents: bytes
-    used_s: float
-
-
 class Update(NamedTuple):
     """A request to the disk, to be done in this order, and synced. Only one is under way at a time."""
 
     deleted: Sequence[str]
     written: Sequence[tuple[Address, memoryview]]
     touched: Sequence[str]
-    inherited: Sequence[tuple[str, bytes, float]] = ()  # Each file's name, contents and age in seconds.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -87,14 +73,6 @@ class Read:
 
     addresses: Sequence[Address]
     page_bytes: int
-
-
-@dataclass(frozen=True, slots=True, eq=False)
-class Fetch:
-    """A request to the disk for files as they are, up to so many bytes in all."""
-
-    names: Sequence[str]
-    most_bytes: int
 
 
 class Listed(NamedTuple):
@@ -126,13 +104,8 @@ class Found(NamedTuple):
     pages: Sequence[bytes | None]  # None for a file that is missing, or fails its check.
 
 
-class Fetched(NamedTuple):
-    fetch: Fetch
-    files: dict[str, bytes]
-
-
-DiskRequest = Update | Read | Fetch
-DiskAnswer = Listed | Updated | Found | Fetched
+DiskRequest = Update | Read
+DiskAnswer = Listed | Updated | Found
 
 
 class FileIndex:
@@ -141,10 +114,9 @@ class FileIndex:
     def __init__(self, limit_bytes: int) -> None:
         self.limit_bytes, self._most_bytes, self.held_bytes = limit_bytes, 0, 0
         self.is_busy = True  # Until it has been listed, and then while an update is under way.
-        self.is_listed = False
+        self._is_listed = False
         self.is_clearing = False  # The last update left more to delete.
         self._files, self._listed_s = Files(), 0.0
-        self._inherited: list[tuple[float, str]] = []  # A heap of last uses, since these came out of order.
         self._deleted: dict[str, None] = {}
         self._touched: dict[str, None] = {}
 
@@ -153,20 +125,9 @@ class FileIndex:
 
     def may_have(self, name: str) -> bool:
         """Listing a full disk takes seconds, in which streams resume. So until then, only a read tells."""
-        if self.is_listed or not self.limit_bytes:
+        if self._is_listed or not self.limit_bytes:
             return name in self._files
         return name not in self._deleted and len(self._deleted) < MAX_UNLISTED_MISSES
-
-    def newest(self, count: int) -> list[str]:
-        return list(islice(reversed(self._files), count))
-
-    def age_s(self, name: str, now_s: float) -> float:
-        return min(max(now_s - self._listed_s - self._files[name][1], 0), EXPIRY_S)
-
-    def would_keep(self, name: str, size_bytes: int, used_s: float) -> bool:
-        """Whether it lacks a file, and has either room for it or an older one to delete."""
-        has_room = self.held_bytes + _disk_bytes(size_bytes) <= self._most_bytes
-        return name not in self._files and (has_room or used_s + EXPIRY_S > self._first_expiry_s)
 
     @property
     def due_s(self) -> float:
@@ -177,23 +138,13 @@ class FileIndex:
 
     @property
     def _first_expiry_s(self) -> float:
-        return self._listed_s + self._oldest()[0] + EXPIRY_S if self._files else math.inf
-
-    def _oldest(self) -> tuple[float, str]:
-        name = next(iter(self._files))
-        return min([(self._files[name][1], name), *self._inherited[:1]])
-
-    def _drop_outdated(self) -> None:
-        """The heap's first entry must be true: its file is there, and has not been used since it came."""
-        heap = self._inherited
-        while heap and self._files.get(heap[0][1], (0, None))[1] != heap[0][0]:
-            heapq.heappop(heap)
+        return self._listed_s + next(iter(self._files.values()))[1] + EXPIRY_S if self._files else math.inf
 
     def on_answer(self, answer: Listed | Updated, now_s: float) -> None:
         if isinstance(answer, Listed):
             assert not self._files
             self._files, self.held_bytes, self._listed_s = answer.files, answer.held_bytes, now_s
-            unwanted, self._deleted, self.is_listed = self._deleted, {}, True
+            unwanted, self._deleted, self._is_listed = self._deleted, {}, True
             self.delete(unwanted)
         else:
             self.delete(answer.unwritten)
@@ -211,29 +162,21 @@ class FileIndex:
             self.held_bytes -= self._files.pop(name, (0, 0))[0]
             self._touched.pop(name, None)
             self._deleted[name] = None
-        self._drop_outdated()
 
-    def update(
-        self, pages: Sequence[tuple[Address, memoryview]], now_s: float, inherited: Sequence[SealedFile] = ()
-    ) -> list[Update]:
+    def update(self, pages: Sequence[tuple[Address, memoryview]], now_s: float) -> list[Update]:
         """Make room for these pages, and ask for all that has been decided since the last update."""
         assert not self.is_busy
         for address, page in pages:
             self._add(address.name, file_bytes(len(page)), now_s)
-        inherited = [file for file in inherited if file.name not in self._files]
-        for file in inherited:
-            self._add(file.name, len(file.contents), file.used_s)
-            heapq.heappush(self._inherited, (self._files[file.name][1], file.name))
-        for _ in range(len(pages) + len(inherited) + MAX_FILES_AT_ONCE):
+        for _ in range(len(pages) + MAX_FILES_AT_ONCE):
             if not self._must_delete(now_s):
                 break
-            self.delete([self._oldest()[1]])
+            self.delete([next(iter(self._files))])
         self.is_clearing = self._must_delete(now_s)
         if self.held_bytes > self._most_bytes:  # There is no room for them yet.
-            self.delete([*(address.name for address, _ in pages), *(file.name for file in inherited)])
+            self.delete(address.name for address, _ in pages)
         written = [(address, page) for address, page in pages if address.name in self._files]
-        kept = [(name, file, now_s - used_s) for name, file, used_s in inherited if name in self._files]
-        update = Update(list(self._deleted), written, list(self._touched), kept)
+        update = Update(list(self._deleted), written, list(self._touched))
         self._deleted, self._touched, self.is_busy = {}, {}, any(update)
         return [update] if self.is_busy else []
 
@@ -244,7 +187,6 @@ class FileIndex:
         size_bytes = _disk_bytes(size_bytes)
         self.held_bytes += size_bytes - self._files.pop(name, (0, 0))[0]
         self._files[name] = size_bytes, used_s - self._listed_s
-        self._drop_outdated()
 
 
 class Stored(NamedTuple):

@@ -11,8 +11,7 @@ from msgspec.structs import replace
 
 from relay.backend.interface import PAGE_SLOTS, Layers
 from relay.store.copies import MAX_CHAINS_A_MESSAGE, Copies, Keys, Pages, Text
-from relay.store.files import FileIndex, Stored, Update, name_prefix
-from relay.store.inheritance import Heir
+from relay.store.files import FileIndex, Stored, Update
 from relay.store.loads import Loads
 from relay.store.outlets import DISK, LEAST_WRITTEN_S, LINK, Outbox, idle_bytes_per_s
 
@@ -60,12 +59,6 @@ class PageStore:
         ended = recent if self._is_worth_sending else []
         self._copies, self._has_twin = Copies(self._layers, self.blank, texts, ended, now_s), is_twin
         self._usual_spare, self._ticked_s = 1.0, now_s
-
-    def heir(self, now_s: float) -> Heir | None:
-        """To fetch a predecessor's files of these layers, if this stage keeps any."""
-        if not (self._is_worth_writing and self._files.limit_bytes):
-            return None
-        return Heir(self._files, name_prefix(self.blank.scope), self._layers.page_bytes, now_s)
 
     @property
     def owes_twin_pages(self) -> bool:

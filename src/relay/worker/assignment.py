@@ -132,17 +132,6 @@ class Assignments:
         return self._covered.spec.worker if self._covered else None
 
     @property
-    def predecessor(self) -> Peer | None:
-        """The machine that had our stage before, if it was alive when we last looked."""
-        name = self.assignment and self.assignment.spec.predecessor
-        return next((peer for peer in self.workers if peer.name == name), None)
-
-    def is_heir(self, peer: Peer) -> bool:
-        """Whether it has a stage that this machine had before."""
-        specs = (spec for plan in self._plans.values() for spec in plan.stages)
-        return any(spec.worker == peer and spec.predecessor == self._me.name for spec in specs)
-
-    @property
     def downstream(self) -> list[Peer]:
         """The next stage and its likeliest replacements, so that a failover need not wait for a link."""
         following = self.assignment and self.assignment.neighbour(1)

@@ -14,7 +14,6 @@ from relay.control.plan import Member, Peer
 from relay.placement.timing import HeartbeatTimer
 from relay.ring.messages import Batch, ProtocolError, Submit
 from relay.store.copies import Pages
-from relay.store.inheritance import Claim
 from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 
 # A packet for each gateway at each step would cost a first stage more than its rows do. So it turns from one
@@ -122,7 +121,7 @@ class Callers:
             silent_s = caller.timer.tick(now_s)
             is_deaf = caller.hello.role == "worker" and caller.connection.unsent_bytes > MAX_UNTRUSTED_BYTES
             if (
-                (is_deaf and not self._may_send(caller.hello, Claim))  # One file may be larger than that.
+                is_deaf
                 or is_dead(caller.connection, silent_s)
                 or caller.hello.peer.name in self._host.removed()
             ):

@@ -18,8 +18,7 @@ from relay.model.config import Config
 from relay.ring.interface import Announce, Effect, Forward, Respond
 from relay.ring.messages import Batch, Cancel, Commits, ProtocolError, Submit, Verdicts
 from relay.store.copies import Pages
-from relay.store.files import DiskAnswer, DiskRequest, Fetch, Read, Update
-from relay.store.inheritance import Bequest, Claim
+from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
 from relay.worker.callers import Callers
 from relay.worker.departure import Outlook
@@ -59,7 +58,6 @@ class Dispatcher:
         self._ask_disk = start_disk(self.engine.on_disk)
         self._watchdog = Watchdog(runner.nan_guard)
         self._shard: Shard | None = None
-        self._claimed_turn: int | None = None  # One answer is taken for each claim.
         self._windows = 0
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
@@ -81,7 +79,7 @@ class Dispatcher:
         """Takes only what `_may_send` allows. Raises ProtocolError."""
         self._assignments.detector.hear_caller(hello.peer, now_s := self._now_s())
         match message:
-            case Batch() | Verdicts() | Submit() | Cancel() | Pages() | Claim():
+            case Batch() | Verdicts() | Submit() | Cancel() | Pages():
                 self._windows += isinstance(message, Batch | Verdicts)
                 self.engine.deliver(message, caller)
             case Plan() if hello.role == "gateway" or self._assignments.is_in_ring(hello.peer, message.ring):
@@ -95,8 +93,6 @@ class Dispatcher:
             return self._assignments.sends_windows(hello.peer)
         if kind is Pages:
             return hello.peer == self._assignments.partner
-        if kind is Claim:
-            return self._assignments.is_heir(hello.peer)
         if kind in (Submit, Cancel):
             return hello.role == "gateway"
         if kind in (Plan, wire.Ping, wire.Heartbeat):
@@ -131,9 +127,6 @@ class Dispatcher:
         self._assignments.detector.hear(peer, now_s := self._now_s())
         if isinstance(message, wire.Ping):
             self._paths.on_echo(peer, message.sent_s, now_s)
-        elif isinstance(message, Bequest) and message.turn == self._claimed_turn:
-            self._claimed_turn = None
-            self.engine.inherit(message)
 
     def _on_caller_lost(self, number: int) -> None:
         self.engine.disconnect(number)
@@ -155,8 +148,6 @@ class Dispatcher:
         self.callers.heartbeat(now_s)
         self._time_paths(now_s)
         self._throttle_pages()
-        if not self._runner.is_inheriting:
-            self._call_predecessor(None)
         return self._assignments.detector.tick(now_s)
 
     def _time_paths(self, now_s: float) -> None:
@@ -177,11 +168,7 @@ class Dispatcher:
                 case Pages():
                     self.links.send(self._assignments.partner, effect)
                     self._throttle_pages()
-                case Claim():
-                    self._call_predecessor(self._assignments.predecessor)
-                    self._claimed_turn = effect.turn
-                    self.links.send(self.links.predecessor, effect)
-                case Read() | Update() | Fetch():
+                case Read() | Update():
                     self._ask_disk(effect)
                 case Respond(gateway, reply):
                     self.callers.send(gateway, reply, can_wait=self._can_wait(reply))
@@ -217,21 +204,13 @@ class Dispatcher:
             self.engine.assign(self._assignments.assignment, self._shard)
             self._on_assigned(self._assignments.assignment, self._shard)
 
-    def _call_predecessor(self, peer: Peer | None) -> None:
-        if peer != self.links.predecessor:
-            self.links.predecessor = peer
-            self._keep_links()
-
     def _keep_links(self) -> None:
         assignments, ours = self._assignments, self._assignments.assignment
         self._paths.watch(assignments.stand_ins)
         self._timed = self._paths.peers
         wanted = dict.fromkeys(assignments.peers, ours.plan if ours else None)
-        if self.links.predecessor != assignments.predecessor:
-            self.links.predecessor = None
-        others = filter(None, (*self._timed, self.links.predecessor))
         self.links.keep(
-            wanted | {peer: None for peer in others if peer not in wanted}, assignments.downstream
+            wanted | {peer: None for peer in self._timed if peer not in wanted}, assignments.downstream
         )
 
     def _throttle_pages(self) -> None:

@@ -15,7 +15,6 @@ from relay.ring.messages import Admission, Cancel, ProtocolError, Submit
 from relay.ring.sizes import message_bytes
 from relay.speculation.drafters.distilled.file import DrafterFile
 from relay.store.files import DiskAnswer
-from relay.store.inheritance import Bequest
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.delay_line import DelayLine
 from relay.worker.loading import Loaded, newly_distilled
@@ -96,9 +95,6 @@ class Engine:
         elif isinstance(message, Cancel):
             # Dropping the link cancels all its requests.
             self._reject(source, "too many messages are waiting")
-
-    def inherit(self, bequest: Bequest) -> None:
-        self._inbox.put(lambda: self._runner.inherit(bequest, self._now_s()))
 
     def on_disk(self, answer: DiskAnswer) -> None:
         """From any thread."""

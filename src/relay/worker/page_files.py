@@ -9,19 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from relay.store.files import (
-    NAME,
-    DiskAnswer,
-    DiskRequest,
-    Fetch,
-    Fetched,
-    Found,
-    Listed,
-    Read,
-    Update,
-    Updated,
-    file_bytes,
-)
+from relay.store.files import NAME, DiskAnswer, DiskRequest, Found, Listed, Read, Updated, file_bytes
 
 THREADS = 8  # A disk is quick only when it has several reads to do.
 KEPT_FREE_SHARE, KEPT_FREE_BYTES = 0.1, 2 * 2**30  # The lesser is left for etcd, logs and everyone else.
@@ -64,8 +52,8 @@ class Folder:
             finally:
                 os.close(descriptor)
 
-    def touch(self, name: str, age_s: float = 0) -> None:
-        os.utime(self._path / name, ns=(time.time_ns() - int(age_s * 1e9),) * 2, follow_symlinks=False)
+    def touch(self, name: str) -> None:
+        os.utime(self._path / name, ns=(time.time_ns(),) * 2, follow_symlinks=False)
 
     def delete(self, name: str) -> None:
         if not (self._path / name).is_symlink():
@@ -84,37 +72,17 @@ def answer(folder: Folder, request: DiskRequest | None) -> DiskAnswer:
             with suppress(OSError):
                 pages[index] = address.decrypt(folder.read(address.name, file_bytes(request.page_bytes) + 1))
         return Found(request, pages)
-    if isinstance(request, Fetch):
-        return _fetch(folder, request)
     if request is None:
         return Listed.of(folder.list(), folder.room_bytes())
-    return _update(folder, request)
-
-
-def _fetch(folder: Folder, request: Fetch) -> Fetched:
-    files, left_bytes = {}, request.most_bytes
-    for name in request.names:
-        with suppress(OSError):
-            files[name] = folder.read(name, left_bytes)
-            left_bytes -= len(files[name])
-    return Fetched(request, files)
-
-
-def _update(folder: Folder, request: Update) -> Updated:
     for name in request.deleted:
         with suppress(OSError):
             folder.delete(name)
-    written = [address.name for address, _ in request.written] + [name for name, *_ in request.inherited]
+    written = [address.name for address, _ in request.written]
     lacking = {*written, *request.touched}
     for address, page in request.written:
         with suppress(OSError):
             folder.write(address.name, address.encrypt(page, os.urandom))
             lacking.discard(address.name)
-    for name, contents, age_s in request.inherited:
-        with suppress(OSError):
-            folder.write(name, contents)
-            folder.touch(name, age_s)
-            lacking.discard(name)
     for name in request.touched:
         with suppress(OSError):  # Somebody has deleted it, as they may.
             folder.touch(name)

@@ -23,8 +23,7 @@ from relay.ring.single_stage import SingleStage
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
 from relay.store.copies import Pages
-from relay.store.files import DiskAnswer, Fetched, FileIndex, Found, Listed
-from relay.store.inheritance import Bequest, Claim, Estate, Heir
+from relay.store.files import DiskAnswer, FileIndex, Found, Listed
 from relay.store.page_store import PageStore
 from relay.worker.assignment import Assignment, Shard
 from relay.worker.loading import Loaded
@@ -54,8 +53,6 @@ class StageRunner:
         """`load` takes layers and a capacity in pages. Only pages of this `fingerprint` are loaded."""
         self.files, self._fingerprint = FileIndex(disk_bytes), fingerprint
         self.store: PageStore | None = None
-        self._estate = Estate(self.files)
-        self._heir: Heir | None = None
         self.loaded: Loaded | None = None
         self.nan_guard, self._constraints = NanGuard(), constraints
         self._load, self._speculation, self._floor = load, speculation, floor
@@ -78,8 +75,7 @@ class StageRunner:
         """Load the layers, which is slow. If those in memory will do, they stay, with their prefix cache."""
         if shard and not self.holds(shard):
             self._leave()
-            self._assignment = self._heir = None
-            self.loaded = self.store = None  # So two sets are never in memory together.
+            self.loaded = self.store = self._assignment = None  # So two sets are never in memory together.
             self._constraints.prepare(shard.layers, shard.grammar_bytes)
             self.loaded, self._shard = self._load(shard.layers, shard.capacity_pages), shard
             self.store = PageStore(self.loaded.layers, shard.layers, self.files, self._fingerprint)
@@ -89,7 +85,6 @@ class StageRunner:
         """Call after `prepare`. A new generation starts with no sequences: the gateways place them again."""
         before, self._assignment = self._assignment, assignment
         if assignment is None:
-            self._heir = None
             self._leave()
             return
         if not self._stage or not before or before.plan.generation != assignment.plan.generation:
@@ -100,8 +95,6 @@ class StageRunner:
         assert self._cache and self.store
         dearest = max((spec.cost for spec in assignment.plan.stages), key=lambda cost: cost.row_s)
         self.store.serve(assignment.spec.cost.row_s, dearest.row_s, dearest.far_slot_s)
-        if assignment.spec.predecessor != (before and before.spec.predecessor):
-            self._heir = self.store.heir(now_s) if assignment.spec.predecessor else None
         if assignment.spec.partner:
             self.store.supply(self._cache.sequences, now_s, is_twin=assignment.spec.twin is not None)
 
@@ -169,22 +162,9 @@ class StageRunner:
                 self._first_stage.cancel(source, message.ticket)
             case Pages() if self.store:
                 return [*self.store.receive(message)]
-            case Claim() if reply := self._estate.receive(message, source, now_s):
-                return [Respond(source, reply) if isinstance(reply, Bequest) else reply]
         return []
 
-    def inherit(self, bequest: Bequest, now_s: float) -> None:
-        if self._heir:
-            self._heir.receive(bequest, now_s)
-
-    @property
-    def is_inheriting(self) -> bool:
-        """Safe to read from another thread."""
-        return (heir := self._heir) is not None and not heir.is_done
-
     def on_disk(self, answer: DiskAnswer, now_s: float) -> list[Effect]:
-        if isinstance(answer, Fetched):
-            return [Respond(*self._estate.on_fetched(answer, now_s))]
         if not isinstance(answer, Found):
             self.files.on_answer(answer, now_s)
         elif self.store:
@@ -193,7 +173,6 @@ class StageRunner:
         return [*self.files.update([], now_s)] if is_due else []
 
     def disconnect(self, source: GatewayId) -> None:
-        self._estate.disconnect(source)
         if self._first_stage:
             self._first_stage.drop_gateway(source)
 
@@ -211,11 +190,7 @@ class StageRunner:
     @property
     def wake_s(self) -> float:
         store_s = min(self.store.wake_s, self.store.loads.wake_s) if self.store else math.inf
-        return min(self._stage_wake_s, store_s, self._heir_wake_s)
-
-    @property
-    def _heir_wake_s(self) -> float:
-        return self._heir.wake_s if self._heir and self.idle and not self.is_mid_step else math.inf
+        return min(self._stage_wake_s, store_s)
 
     @property
     def _stage_wake_s(self) -> float:
@@ -233,8 +208,6 @@ class StageRunner:
             return Outgoing([*self.store.loads.outgoing(now_s)])
         if self.store and not self.is_mid_step and now_s >= self.store.wake_s:
             return Outgoing(self._store_pages(now_s), self.leaves_s)  # Not ahead of the last step's pages.
-        if self._heir and now_s >= self._heir_wake_s:
-            return Outgoing([*self._heir.outgoing(now_s)])
         if not self._stage or now_s < self._stage_wake_s:
             return Outgoing([])
         self._may_step = True

@@ -14,7 +14,6 @@ from relay.control.planner.spares import introduce_spares
 from relay.control.planner.twins import form_twins, introduce_twins
 from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
-from relay.store.files import EXPIRY_S
 
 
 class Planner:
@@ -24,7 +23,6 @@ class Planner:
         self._beyond_repair = Stopwatch[int]()  # This and the next two are keyed by generation.
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
-        self._inheriting = Stopwatch[tuple[str, str | None]]()  # By a stage's machine and its predecessor.
 
     def decide(self, view: View, seen: Observation, now_s: float) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes."""
@@ -36,7 +34,6 @@ class Planner:
         self._form(decision)
         introduce_twins(decision)
         introduce_spares(decision)
-        self._forget_predecessors(decision, now_s)
         return decision.changes()
 
     def cannot_wait(self, old: Plan, new: Plan) -> bool:
@@ -91,19 +88,6 @@ class Planner:
                 decision.dissolve(ring)
             else:
                 decision.put(replace(decision.plans[ring], draining=True))
-
-    def _forget_predecessors(self, decision: Decision, now_s: float) -> None:
-        """Their pages are believed, and by now all that they stored as stages have expired."""
-        specs = (spec for plan in decision.plans.values() for spec in plan.stages if spec.predecessor)
-        self._inheriting.observe(((spec.worker.name, spec.predecessor) for spec in specs), now_s)
-        over = self._inheriting.past(EXPIRY_S)
-        for plan in list(decision.plans.values()) if over else ():
-            kept = (
-                replace(spec, predecessor=None) if (spec.worker.name, spec.predecessor) in over else spec
-                for spec in plan.stages
-            )
-            if not decision.is_full:
-                decision.put(replace(plan, stages=tuple(kept)))
 
     def _form(self, decision: Decision) -> None:
         asked = self.settings.rings

@@ -156,8 +156,7 @@ def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[M
 
 def with_worker(decision: Decision, plan: Plan, stage: int, worker: Member) -> Plan:
     specs = list(plan.stages)
-    old, layers = specs[stage], specs[stage].layers
-    predecessor = old.predecessor if old.worker.name == worker.peer.name else old.worker.name
-    specs[stage] = replace(spec_for(worker, layers), twin=old.twin, home=old.home, predecessor=predecessor)
+    layers = specs[stage].layers
+    specs[stage] = replace(spec_for(worker, layers), twin=specs[stage].twin, home=specs[stage].home)
     capacity_pages = min(plan.capacity_pages, affordable_pages(worker, layers, decision.settings))
     return replace(plan, stages=tuple(specs), capacity_pages=capacity_pages)
