@@ -54,7 +54,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H8](h8-stale-files.md) | A file that was deleted from the model's folder stayed on its joiners | mended |  |
 | [H9](h9-gateways-moved.md) | Gateways that had all changed address never met again | mended | yes |
 | [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | mended | yes |
-| [H11](h11-needless-repairs.md) | Sound stages were replaced again and again | **partly mended** |  |
+| [H11](h11-needless-repairs.md) | Sound stages were replaced again and again | mended |  |
 | [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended | yes |
 | [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended | yes |
 | [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
@@ -100,5 +100,5 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | **partly mended** |  |
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
-| [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | **partly mended** |  |
+| [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |

@@ -1,11 +1,11 @@
 # D1: The documents said what was not so
 
-State: partly mended. `--drain-s`, the keys that `relay status` under systemd and `distill --url` need, the version in `/openapi.json` and a test that is gone are corrected.
+State: mended. `--drain-s`, the keys that `relay status` under systemd and `distill --url` need, the version in `/openapi.json` and a test that is gone are corrected.
 
 ## How it showed
 
 By following them. The toy's hit rates in `docs/drafters.md` were thought old, but measure 0.741 after two layers and 0.625 after three, as it says.
-Some promises were narrowed after a failing run (D3). Those of W2, W3, W11, H9, H10, L1, T1, T2 and T4 are restored, or are known issues. The floor's waits for its misses to be mended.
+Some promises were narrowed after a failing run (D3). Each has now been restored, or is a known issue in the README.
 
 ## Cause
 

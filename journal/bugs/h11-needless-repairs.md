@@ -1,6 +1,6 @@
 # H11: Sound stages were replaced again and again
 
-State: partly mended. The first repair for a fault is as quick as ever. If it proves needless or useless, the next must wait longer.
+State: mended. The first repair for a fault is as quick as ever. If it proves needless or useless, the next must wait longer.
 
 ## How it showed
 
@@ -27,10 +27,8 @@ their worst of the last 10 s, and the case against one stage weakens while anoth
 
 Over six seeds each, pauses of up to 1 s then cost one repair in 150 s, with one gateway or three, and with twins. Pauses of up to 2 or 3 s cost two to five.
 
-## What is left
-
-`python -m tools simulate --seed 20007 --liveness` fails with 20 repairs in 70 s. Workers there keep falling silent for a moment, and one of two rings is repaired
-again and again while the other keeps its generation. It was one of 44 fresh seeds. Its cause has not been found, and it has no test.
+A fresh seed of the liveness mode, 20007, then found one more. Two spares could send but not hear, and a broken ring tried them in turn every few seconds, for ever.
+A worker that was blamed, and has not been heard since, is now tried again only while no ring is serving.
 
 ## Test
 

@@ -11,6 +11,7 @@ from tests.simulator.stories import assert_unnoticed
 from tests.simulator.test_overload import cluster, job
 from tests.simulator.test_twins import slow_down
 from tools.simulator import Simulation
+from tools.simulator.liveness import LivenessRun
 
 pytestmark = pytest.mark.long
 
@@ -130,3 +131,7 @@ def test_after_false_alarms_a_stage_that_loses_power_is_still_replaced_within_th
     sim.crash(sim.stage(stage), power_loss=True)
 
     assert_unnoticed(sim, longest_gap_s=3)
+
+
+def test_deaf_spares_are_not_tried_in_turn_for_ever_while_another_ring_serves():
+    assert LivenessRun(20007).play().answers

@@ -80,6 +80,7 @@ class Liveness:
         self._standing = Stopwatch[_Accusation]()
         self._believed_s: dict[_Accusation, float] = {}  # When each accusation was last acted on.
         self._blamed: set[Peer] = set()
+        self._silent_culprits: set[Peer] = set()  # Unheard ever since they were blamed.
         self._stragglers: set[Peer] = set()
         self._history: dict[Peer, _Blame] = {}
         self._died_loading_s: dict[str, float] = {}  # By name, since the next life may well do the same.
@@ -153,10 +154,13 @@ class Liveness:
         """Whether the worker should not be tried even as a last resort.
 
         Each try would put off the merging of broken rings. A city may be hopeless although the gateway hears
-        it, if its neighbours in the rings cannot reach it.
+        it, if its neighbours in the rings cannot reach it. One that has failed a stage, and has not
+        been heard since, is tried again only if no ring is serving.
         """
         is_cut_off = peer.site in self._cut_off_sites and self._was_lately_blamed(peer)
-        return is_cut_off or self.fell_with_its_site(peer)
+        is_any_up = any(self.seen.policy(plan).is_up for plan in self._view.plans.values())
+        is_useless = peer in self._silent_culprits and is_any_up
+        return is_cut_off or is_useless or self.fell_with_its_site(peer)
 
     def live_culprits(self, site: str) -> int:
         """How many workers there have lately been blamed though alive. Several mean bad links."""
@@ -250,6 +254,7 @@ class Liveness:
         }
         for peer in self._blamed | self._stragglers:
             self._history[peer] = _Blame(now_s, was_heard=peer not in self.seen.unheard_s)
+        self._silent_culprits = (self._silent_culprits | self._blamed) & self.seen.unheard_s.keys()
         self._cut_off_sites &= {peer.site for peer in self._history if self._was_lately_blamed(peer)}
         blamed = Counter(peer.site for peer in self._blamed)
         self._cut_off_sites |= {site for site, count in blamed.items() if count > 1}
