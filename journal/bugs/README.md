@@ -72,6 +72,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended |  |
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended |  |
+| [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended |  |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended |  |
 | [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |

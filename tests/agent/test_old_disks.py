@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from relay.control.joining.messages import Sealed
-from relay.control.joining.roster import Roster
+from relay.control.joining.roster import Gateway, Roster
 from relay.control.joining.sealing import unseal
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
@@ -220,3 +220,28 @@ def test_no_roster_is_too_large_for_a_revocation(machines: Machines) -> None:
     machines.wait_until(lambda: len(second.folder.roster.machines) > 40_000, 120)
 
     assert first.operate("token", f"--revoke={token}").returncode == 0
+
+
+def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Machines) -> None:
+    first = machines.serve("toy", *OPEN)
+    second = machines.join("second", first.token("--gateway"), "--gateway", *OPEN)
+    first.folder.api_keys.write_text("kept alice\nleaked bob\n")
+    machines.wait_until(lambda: status_for(first, "leaked") == status_for(second, "leaked") == 200)
+    power_off(machines, first)
+    second.folder.api_keys.write_text("kept alice\n")
+    machines.wait_until(lambda: second.folder.roster.api_keys.record("leaked").is_deleted)
+    power_off(machines, second)
+    before = first.folder.roster
+
+    # A gateway takes the ports that its roster says it had, so this gives each the other's.
+    for machine, other in (first, second), (second, first):
+        roster, theirs = machine.folder.roster, before.gateways[other.name]
+        moved = Gateway(roster.gateways[machine.name].stamp + 1, theirs.address, theirs.peer_url)
+        machine.folder.save_roster(roster.merge(Roster(gateways={machine.name: moved})))
+    machines.reboot(first)
+    machines.wait_until(lambda: first.has_said(f"Start {second.name}") or status_for(first, "leaked"))
+    assert status_for(first, "leaked") is None
+
+    machines.reboot(second)
+    machines.wait_until(lambda: status_for(first, "kept") == status_for(second, "kept") == 200)
+    assert status_for(first, "leaked") == 401

@@ -16,7 +16,16 @@ rosters = st.builds(
     st.frozensets(words),
     stamps,
     st.builds(Keyring, stamps, words, st.dictionaries(words, st.builds(Key, stamps, stamps, words, words))),
+    successors=st.dictionaries(words, st.builds(Gateway, stamps, words, words)),
 )
+
+
+def after_starts(*starts: tuple[str, str], roster: Roster | None = None) -> Roster:
+    """Each is a gateway's name, and its address."""
+    roster = roster or Roster()
+    for name, address in starts:
+        roster = roster.merge(roster.announcement(name, address, address, now_s=0))
+    return roster
 
 
 @given(rosters, rosters, rosters)
@@ -30,9 +39,33 @@ def test_neither_the_order_of_merging_nor_repeating_it_matters(a: Roster, b: Ros
 
 
 def test_a_gateway_that_lost_its_disk_gives_way_to_the_new_one_at_its_address() -> None:
-    old, new = Gateway(1, "host:7401", "https://host:7402"), Gateway(2, "host:7401", "https://host:7402")
+    roster = after_starts(("z-old", "here"), ("a-new", "here"))
 
-    assert Roster(gateways={"z-old": old, "a-new": new}).current_gateways == {"a-new": new}
+    assert roster.current_gateways == {"a-new": roster.gateways["a-new"]}
+
+
+def test_it_stays_away_when_the_new_one_moves_unless_it_comes_back_itself() -> None:
+    moved = after_starts(("old", "here"), ("new", "here"), ("new", "there"))
+
+    assert list(moved.current_gateways) == ["new"]
+    assert list(after_starts(("old", "here"), roster=moved).current_gateways) == ["new", "old"]
+
+
+def test_so_does_one_that_gave_way_before_the_upgrade() -> None:
+    roster = Roster(gateways={"old": Gateway(1, "here", ""), "new": Gateway(2, "here", "")})
+
+    assert list(after_starts(("new", "there"), roster=roster).current_gateways) == ["new"]
+
+
+def test_a_gateway_that_is_only_down_is_awaited_by_one_that_restarts_at_its_address() -> None:
+    roster = after_starts(("a", "here"), ("b", "there"), ("a", "there"))
+    catching_up = CatchUp("a", is_new=False, needs_company=False)
+
+    for _ in range(PATIENCE_ROUNDS):
+        catching_up.on_round(roster)
+
+    assert "Start b" in (catching_up.problem(roster) or "")
+    assert list(roster.reachable_gateways) == ["a"]
 
 
 def test_a_machine_asks_its_own_site_first_and_never_two_gateways_of_one_site_among_three() -> None:

@@ -93,7 +93,7 @@ def _holders(replies: Sequence[Gossip], roster: Roster) -> set[str]:
 
 
 def _addresses(folder: StateFolder, roster: Roster) -> list[str]:
-    others = [each.address for name, each in roster.current_gateways.items() if name != _own_name(folder)]
+    others = [each.address for name, each in roster.reachable_gateways.items() if name != _own_name(folder)]
     return [folder.gateway.gateways()[0], *others]
 
 

@@ -86,9 +86,7 @@ class EtcdMember:
         """What the others are told follows from the same look, so our stamp is a promise that is kept."""
         roster, answering, now_s = self._gossiper.roster, self._gossiper.answering, time.monotonic()
         gateways = roster.current_gateways
-        theirs = {
-            name: answering[each.address].etcd for name, each in gateways.items() if each.address in answering
-        }
+        theirs = {each.standing.name: each.etcd for each in answering.values()}
         has_disk = any(self._disk.glob("member/wal/*.wal"))
         names, is_level = sorted({*gateways, self._name}), self._gossiper.is_level
         seen = Situation(names, theirs, roster.etcd_stamp, self._running, has_disk, is_level)
@@ -164,7 +162,7 @@ class EtcdMember:
     def _names_of(self, members: list[Any]) -> tuple[str, ...]:
         """A learner that has not started has no name in etcd, so they are told by their addresses."""
         urls = {url for member in members for url in member["peerURLs"]}
-        gateways = self._gossiper.roster.current_gateways
+        gateways = self._gossiper.roster.reachable_gateways
         return tuple(name for name, each in gateways.items() if inner_url(each.peer_url) in urls)
 
     async def _tend(self, members: list[Any]) -> None:

@@ -66,6 +66,7 @@ class GatewayServices:
         self.gateway_flags: list[str] = []  # Known once the registrar has its port.
         self._refusals: dict[str, float] = {}  # When each was told.
         self._announced: Gateway | None = None
+        self._outbid: set[str] = set()
         self._ports = Ports()
         self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
@@ -158,20 +159,28 @@ class GatewayServices:
         return registrar_port
 
     def _claim(self, address: str, peer_url: str) -> None:
-        last = max((each.stamp for each in self.gossiper.roster.gateways.values()), default=0)
-        used = frozenset({(self._name, address)})
-        self._announced = Gateway(next_stamp(last, time.time()), address, peer_url)
-        self.gossiper.merge(Roster(gateways={self._name: self._announced}, addresses_used=used))
+        announcement = self.gossiper.roster.announcement(self._name, address, peer_url, time.time())
+        self._announced = announcement.gateways[self._name]
+        self.gossiper.merge(announcement)
+
+    def _is_outranked(self, roster: Roster, ours: Gateway) -> bool:
+        """By a record whose clock was ahead: an earlier life's, or that of our address's last holder.
+
+        Each of those is outbid once, or two live gateways that advertise one address would never stop.
+        """
+        later = {
+            name for name, each in roster.gateways.items() if each.address == ours.address and each > ours
+        }
+        is_new, self._outbid = bool(later - self._outbid), self._outbid | later
+        return is_new or roster.gateways[self._name] > ours
 
     def _etcd_context(self) -> ssl.SSLContext:
         credentials = self._folder.outside_etcd if self._outside_etcd else self._folder.registrar
         return credentials.client_context() if credentials.key.exists() else ssl.create_default_context()
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
-        if self._announced and roster.gateways[self._name] > self._announced:
-            self._claim(
-                self._announced.address, self._announced.peer_url
-            )  # An earlier life's clock was ahead.
+        if self._announced and self._is_outranked(roster, self._announced):
+            self._claim(self._announced.address, self._announced.peer_url)
             roster = self.gossiper.roster
         _, port = split_address(roster.gateways[self._name].address)
         others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
@@ -184,6 +193,7 @@ class GatewayServices:
             self._terminal.say(f"{name} has been removed")
         if len(roster.current_gateways) == 2 != len(before.current_gateways):
             self._terminal.say(TWO_GATEWAYS)
-        if roster.removed != before.removed and not self.gossiper.others and not self.gossiper.is_level:
+        is_alone = not roster.current_gateways.keys() - {self._name}
+        if roster.removed != before.removed and is_alone and not self.gossiper.is_level:
             # This disk is an old copy, so the only copy of etcd's still has those machines in their rings.
             self.gossiper.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time())))

@@ -71,15 +71,27 @@ class Gossiper:
 
     @property
     def others(self) -> list[str]:
-        return [each.address for name, each in self.roster.current_gateways.items() if name != self.name]
+        return [each.address for name, each in self.roster.reachable_gateways.items() if name != self.name]
 
     @property
     def answering(self) -> dict[str, Gossip]:
-        """The latest word of each other gateway that has lately answered, by its address."""
-        since_s, others = time.monotonic() - FRESH_S, self.others
+        """The latest word of each other gateway that has lately answered, by its address.
+
+        It is that gateway's own, even if another has just taken the address, so no word counts twice.
+        """
+        since_s = time.monotonic() - FRESH_S
+        names = {each.address: name for name, each in self.roster.reachable_gateways.items()}
         return {
-            at: heard.gossip for at, heard in self._heard.items() if at in others and heard.at_s > since_s
+            at: gossip
+            for at, (gossip, at_s) in self._heard.items()
+            if at_s > since_s and names.get(at) == gossip.standing.name != self.name
         }
+
+    @property
+    def silent(self) -> list[str]:
+        """The other gateways that have not."""
+        heard = {self.name, *(each.standing.name for each in self.answering.values())}
+        return sorted(self.roster.current_gateways.keys() - heard)
 
     def merge(self, roster: Roster) -> None:
         """It is on disk by the time this returns. If that raises OSError, it holds all the same."""
@@ -146,14 +158,15 @@ class Gossiper:
                 await asyncio.sleep(EVERY_S)
 
     def _to_call(self) -> list[str]:
-        """A silent gateway may be back at an earlier address, on a disk too old to know that it ever left."""
-        taken, answering = {each.address for each in self.roster.gateways.values()}, self.answering
+        """A silent gateway may be back at an earlier address, on a disk too old to know that it ever left.
+
+        One whose address has been taken may be at anybody's earlier one, as when two change places.
+        """
+        roster, silent = self.roster, self.silent
+        taken = {each.address for each in roster.gateways.values()}
         self._leads -= {*self._heard, *taken}
-        silent = {
-            name for name, each in self.roster.current_gateways.items() if each.address not in answering
-        }
-        silent.discard(self.name)
-        earlier = sorted({at for name, at in self.roster.addresses_used if name in silent} - taken)
+        movers = silent if roster.reachable_gateways.keys() >= set(silent) else roster.gateways
+        earlier = sorted({at for name, at in roster.addresses_used if name in movers} - taken)
         guesses = [earlier[next(self._turns) % len(earlier)]] if earlier else []
         return [*self.others, *guesses, *(self._leads if silent or not self.is_level else ())]
 

@@ -61,9 +61,7 @@ class Readiness:
     def _why_no_quorum(self) -> str:
         if self._outside_etcd:
             return f"etcd at {','.join(self._outside_etcd)} does not answer; check it, and --etcd-tls-dir"
-        gateways = self._gossiper.roster.current_gateways
-        unheard = set(self._gossiper.others) - self._gossiper.answering.keys()
-        silent = [name for name, each in gateways.items() if each.address in unheard]
+        gateways, silent = self._gossiper.roster.current_gateways, self._gossiper.silent
         if 2 * len(silent) >= len(gateways):
             return (
                 f"too few gateways are up to agree on a ring. Start {' or '.join(silent)} again; "

@@ -34,6 +34,8 @@ class Roster(Struct, frozen=True):
     etcd_stamp: int = 0  # Of the last time that etcd was started afresh.
     api_keys: Keyring = Keyring()
     addresses_used: frozenset[tuple[str, str]] = frozenset()  # Each gateway's name, with any that it has had.
+    # For a gateway that lost its disk, the first record of the newcomer that took its address.
+    successors: dict[str, Gateway] = {}
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -44,6 +46,7 @@ class Roster(Struct, frozen=True):
             etcd_stamp=max(self.etcd_stamp, other.etcd_stamp),
             api_keys=self.api_keys.merge(other.api_keys),
             addresses_used=self.addresses_used | other.addresses_used,
+            successors=_greatest(self.successors, other.successors),
         )
 
     def digest(self) -> bytes:
@@ -54,17 +57,45 @@ class Roster(Struct, frozen=True):
 
     @property
     def current_gateways(self) -> dict[str, Gateway]:
-        """Not those removed, nor one whose address another has since taken, as after a lost disk."""
+        """Those that are awaited and counted. Not those removed, nor one that a newcomer has succeeded."""
+        names = sorted(self.gateways.keys() - self.removed)
+        return {name: self.gateways[name] for name in names if not self._is_succeeded(name)}
+
+    def _is_succeeded(self, name: str) -> bool:
+        """If it was only down, its next record undoes this."""
+        last, successor = self.gateways[name], self.successors.get(name)
+        return successor is not None and last.address == successor.address and last.stamp < successor.stamp
+
+    @property
+    def reachable_gateways(self) -> dict[str, Gateway]:
+        """Those that can be called. One that is down has no address, once another has restarted at its."""
+        holders = self._holders.values()
+        return {name: each for name, each in self.current_gateways.items() if name in holders}
+
+    @property
+    def _holders(self) -> dict[str, str]:
+        """Who last took each address."""
         oldest_first = sorted(self.gateways.items(), key=lambda entry: (entry[1], entry[0]))
-        holders = {gateway.address: name for name, gateway in oldest_first}
-        return {name: self.gateways[name] for name in sorted(holders.values()) if name not in self.removed}
+        return {gateway.address: name for name, gateway in oldest_first}
+
+    def announcement(self, name: str, address: str, peer_url: str, now_s: float) -> "Roster":
+        """What the gateway that has this roster adds to it, to say where it is."""
+        last = max((each.stamp for each in self.gateways.values()), default=0)
+        record, successors = Gateway(next_stamp(last, now_s), address, peer_url), {}
+        if not self.addresses_used:  # It is from Relay 0.3, in which any later holder was a successor.
+            heirs = {each: self._holders[gateway.address] for each, gateway in self.gateways.items()}
+            successors = {each: self.gateways[heir] for each, heir in heirs.items() if each != heir}
+        if name not in self.gateways and address in self._holders:
+            successors[self._holders[address]] = record
+        used = frozenset({(name, address)})
+        return Roster(gateways={name: record}, addresses_used=used, successors=successors)
 
     def addresses_for(self, machine: str) -> list[str]:
         """The gateways in the order that it should use them: its own site's first, and then a site at a time.
 
         So the first few are never lost together. Each machine has its own order, which spreads the load.
         """
-        gateways, taken, turns = self.current_gateways, Counter[str](), {}
+        gateways, taken, turns = self.reachable_gateways, Counter[str](), {}
         for name in sorted(gateways, key=lambda name: (name != machine, _draw(machine, name))):
             turns[name] = taken[site_of(name)], site_of(name) != site_of(machine)
             taken[site_of(name)] += 1
