@@ -73,6 +73,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended |  |
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended |  |
+| [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended |  |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended |  |
 | [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
@@ -103,3 +104,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
+| [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,14 +1,18 @@
 """With three gateways, any one machine may lose its disk, get an old one back, or be destroyed."""
 
 import shutil
+from base64 import b64encode
 from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import httpx
 import psutil
+import pytest
 
-from experiments.own_etcd import running_etcd
+from experiments.own_etcd import Etcd, running_etcd
+from relay.control import keys
+from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
@@ -141,3 +145,31 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
 
         machines.reboot(first)
         machines.wait_until(is_back)
+
+
+def is_registered(machine: Machine, etcd: Etcd) -> bool:
+    query = {"key": b64encode(keys.member_key(machine.name + GATEWAY_SUFFIX)).decode()}
+    try:
+        return "kvs" in etcd.ask(etcd.members[0], "kv/range", query)
+    except httpx.HTTPError:
+        return False
+
+
+@pytest.mark.long
+def test_a_joined_gateway_follows_serve_to_the_operators_etcd_and_back(
+    tmp_path: Path, credentials: Credentials
+) -> None:
+    with running_etcd(tmp_path, credentials) as etcd, closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--advertise=127.0.0.1", "--suspect-after-s=5")
+        second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+        machines.wait_until(lambda: second.is_serving() and is_whole([first, second]))
+
+        first.command += [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
+        machines.reboot(first)
+        machines.wait_until(lambda: second.has_said("settings have changed"))
+        machines.wait_until(lambda: is_registered(second, etcd))
+        machines.wait_until(lambda: second.is_serving() and not voters(second))
+
+        del first.command[-2:]
+        machines.reboot(first)
+        machines.wait_until(lambda: is_whole([first, second]))

@@ -3,7 +3,7 @@
 import os
 import signal
 import subprocess
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +17,7 @@ from relay.backend.layers import LayerRange
 from relay.cli import build_app
 from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
-from relay.processes import RELAY, wait_until
+from relay.processes import RELAY, ProcessGroup, wait_until
 from relay.speculation.drafters.distilled.drafter import DistilledDrafter
 from relay.speculation.drafters.distilled.file import WEIGHT_LIMIT, default_path, read_drafter
 from relay.speculation.drafters.distilled.training.agreement import (
@@ -162,6 +162,22 @@ def test_ctrl_c_ends_it_and_its_stages_without_a_traceback(tmp_path: Path) -> No
                 os.killpg(process.pid, signal.SIGKILL)
 
     assert (process.returncode, "Traceback" in complaints) == (130, False), complaints
+
+
+@pytest.mark.long
+def test_its_samples_go_with_it_however_it_is_ended(tmp_path: Path) -> None:
+    (scratch := tmp_path / "scratch").mkdir()
+    (corpus := tmp_path / "corpus.txt").write_text(CORPUS)
+    command = [*RELAY, "distill", f"--out={tmp_path / 'drafter'}", f"--corpus={corpus}", "--cores=1"]
+
+    with closing(ProcessGroup()) as group:
+        process = group.spawn(command, tmp_path / "log", {"TMPDIR": str(scratch)})
+        assert wait_until(
+            lambda: any(scratch.glob("*distill*")) and psutil.Process(process.pid).children(), 600
+        )
+        process.terminate()
+
+        assert wait_until(lambda: not any(scratch.glob("*distill*")), 60)
 
 
 def has_loaded(process: psutil.Process) -> bool:

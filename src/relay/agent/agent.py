@@ -10,7 +10,8 @@ from typing import Any
 import uvloop
 
 from relay.agent.child import Child
-from relay.agent.gateway_services import Chore, GatewayServices
+from relay.agent.etcd_in_use import Chore
+from relay.agent.gateway_services import GatewayServices
 from relay.agent.machine import Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
@@ -95,7 +96,10 @@ class Agent:
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
-            chores = await self.services.begin(stack) if self.services else [Witness(self.machine.folder).run]
+            if self.services:
+                chores = await self.services.begin(stack, self._persist)
+            else:
+                chores = [Witness(self.machine.folder).run]
             self._invite()
             on_listening()
             chores += [self._poller.run, self._keep_nodes, self._drain_when_asked]

@@ -23,6 +23,8 @@ class EtcdConnection:
 
     async def open(self, path: str, body: bytes, timeout_s: float | None) -> aiohttp.ClientResponse:
         """Raises EtcdError. The next call then goes to the next URL."""
+        if self._session.closed:
+            raise EtcdError("the cluster has moved to another etcd")
         url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S)
         try:
             return await self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout)

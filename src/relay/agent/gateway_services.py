@@ -1,16 +1,16 @@
 """What a gateway's machine runs besides its nodes: the registrar, gossip, etcd and the sharing of keys."""
 
 import asyncio
-import ssl
 import time
-from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack, closing
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 from functools import partial
 
 from relay.agent import gossip
 from relay.agent.child import Child
 from relay.agent.enrolment import note_gateways
 from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_in_use import Chore, EtcdInUse, Persist
 from relay.agent.etcd_member import EtcdMember
 from relay.agent.etcd_tunnel import tunnel
 from relay.agent.gossip import Gossiper
@@ -34,7 +34,6 @@ from relay.transport.tcp import split_address
 TWO_GATEWAYS = "With two gateways, mending a ring needs both. With a third, any one may be lost."
 KEYS_MAY_BE_OLD = "The API stays closed until this gateway has caught up, since its keys may be old."
 
-Chore = Callable[[], Coroutine[None, None, None]]
 LEVEL_LOOK_S = 0.05
 REFUSALS_TOLD_A_MINUTE = 20
 MAX_REASON_CHARS = 400
@@ -71,9 +70,10 @@ class GatewayServices:
         self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
-        self._outside_etcd = model_files.replica.spec.layout.etcd
+        outside_etcd = model_files.replica.spec.layout.etcd
+        self._etcd_in_use = EtcdInUse(self._folder, self.gossiper, outside_etcd, self.etcd_url)
         self._readiness = Readiness(
-            api.url(LOOPBACK), self.gossiper, self.etcd, self._outside_etcd, terminal.say
+            api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
         )
 
     @property
@@ -98,7 +98,7 @@ class GatewayServices:
             self._refusals[told] = now_s
             self._terminal.say("".join(filter(str.isprintable, told)))
 
-    async def begin(self, stack: AsyncExitStack) -> list[Chore]:
+    async def begin(self, stack: AsyncExitStack, persist: Persist) -> list[Chore]:
         """Start the registrar. Returns what must then run for as long as `stack` is open."""
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._registrars))
@@ -107,24 +107,15 @@ class GatewayServices:
         for keys in self._keys.values():
             keys.begin()
         peer_port = stack.enter_context(closing(self._ports)).reserve()
-        connection = EtcdConnection(self._outside_etcd or [self.etcd_url], self._etcd_context())
-        stack.push_async_callback(connection.close)
-        member = None
-        if not self._outside_etcd:
-            urls = self.etcd_url, f"https://{LOOPBACK}:{peer_port}"
-            member = EtcdMember(folder, self.gossiper, self._registrars, connection, self.etcd, *urls)
-            await stack.enter_async_context(
-                tunnel(folder.registrar, self.gossiper, listeners.bind, peer_port, self._proxy_port)
-            )
-        registrar = Registrar(self, folder, self.gossiper, connection, member)
+        registrar = Registrar(self, folder, self.gossiper, self._etcd_in_use)
         context = folder.registrar.server_context(clients=folder.worker.authority)
         await stack.enter_async_context(registrar.listening(listeners.bind, registrar_port, context))
         return [
             self.gossiper.run,
-            partial(self._readiness.watch, connection),
+            self._readiness.watch,
             *(keys.run for keys in self._keys.values()),
             folder.registrar.keep_fresh,
-            *([member.run] if member else []),
+            partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),
         ]
 
     async def catch_up_on_keys(self) -> None:
@@ -174,9 +165,12 @@ class GatewayServices:
         is_new, self._outbid = bool(later - self._outbid), self._outbid | later
         return is_new or roster.gateways[self._name] > ours
 
-    def _etcd_context(self) -> ssl.SSLContext:
-        credentials = self._folder.outside_etcd if self._outside_etcd else self._folder.registrar
-        return credentials.client_context() if credentials.key.exists() else ssl.create_default_context()
+    @asynccontextmanager
+    async def _own_member(self, peer_port: int, connection: EtcdConnection) -> AsyncIterator[EtcdMember]:
+        folder, bind = self._folder, self._machine.listeners.bind
+        urls = self.etcd_url, f"https://{LOOPBACK}:{peer_port}"
+        async with tunnel(folder.registrar, self.gossiper, bind, peer_port, self._proxy_port):
+            yield EtcdMember(folder, self.gossiper, self._registrars, connection, self.etcd, *urls)
 
     def _on_roster(self, before: Roster, roster: Roster) -> None:
         if self._announced and self._is_outranked(roster, self._announced):

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from relay.agent.model_files import ModelFiles
 from relay.agent.state_folder import StateFolder
+from relay.control.fingerprint import PROTOCOL_VERSION
 from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.messages import EtcdState, Gossip
@@ -18,6 +19,7 @@ from relay.control.joining.roster import Roster
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
+OTHER_VERSION = "another version of Relay is running on {}; install the same version on every machine"
 
 
 class Heard(NamedTuple):
@@ -54,12 +56,23 @@ class Gossiper:
         spec_stamp = self._model_files.replica.spec.stamp
         standing = self._catching_up.standing(self.roster)
         is_saved = self._saved is self.roster
-        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved)
+        return Gossip(roster, self.etcd, spec_stamp, standing, self._digest, is_saved, PROTOCOL_VERSION)
 
     @property
     def problem(self) -> str | None:
         """Why this gateway may neither answer nor vote. None once it is level with its cluster."""
-        return self._catching_up.problem(self.roster)
+        problem = self._catching_up.problem(self.roster)
+        if problem and (names := self._of_other_versions):
+            return OTHER_VERSION.format(" and ".join(names))
+        return problem
+
+    @property
+    def _of_other_versions(self) -> list[str]:
+        """The gateways that are up, but whose word we cannot take."""
+        since_s = time.monotonic() - FRESH_S
+        fresh = {at: heard.gossip for at, heard in self._heard.items() if heard.at_s > since_s}
+        others = {at for at, gossip in fresh.items() if gossip.protocol != PROTOCOL_VERSION}
+        return [name for name, each in self.roster.reachable_gateways.items() if each.address in others]
 
     @property
     def awaited_workers(self) -> list[str]:

@@ -2,12 +2,12 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import httpx
 
 from relay.agent.child import Child
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.gateway.errors import NOT_SERVING
 from relay.gateway.keys import own_headers
@@ -25,15 +25,15 @@ class Readiness:
         url: str,
         gossiper: Gossiper,
         etcd: Child,
-        outside_etcd: Sequence[str],
+        in_use: EtcdInUse,
         tell: Callable[[str], None],
     ) -> None:
         self.problem: str | None = STARTING
-        self._url, self._gossiper, self._etcd, self._outside_etcd = url, gossiper, etcd, outside_etcd
+        self._url, self._gossiper, self._etcd, self._in_use = url, gossiper, etcd, in_use
         self._tell, self._context = tell, 0
         self._operator = own_headers(url)  # Before the gateway starts, which may have to inherit it.
 
-    async def watch(self, connection: EtcdConnection) -> None:
+    async def watch(self) -> None:
         """For ever."""
         began_s = time.monotonic()
         # The API's certificate names the host that its clients use, which we may not.
@@ -42,7 +42,7 @@ class Readiness:
         ) as http:
             while True:
                 problem = await self._ask_gateway(http)
-                if problem and time.monotonic() - began_s > GRACE_S and not await connection.has_quorum():
+                if problem and time.monotonic() - began_s > GRACE_S and not await self._in_use.has_quorum():
                     problem = self._why_no_quorum()
                 self.problem = problem
                 await asyncio.sleep(EVERY_S)
@@ -59,8 +59,8 @@ class Readiness:
             return STARTING
 
     def _why_no_quorum(self) -> str:
-        if self._outside_etcd:
-            return f"etcd at {','.join(self._outside_etcd)} does not answer; check it, and --etcd-tls-dir"
+        if urls := self._in_use.choice.urls:
+            return f"etcd at {','.join(urls)} does not answer; check it, and --etcd-tls-dir"
         gateways, silent = self._gossiper.roster.current_gateways, self._gossiper.silent
         if 2 * len(silent) >= len(gateways):
             return (

@@ -17,8 +17,7 @@ import msgspec
 from aiohttp import web
 
 from relay.agent import etcd_guard
-from relay.agent.etcd_connection import EtcdConnection
-from relay.agent.etcd_member import EtcdMember
+from relay.agent.etcd_in_use import EtcdInUse
 from relay.agent.gossip import Gossiper
 from relay.agent.join_handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.state_folder import StateFolder
@@ -68,10 +67,9 @@ class Registrar:
         host: RegistrarOwner,
         folder: StateFolder,
         gossiper: Gossiper,
-        connection: EtcdConnection,
-        member: EtcdMember | None,
+        etcd: EtcdInUse,
     ) -> None:
-        self._host, self._gossiper, self._connection, self._member = host, gossiper, connection, member
+        self._host, self._gossiper, self._in_use = host, gossiper, etcd
         self._allowances = etcd_guard.Allowances()
         self._joins = JoinHandler(folder, gossiper)
         self._authority = Authority.at(folder.registrar_authority)
@@ -195,12 +193,13 @@ class Registrar:
             if not self._allowances.spend(holder.name, len(await request.read()), time.monotonic()):
                 raise NotYetError("this node is calling etcd too often")
         body = etcd_guard.permit(holder, call, await request.read(), self._authority.secret)
-        if self._member:
-            self._member.check_open()
+        _, connection, member = self._in_use.opened
+        if member:
+            member.check_open()
         if call != "watch":
-            return web.Response(body=await self._connection.call(call, body))
+            return web.Response(body=await connection.call(call, body))
         response = web.StreamResponse()
-        async with await self._connection.open(call, body, timeout_s=None) as events:
+        async with await connection.open(call, body, timeout_s=None) as events:
             with suppress(aiohttp.ClientError, OSError, UserError, NotYetError):
                 await response.prepare(request)
                 async for chunk in events.content.iter_any():
@@ -216,9 +215,9 @@ class Registrar:
 
     async def _readmit(self, request: web.Request) -> web.Response:
         self._caller(request, gateway=True)
-        if self._member is None:
+        if (member := self._in_use.opened.member) is None:
             raise EtcdError("this cluster uses its operator's own etcd")
-        return _json(await self._member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))
+        return _json(await member.readmit(msgspec.json.decode(await request.read(), type=EtcdRejoin)))
 
 
 @web.middleware

@@ -15,6 +15,7 @@ from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
+from relay.agent.etcd_in_use import choice_on_disk
 from relay.agent.machine import HttpApi, Machine
 from relay.agent.model_files import ModelFiles, copy_files
 from relay.agent.network import Listeners, overlay_hosts, own_host, own_site
@@ -69,8 +70,10 @@ def serve(
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
         if etcd_credentials:
-            for path in (etcd_credentials.authority, etcd_credentials.certificate, etcd_credentials.key):
+            for path in etcd_credentials.files:
                 write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
+        choice = choice_on_disk(folder, replica.spec.stamp, layout.etcd)
+        folder.save_roster(folder.roster.merge(Roster(etcd_choice=choice)))
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)

@@ -18,6 +18,7 @@ from relay.cli.client_options import ApiKey
 from relay.cli.status import fetch_status
 from relay.disk import check_replaceable
 from relay.errors import UserError
+from relay.processes import temporary_folder
 
 if TYPE_CHECKING:
     from relay.model.checkpoint import Checkpoint
@@ -78,8 +79,8 @@ def distill(
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
     headers = {"Authorization": f"Bearer {api_key}"} if api_key else {}
-    with tempfile.TemporaryDirectory(prefix="relay-distill-") as folder, _progress(end_s) as report:
-        job = recipe.Distillation(checkpoint, shape, Path(folder), 60 * minutes, end_s, cores)
+    with temporary_folder("-relay-distill") as folder, _progress(end_s) as report:
+        job = recipe.Distillation(checkpoint, shape, folder, 60 * minutes, end_s, cores)
         teachers = (
             [ClusterTeacher(checkpoint, len(split[0]), url, headers)] * streams
             if url

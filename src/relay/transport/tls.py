@@ -53,6 +53,7 @@ class Credentials:
         self.authority = directory / "ca.pem"
         self.certificate = directory / "node.pem"
         self.key = directory / "node-key.pem"
+        self.files = self.authority, self.certificate, self.key
         self.registrar_authority = directory / "registrar-ca.pem"
         self.gateways_file, self.removed_file = directory / "gateways", directory / "removed"
         self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.

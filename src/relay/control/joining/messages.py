@@ -93,6 +93,7 @@ class Gossip(Struct, frozen=True):
     standing: Standing = Standing()
     roster_digest: bytes = b""  # Of the sender's whole roster.
     is_saved: bool = True  # That roster is on the sender's disk.
+    protocol: int = 0  # The sender's `PROTOCOL_VERSION`.
 
 
 class Sealed(Struct, frozen=True):

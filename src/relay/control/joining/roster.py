@@ -26,6 +26,12 @@ class Gateway(Struct, frozen=True, order=True):
     peer_url: str  # Of its member of etcd.
 
 
+class EtcdChoice(Struct, frozen=True, order=True):
+    stamp: int = 0  # Of the cluster spec that came with it.
+    urls: tuple[str, ...] = ()  # The operator's own etcd, if any.
+    credentials: tuple[bytes, ...] = ()  # For that: an authority, a certificate and a key, or none.
+
+
 class Roster(Struct, frozen=True):
     machines: dict[str, str] = {}  # The digest of each one's public key, by name.
     gateways: dict[str, Gateway] = {}  # By their machines' names. See `current_gateways`.
@@ -36,6 +42,7 @@ class Roster(Struct, frozen=True):
     addresses_used: frozenset[tuple[str, str]] = frozenset()  # Each gateway's name, with any that it has had.
     # For a gateway that lost its disk, the first record of the newcomer that took its address.
     successors: dict[str, Gateway] = {}
+    etcd_choice: EtcdChoice = EtcdChoice()
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -47,6 +54,7 @@ class Roster(Struct, frozen=True):
             api_keys=self.api_keys.merge(other.api_keys),
             addresses_used=self.addresses_used | other.addresses_used,
             successors=_greatest(self.successors, other.successors),
+            etcd_choice=max(self.etcd_choice, other.etcd_choice),
         )
 
     def digest(self) -> bytes:

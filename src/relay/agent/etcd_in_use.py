@@ -1,0 +1,92 @@
+"""The etcd that this gateway lets nodes into: its own member, or the operator's. The roster says which.
+
+So the choice spreads as a removal does. A gateway that has heard of a later one lets nobody into the last.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Coroutine
+from contextlib import AbstractAsyncContextManager, AsyncExitStack
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_member import TICK_S, EtcdMember
+from relay.agent.gossip import Gossiper
+from relay.agent.state_folder import StateFolder
+from relay.control.etcd.bodies import EtcdError
+from relay.control.joining.roster import EtcdChoice
+from relay.disk import write_whole
+
+Chore = Callable[[], Coroutine[None, None, None]]
+Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
+OpenMember = Callable[[EtcdConnection], AbstractAsyncContextManager[EtcdMember]]
+
+
+class Opened(NamedTuple):
+    choice: EtcdChoice
+    connection: EtcdConnection
+    member: EtcdMember | None  # None with an etcd of the operator's.
+
+
+def choice_on_disk(folder: StateFolder, stamp: int, urls: tuple[str, ...]) -> EtcdChoice:
+    """With the credentials that were last given."""
+    files = folder.outside_etcd.files if urls and folder.outside_etcd.key.exists() else ()
+    return EtcdChoice(stamp, urls, tuple(file.read_bytes() for file in files))
+
+
+class EtcdInUse:
+    def __init__(self, folder: StateFolder, gossiper: Gossiper, urls: tuple[str, ...], own_url: str) -> None:
+        """`urls` are the cluster spec's, which hold for as long as the roster is one of Relay 0.3."""
+        self._folder, self._gossiper, self._own_url = folder, gossiper, own_url
+        self._first = choice_on_disk(folder, 0, urls)
+        self._opened: Opened | None = None
+
+    @property
+    def choice(self) -> EtcdChoice:
+        """Without its stamp, which changes whenever `relay serve` starts."""
+        chosen = self._gossiper.roster.etcd_choice
+        return replace(chosen, stamp=0) if chosen.stamp else self._first
+
+    @property
+    def opened(self) -> Opened:
+        """Raises EtcdError between one etcd and the next."""
+        if self._opened is None or self._opened.choice != self.choice:
+            raise EtcdError("this gateway has yet to open the etcd that `relay serve` chose")
+        return self._opened
+
+    async def has_quorum(self) -> bool:
+        return self._opened is not None and await self._opened.connection.has_quorum()
+
+    async def run(self, open_member: OpenMember, persist: Persist) -> None:
+        """For ever."""
+        while True:
+            choice = self.choice
+            async with AsyncExitStack() as stack:
+                connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice))
+                stack.push_async_callback(connection.close)
+                member = None if choice.urls else await stack.enter_async_context(open_member(connection))
+                await self._keep(Opened(choice, connection, member), persist)
+
+    async def _keep(self, opened: Opened, persist: Persist) -> None:
+        """Until another is chosen."""
+        async with asyncio.TaskGroup() as group:
+            running = opened.member and group.create_task(persist(opened.member.run))
+            try:
+                self._opened = opened
+                while opened.choice == self.choice:  # noqa: ASYNC110
+                    await asyncio.sleep(TICK_S)
+            finally:
+                self._opened = None
+            if running:
+                running.cancel()
+
+    def _context(self, choice: EtcdChoice) -> ssl.SSLContext:
+        if not choice.urls:
+            return self._folder.registrar.client_context()
+        if not choice.credentials:
+            return ssl.create_default_context()
+        for file, content in zip(self._folder.outside_etcd.files, choice.credentials, strict=True):
+            write_whole(file, content)
+        return self._folder.outside_etcd.client_context()

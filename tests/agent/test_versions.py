@@ -1,0 +1,35 @@
+"""A gateway says so when those that it awaits are up, but run another version."""
+
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import msgspec
+
+from relay.agent.gossip import Gossiper
+from relay.agent.state_folder import StateFolder
+from relay.control.joining.catching_up import CatchUp
+from relay.control.joining.messages import Gossip
+from relay.control.joining.roster import Gateway, Roster
+
+WORD_OF_0_3 = b'{"roster": {}, "has_quorum": true, "is_caught_up": true, "roster_digest": "AAAA"}'
+
+
+def test_an_upgraded_gateway_does_not_ask_for_the_removal_of_those_that_are_not(tmp_path: Path) -> None:
+    folder = StateFolder(tmp_path)
+    folder.save_roster(Roster(gateways={"new": Gateway(1, "here", ""), "old": Gateway(1, "there", "")}))
+    old: Any = SimpleNamespace(ask=lambda *_: msgspec.json.decode(WORD_OF_0_3, type=Gossip))
+    files: Any = SimpleNamespace(replica=SimpleNamespace(spec=SimpleNamespace(stamp=0)))
+    catching_up = CatchUp("new", is_new=False, needs_company=False)
+    gossiper = Gossiper(folder, "new", catching_up, old, files, lambda *_: None)
+
+    async def listen() -> str | None:
+        unanswered, running = gossiper.problem, asyncio.create_task(gossiper.run())
+        async with asyncio.timeout(60):
+            while (problem := gossiper.problem) == unanswered:  # noqa: ASYNC110
+                await asyncio.sleep(0)
+        running.cancel()
+        return problem
+
+    assert "another version of Relay is running on old" in (asyncio.run(listen()) or "")
