@@ -71,6 +71,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended |  |
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
+| [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended |  |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended |  |
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended |  |
 | [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended |  |

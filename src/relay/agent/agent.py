@@ -1,6 +1,7 @@
 """Keeps a machine's nodes running, for as long as it is in its cluster, and then stops them in good order."""
 
 import asyncio
+import errno
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from relay.transport.tcp import is_loopback
 
 DRAIN_LIMIT_S = 600.0
 GATEWAY_GRACE_S = 8.0  # To end its streams with `shutdown`. It gives slow readers 5 s of that.
+NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 MAX_THREADS = 128  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
 
 
@@ -42,11 +44,19 @@ def run_agent(set_up: Callable[[ProcessGroup], AbstractContextManager["Agent"]])
         with closing(ProcessGroup()) as group, set_up(group) as agent:
             return_freed_memory()
             uvloop.run(run(agent))
-    except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` would wrap what it raises again.
-        ours, others = errors.split(UserError)
+    except (ExceptionGroup, OSError) as errors:  # Before Python 3.11.4, `except*` would wrap what it raises.
+        ours, others = ExceptionGroup("", [errors]).split(_is_for_the_user)
         if ours is None or others:
             raise
-        raise first_of(ours) from None
+        if isinstance(error := first_of(ours), OSError):
+            error = UserError(
+                f"this start must write in the state folder ({error.strerror}); make room there"
+            )
+        raise error from None
+
+
+def _is_for_the_user(error: Exception) -> bool:
+    return isinstance(error, UserError) or (isinstance(error, OSError) and error.errno in NO_ROOM)
 
 
 def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

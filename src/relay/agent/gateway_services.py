@@ -152,7 +152,15 @@ class GatewayServices:
     def _claim(self, address: str, peer_url: str) -> None:
         announcement = self.gossiper.roster.announcement(self._name, address, peer_url, time.time())
         self._announced = announcement.gateways[self._name]
-        self.gossiper.merge(announcement)
+        try:
+            self.gossiper.merge(announcement)
+        except OSError:  # It holds, and is saved later. But our nodes only look where we last were.
+            if self._folder.gateway.gateways()[:1] != [self._own_address()]:
+                raise
+
+    def _own_address(self) -> str:
+        _, port = split_address(self.gossiper.roster.gateways[self._name].address)
+        return self._machine.listeners.from_here(port)
 
     def _is_outranked(self, roster: Roster, ours: Gateway) -> bool:
         """By a record whose clock was ahead: an earlier life's, or that of our address's last holder.
@@ -176,9 +184,8 @@ class GatewayServices:
         if self._announced and self._is_outranked(roster, self._announced):
             self._claim(self._announced.address, self._announced.peer_url)
             roster = self.gossiper.roster
-        _, port = split_address(roster.gateways[self._name].address)
         others = (each for each in roster.addresses_for(self._name) if each in self.gossiper.others)
-        addresses = [self._machine.listeners.from_here(port), *others]
+        addresses = [self._own_address(), *others]
         for credentials in self._machine.nodes_credentials:
             note_gateways(credentials, addresses)
         for name in sorted(roster.machines.keys() - before.machines.keys()):

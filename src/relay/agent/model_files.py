@@ -12,6 +12,7 @@ from pathlib import Path, PurePosixPath
 from typing import get_args, get_type_hints
 
 import msgspec
+from msgspec.structs import replace
 
 from relay.agent.cluster_spec import with_new_drafter
 from relay.agent.state_folder import StateFolder
@@ -57,7 +58,12 @@ class ModelFiles:
             self._drafter_written_ns = written_ns
 
     def _use(self, replica: Replica) -> None:
-        write_whole(self._folder.replica, msgspec.json.encode(replica))
+        try:
+            write_whole(self._folder.replica, msgspec.json.encode(replica))
+        except OSError:  # Each start of `serve` makes a new stamp, of which the nodes have no need.
+            saved = Replica.load(self._folder.replica) if self._folder.replica.exists() else None
+            if not saved or replace(saved, spec=replace(saved.spec, stamp=replica.spec.stamp)) != replica:
+                raise
         self.replica = replica
         remove_digests(self._folder.files, but_holding=map(Path, replica.paths.values()))
 

@@ -58,16 +58,20 @@ class NewsPoller:
                 await asyncio.sleep(EVERY_S)
 
     def _ask(self) -> News:
-        machine, addresses = self._machine, self._credentials.gateways()
+        with suppress(NoAnswerError, OSError):  # The certificate is good for a long while yet.
+            self._renew_if_due()
+        addresses = self._credentials.gateways()
+        # A gateway's own registrar comes first, and knows best whether that gateway serves.
+        return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
+
+    def _renew_if_due(self) -> None:
+        machine = self._machine
         if is_due(self._credentials, life := certificate_life()):
             if self._is_gateway:
                 enrolment.renew_as_gateway(machine.folder, machine.identity.name, machine.listeners.advertise)
             elif time.monotonic() - self._renewed_s > LEAST_SHARE_BETWEEN_RENEWALS * life.total_seconds():
-                with suppress(NoAnswerError):  # The certificate is good for a long while yet.
-                    enrolment.renew(self._credentials)
-                    self._renewed_s = time.monotonic()
-        # A gateway's own registrar comes first, and knows best whether that gateway serves.
-        return self._registrars.ask_any(addresses[:1] if self._is_gateway else addresses, "news", News)
+                enrolment.renew(self._credentials)
+                self._renewed_s = time.monotonic()
 
     async def _take(self, news: News) -> None:
         self._printer.on_news(news.problem)

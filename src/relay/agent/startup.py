@@ -1,7 +1,7 @@
 """The two ways in which an agent comes to run: by founding a cluster, or by joining one.
 
 Either may be run again after a reboot, and then finds its identity in its folder. Mistakes are reported
-before anything is started or written.
+before anything is started or written. A machine that comes back as it was needs no room on its disk.
 """
 
 import asyncio
@@ -34,6 +34,7 @@ from relay.model.checkpoint import Checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.processes import LOOPBACK, ProcessGroup
 from relay.terminal import Terminal
+from relay.transport.certificates import time_left
 from relay.transport.tcp import join_address, listen_on, split_address
 from relay.transport.tls import Credentials
 
@@ -68,12 +69,11 @@ def serve(
             folder.save_roster(roster.merge(Roster(etcd_stamp=next_stamp(roster.etcd_stamp, time.time()))))
         is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
-        enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+        _renew_as_gateway(folder, identity.name, listeners.advertise)
         if etcd_credentials:
             for path in etcd_credentials.files:
                 write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
-        choice = choice_on_disk(folder, replica.spec.stamp, layout.etcd)
-        folder.save_roster(folder.roster.merge(Roster(etcd_choice=choice)))
+        _choose_etcd(folder, replica.spec)
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
@@ -149,10 +149,45 @@ def _get_admitted(
             identity = enrolment.enrol(folder, token, site, address, terminal, gateway=gateway)
     else:
         addresses = dict.fromkeys([*folder.worker.gateways(), *token.addresses])
-        enrolment.note_gateways(folder.worker, list(addresses))
+        with suppress(OSError):
+            enrolment.note_gateways(folder.worker, list(addresses))
     if identity.is_gateway:
-        enrolment.renew_as_gateway(folder, identity.name, listeners.advertise)
+        _renew_as_gateway(folder, identity.name, listeners.advertise)
     return identity
+
+
+def _choose_etcd(folder: StateFolder, spec: ClusterSpec) -> None:
+    """On a full disk the last choice will do, if it is the same."""
+    roster, choose = folder.roster, partial(choice_on_disk, folder)
+    try:
+        folder.save_roster(roster.merge(Roster(etcd_choice=choose(spec.stamp, spec.layout.etcd))))
+    except OSError:
+        if choose(roster.etcd_choice.stamp, spec.layout.etcd) != roster.etcd_choice:
+            raise
+
+
+def _renew_as_gateway(folder: StateFolder, name: str, host: str) -> None:
+    """On a full disk the last certificates will do, unless they name another host or have expired."""
+    try:
+        enrolment.renew_as_gateway(folder, name, host)
+    except OSError:
+        last = folder.roster.gateways.get(name)
+        if not last or split_address(last.address)[0] != host or _has_expired(folder.gateway):
+            raise
+
+
+def _renew(credentials: Credentials) -> None:
+    """Unless it has expired, the last certificate will do."""
+    try:
+        with suppress(NoAnswerError):
+            enrolment.renew(credentials)
+    except OSError:
+        if _has_expired(credentials):
+            raise
+
+
+def _has_expired(credentials: Credentials) -> bool:
+    return time_left(credentials.certificate.read_bytes()).total_seconds() <= 0
 
 
 def hold_api_port(listeners: Listeners, host: str, port: int) -> None:
@@ -203,8 +238,7 @@ def _latest_spec(folder: StateFolder, identity: Identity, terminal: Terminal) ->
         terminal.wait("Asking the cluster what it serves")
         try:
             if not identity.is_gateway:
-                with suppress(NoAnswerError):  # Unless it has expired, the last certificate will do.
-                    enrolment.renew(folder.worker)
+                _renew(folder.worker)
             with closing(Registrars(folder.worker, polling.TIMEOUT_S)) as registrars:
                 return registrars.ask_any(folder.worker.gateways(), "spec", ClusterSpec)
         except NoAnswerError as error:

@@ -70,7 +70,8 @@ class StateFolder:
         return int(file.read_text()) if file.exists() else None
 
     def save_port(self, node_port: int, port: int) -> None:
-        write_whole(self.path / f"port-from-{node_port}", str(port).encode())
+        with suppress(OSError):
+            write_whole(self.path / f"port-from-{node_port}", str(port).encode())
 
     @property
     def roster(self) -> Roster:

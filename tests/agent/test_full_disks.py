@@ -1,0 +1,37 @@
+"""A machine that comes back as it was needs no room on its disk."""
+
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from tests.gateway.readings import Reading, connect, reference
+from tools.machines import Machine, Machines
+
+pytestmark = pytest.mark.long
+
+NO_ROOM = ["sh", "-c", 'ulimit -f 0 && exec "$@"', "sh"]
+
+
+def restart_with_no_room(machines: Machines, machine: Machine, gateway: Machine) -> None:
+    machine.command = [*NO_ROOM, *machine.command]
+    machine.power_off()
+    machines.wait_until(lambda: not gateway.is_serving())
+    machines.reboot(machine)
+    machines.wait_until(lambda: machine.process.poll() is not None or gateway.is_serving())
+
+
+def test_a_worker_and_a_gateway_restart_on_a_full_disk(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--stages=1", "--no-worker")
+        token = first.token("--gateway")
+        second, third = (machines.join(each, token, "--gateway", "--no-worker") for each in ("b", "c"))
+        worker = machines.join("worker", first.token())
+        machines.wait_until(lambda: first.is_serving() and second.is_serving() and third.is_serving())
+
+        for machine in worker, first:
+            restart_with_no_room(machines, machine, first)
+
+            assert machine.process.poll() is None
+            with connect(first.url) as http:
+                assert Reading(http, max_tokens=20).until().tokens == reference(20)
