@@ -59,6 +59,17 @@ def test_a_stream_that_stalls_while_its_ring_answers_others_goes_to_the_twin():
 
 
 def test_drafts_that_go_on_leaving_do_not_hide_a_lost_verdict():
+    sim = Simulation(checkpoint=tiny_checkpoint(8192), poison=False)
+    asked = Job("tenant", (1, 2, 3), 600, Sampling(1))
+    stream = sim.submit_job(replace(asked, prediction=tuple(sim.unsplit(asked))))
+    sim.run_until(lambda: len(stream.tokens) > 20)
+    lost = []
+    lose_verdicts(sim, lambda verdict: not lost and not lost.append(verdict))
+
+    assert_unnoticed(sim, longest_gap_s=0.6)
+
+
+def test_a_verdict_that_is_lost_again_and_again_leaves_only_short_gaps():
     sim, lost_s = Simulation(checkpoint=toy_checkpoint(), poison=False), [0.0]
 
     def is_lost(_: Verdict) -> bool:
