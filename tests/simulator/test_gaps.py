@@ -135,3 +135,26 @@ def test_a_second_fault_during_recovery_stalls_none_of_300_streams_for_over_22_s
     sim.run_until(lambda: all(len(each.tokens) > count for each, count in zip(streams, before, strict=True)))
 
     assert longest_gap_s(streams) <= 22
+
+
+@pytest.mark.parametrize(("count", "barely_back"), [(300, 6), (300, 60), (60, 60)])
+def test_two_faults_just_after_a_recovery_stall_none_of_the_streams_for_over_22_seconds(count, barely_back):
+    sim = cluster(55e-6, capacity_pages=40_000, checkpoint=tiny_checkpoint(1024), poison=False, disk_bytes=0)
+    rng = Random(0)
+    streams = [sim.submit_job(job(rng, f"t{n % 40}", 560, 400), n / 30) for n in range(count)]
+
+    def recover() -> None:
+        sim.run_for(2.5)
+        before = {each: len(each.tokens) for each in streams}
+        sim.run_until(lambda: all(len(each.tokens) > count for each, count in before.items()))
+
+    sim.run_for(16)
+    sim.crash(sim.stage(1))
+    recover()
+    sim.run_until(lambda: sum(each.arrivals_s[-8] < sim.clock.now_s - 5 for each in streams) <= barely_back)
+    sim.crash(sim.stage(3))
+    sim.run_for(2.6)
+    sim.crash(sim.stage(0))
+    recover()
+
+    assert longest_gap_s(streams) <= 22

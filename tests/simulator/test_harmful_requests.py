@@ -347,3 +347,24 @@ def test_a_request_is_not_ended_for_what_its_tenants_last_one_did(later_s):
 
     assert refusals(sim, "alice") == [Reason.HARMFUL]
     assert unlucky.tokens == sim.unsplit(unlucky.job)
+
+
+def test_a_job_that_is_refused_for_its_tenants_bar_keeps_no_suspect_waiting():
+    sim, _ = fragile_cluster(stages=2, spares=2)
+    jobs = [Job("mallory", (1, 2, 3 + turn), 50, Sampling(FATAL_SEED)) for turn in range(2)]
+    for job in jobs:
+        sim.run_until(sim.submit_job(job, retries=False).ended, limit_s=120)
+        sim.run_for(4)
+    unlucky = sim.submit_job(Job("alice", (4, 5), 60, Sampling(1), speculate=False), retries=False)
+    for stage in range(2):
+        had = len(unlucky.tokens)
+        sim.run_until(lambda had=had: len(unlucky.tokens) > had)
+        crash_and_restart(sim, sim.stage(stage))
+        sim.run_until(lambda: not sim.is_whole)
+        sim.run_for(0.3)
+        sim.run_until(lambda: sim.is_whole)
+        again = sim.submit_job(jobs[0], retries=False) if stage else None
+    sim.run_for(30)
+
+    assert again and [reason for _, reason in again.failures] == [Reason.FULL]
+    assert unlucky.tokens == sim.unsplit(unlucky.job)

@@ -29,6 +29,12 @@ CLEARING_TOKENS = 8  # One would not do: drafts reach the fatal token early, so 
 # the first groups must all fit in one recovery. Together, the two splits still find one suspect among 64.
 FIRST_GROUPS, LATER_GROUPS = 4, 16
 FEW = 6  # So few go one by one from the start: a second split would cost a failure, and save little time.
+# Among more streams than that, a recovery leaves no time for trials that are not needed. So there one token
+# excuses a first failure, once.
+MANY = FIRST_GROUPS * LATER_GROUPS
+# After a third failure, a harmful request has usually crept as far as it can. So one that makes this many
+# tokens need not keep the next waiting until it is cleared.
+PASSING_TOKENS = 2
 SOON = 2.0  # A failure is the same again if it comes within this many times as long as the last took...
 AWAY = 2 * SOON  # ...and the ring must first have worked for this many times as long without the accused.
 MIN_EXPOSURE_S = 0.5
@@ -49,10 +55,11 @@ class _Case:
     generation: int
     tokens: int
     exposure_s: float  # How long it had been there without a token.
-    rivals: int  # The suspects that met it with as many failures, itself included.
+    rivals: int  # The suspects with as many failures that it is to be told from, itself included.
     next_bar_s: float
     back_s: float | None = None  # If it is accused, when it may be placed again.
     is_accused: bool = False
+    was_excused: bool = False
     barred_until_s: float = 0  # If found guilty. It may have been unlucky, so it is then tried again.
 
     @property
@@ -126,7 +133,8 @@ class Isolation:
         if accused := self._accused_on(case.ring):
             case.back_s = case.back_s or now_s + AWAY * case.exposure_s
             return record is accused and now_s >= case.back_s
-        group = [r for r in self._on_trial.get(case.ring, ()) if r.placements and self.is_suspect(r)]
+        placed = (each for each in self._on_trial.get(case.ring, ()) if each.placements)
+        group = [each for each in placed if self.is_suspect(each) and not self._is_passing(each)]
         if len(group) >= min(self._cases[each].group_size for each in (record, *group)):
             return False
         self._on_trial[case.ring] = [*group, record]
@@ -148,23 +156,50 @@ class Isolation:
             if accusal.generation != generation and worked_s > accusal.failed_s:
                 self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
-        met = Counter(self._failures(record) + 1 for record in present)
-        suspects = sum(count for failures, count in met.items() if failures >= SUSPECT_AFTER)
+        excused = set(filter(self._is_excusable, present)) if len(present) > MANY else set()
+        for record in excused:
+            del self._cases[record]
+        met = self._regroup(ring, present)
+        suspects = [record for record in present if self._failures(record)]
+        suspects = [record for record in suspects if not self._is_passing(record)] or suspects
         for record in present:
             before = self._cases[record] if (failures := self._failures(record)) else None
             own, bar_s = (before.own_failures, before.next_bar_s) if before else (0, BARRED_S)
             exposure_s = max(now_s - _exposed_since_s(record, before), MIN_EXPOSURE_S)
             tokens, rivals = len(record.tokens), met[failures + 1]
             case = _Case(failures + 1, own + 1, now_s, ring, generation, tokens, exposure_s, rivals, bar_s)
+            case.was_excused = record in excused
             if case.has_varied:
                 bar_s = min(bar_s, MAX_TENANT_BARRED_S)
-            if before and suspects == 1 and failures >= SUSPECT_AFTER:
+            if before and suspects == [record] and failures >= SUSPECT_AFTER:
                 self._accused[ring], case.is_accused = record, True
                 was_away = before.is_accused and before.back_s is not None
                 if was_away and exposure_s <= SOON * before.exposure_s:
                     case.barred_until_s, case.next_bar_s = now_s + bar_s, BARRED_GROWTH * bar_s
             self._cases[record] = case
         return [record for record in present if self._cases[record].ends_request]
+
+    def _regroup(self, ring: int, present: Sequence[Record]) -> Counter[int]:
+        """How many will have each count of failures. Those who still wait for a trial join the newcomers."""
+        met, here = Counter(self._failures(record) + 1 for record in present), set(present)
+        absent = (case for each, case in self._cases.items() if each not in here and self.is_suspect(each))
+        waiting = [case for case in absent if case.ring == ring and case.failures in met]
+        met.update(case.failures for case in waiting)
+        for case in waiting:
+            case.rivals = max(case.rivals, met[case.failures])
+        return met
+
+    def _is_excusable(self, record: Record) -> bool:
+        if self._failures(record) != 1:
+            return False
+        case = self._cases[record]
+        return len(record.tokens) > case.tokens and not (case.was_excused or case.has_varied)
+
+    def _is_passing(self, record: Record) -> bool:
+        """Of one that has a case."""
+        case = self._cases[record]
+        is_settled = case.own_failures > SUSPECT_AFTER and not case.is_accused
+        return is_settled and len(record.tokens) >= case.tokens + PASSING_TOKENS
 
     def on_answered(self, record: Record) -> None:
         """A whole answer clears it, unless the ring fails just afterwards: a ring runs on past a stop."""
@@ -190,33 +225,35 @@ class Isolation:
         self.retrials.running.pop(record, None)
         self._unproven.discard(record)
 
-    def reopen(self, record: Record, now_s: float) -> bool:
-        """Take up the case that the same job left, if any. Returns whether it is barred."""
-        if record in self._answered:
-            self._open(record, self._answered.pop(record))
-            return False
-        if not (self._closed and (case := self._closed.get(digest := _digest(record)))):
-            return False
-        if now_s < case.barred_until_s:
-            return case.ends_request
-        if self._bequeathed.get(record.job.tenant) is case:
-            del self._bequeathed[record.job.tenant]
-        self._open(record, self._closed.pop(digest))
-        return False
+    def is_convicted(self, record: Record, now_s: float) -> bool:
+        """Whether the same job has been found guilty, and is still barred."""
+        case = self._closed.get(_digest(record)) if self._closed else None
+        return bool(case and now_s < case.barred_until_s and case.ends_request)
 
-    def inherit(self, record: Record, now_s: float) -> float | None:
-        """After `reopen`, a new request takes up its tenant's case. If that is barred, says until when."""
+    def barred_until_s(self, record: Record, now_s: float) -> float | None:
+        """If its tenant may start nothing just now."""
         if self.is_barred(record, now_s):
             return self.retrials.barred_until_s(record.job.tenant)
-        if not (case := self._bequeathed.get(record.job.tenant)):
-            return None
-        if case.has_varied and now_s < case.barred_until_s:
-            return case.barred_until_s
-        if record not in self._cases:
-            del self._bequeathed[record.job.tenant]
-            if now_s < max(case.failed_s, case.barred_until_s) + BEQUEST_S:
-                self._open(record, replace(case, own_failures=0, barred_until_s=0))
-        return None
+        case = self._bequeathed.get(record.job.tenant)
+        return case.barred_until_s if case and case.has_varied and now_s < case.barred_until_s else None
+
+    def reopen(self, record: Record, now_s: float) -> None:
+        """Take up the case that the same job left, if any. Only `on_close` puts it down again."""
+        if record in self._answered:
+            self._open(record, self._answered.pop(record))
+        elif self._closed and (case := self._closed.get(digest := _digest(record))):
+            if now_s < case.barred_until_s:
+                return
+            if self._bequeathed.get(record.job.tenant) is case:
+                del self._bequeathed[record.job.tenant]
+            self._open(record, self._closed.pop(digest))
+
+    def on_accepted(self, record: Record, now_s: float) -> None:
+        """A new request takes up its job's case, or else its tenant's. It must not be refused after this."""
+        self.reopen(record, now_s)
+        case = None if record in self._cases else self._bequeathed.pop(record.job.tenant, None)
+        if case and now_s < max(case.failed_s, case.barred_until_s) + BEQUEST_S:
+            self._open(record, replace(case, own_failures=0, barred_until_s=0))
 
     def _open(self, record: Record, case: _Case) -> None:
         self._cases[record] = case

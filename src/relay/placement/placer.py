@@ -84,11 +84,12 @@ class Placer:
         if has_its_share or (excess_s > 0 and not committed and not would_start):
             record.retry_s = now_s + max(excess_s, 0)
             return record, effects + self._turn_away(record, now_s)
-        if self._isolation.reopen(record, now_s):
+        if self._isolation.is_convicted(record, now_s):
             return record, effects + self.fail(record, Reason.HARMFUL)
-        if barred_until_s := self._isolation.inherit(record, now_s):
+        if barred_until_s := self._isolation.barred_until_s(record, now_s):
             record.retry_s = barred_until_s
             return record, effects + self.fail(record, Reason.FULL)
+        self._isolation.on_accepted(record, now_s)
         self._open(record)
         if self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
