@@ -261,3 +261,25 @@ def test_a_straggler_is_replaced_by_a_smaller_machine_that_holds_all_of_its_ring
     idle(cluster)
 
     assert (cluster.workers()[1], cluster.plans[0].capacity_pages) == ("mel1", 4096)
+
+
+WITH_GRAMMARS = EVEN._replace(grammar_bytes=(GB, GB))
+
+
+def test_a_repair_prefers_a_spare_with_memory_for_grammars_to_a_nearer_one_with_a_larger_cache():
+    cluster = Cluster(1, footprint=WITH_GRAMMARS)
+    cluster.join("bri1", memory_bytes=with_pages(9000))
+    cluster.join("mel1", memory_bytes=with_pages(1000) + GB)
+    cluster.accuse(3)
+    cluster.decide()
+
+    assert cluster.workers()[3] == "mel1"
+
+
+def test_a_straggler_is_not_replaced_by_a_machine_with_no_memory_for_grammars():
+    cluster = Cluster(1, footprint=WITH_GRAMMARS, capacity_pages=8192)
+    cluster.join("bri1", memory_bytes=with_pages(9000), first_layer=6)
+    cluster.see(answering=[0], stragglers=[FIRST[3]])
+    settle(cluster)
+
+    assert cluster.workers() == FIRST

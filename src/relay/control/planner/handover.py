@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from relay.control.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.repair import is_broken, is_ready, replacement, with_worker
-from relay.control.planner.sizing import affordable_pages, spec_for
+from relay.control.planner.sizing import affordable_pages, lacks_grammars, spec_for
 from relay.placement.stragglers import SLOW_RATIO, TYPICAL_STEP_ROWS
 
 ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memory that they offer.
@@ -125,6 +125,9 @@ def _wants_another(decision: Decision, plan: Plan, spec: StageSpec, may_go_home:
 def _is_better(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
     if decision.liveness.is_draining(spec.worker):
         return True
+    own, lacks = decision.liveness.member(spec.worker), lacks_grammars(spare, spec.layers, decision.settings)
+    if lacks and own and not lacks_grammars(own, spec.layers, decision.settings):
+        return False
     spare_s, own_s = (each.cost.of(TYPICAL_STEP_ROWS) for each in (spec_for(spare, spec.layers), spec))
     is_as_quick = spare_s <= SLOW_RATIO * own_s
     if decision.liveness.is_straggler(spec.worker):

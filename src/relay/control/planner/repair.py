@@ -12,6 +12,7 @@ from relay.control.planner.sizing import (
     can_fill,
     can_hold,
     first_that_leaves_enough,
+    lacks_grammars,
     spec_for,
 )
 
@@ -136,12 +137,13 @@ def replacement(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequen
 
 
 def _ranked(decision: Decision, plan: Plan, spec: StageSpec, workers: Sequence[Member]) -> list[Member]:
-    """The likeliest to work; then one that keeps the context, is ready, is nearest, and has its pages."""
+    """The likeliest to work; then keeps grammars and the context, is ready, is nearest, has its pages."""
     settings = decision.settings
     needed_pages = min(plan.capacity_pages, settings.context_pages)
 
-    def rank(worker: Member) -> tuple[tuple[bool, bool, float, bool], int, bool, float, bool, bool, bool]:
-        lacking = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
+    def rank(worker: Member) -> tuple[tuple[float, ...], tuple[bool, int], bool, float, bool, bool, bool]:
+        lacking_pages = max(needed_pages - affordable_pages(worker, spec.layers, settings), 0)
+        lacking = lacks_grammars(worker, spec.layers, settings), lacking_pages
         distance_ms = decision.geography.round_trip_ms(spec.home, worker.peer.site)
         doubt = decision.liveness.doubt(worker.peer)
         is_its_spare, is_its_machine = worker.peer == spec.spare, worker.peer.name == spec.worker.name

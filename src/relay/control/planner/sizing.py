@@ -56,6 +56,13 @@ def can_hold(worker: Member, layers: range, settings: Settings) -> bool:
     return affordable_pages(worker, layers, settings) >= min(settings.least_pages, settings.capacity_pages)
 
 
+def lacks_grammars(worker: Member, layers: range, settings: Settings) -> bool:
+    """Whether it would be a ring's end with no memory for them, so that structured output is refused."""
+    footprint, pages = settings.footprint, affordable_pages(worker, layers, settings)
+    needed_bytes = footprint.with_grammars().needed_bytes(layers, pages)
+    return 0 < worker.memory_bytes < needed_bytes
+
+
 def spec_for(worker: Member, layers: range) -> StageSpec:
     cost = Cost(*(len(layers) * each_s for each_s in astuple(worker.layer_cost)))
     return StageSpec(worker.peer, layers.start, layers.stop, cost, home=worker.peer.site)

@@ -3,12 +3,20 @@
 Rings 0 and 1 are twins, as are 2 and 3, and so on. Both serve: neither is a passive standby.
 """
 
+from functools import partial
+
 from msgspec.structs import replace
 
 from relay.control.plan import Member, Plan, StageSpec, twin_of
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import AWAIT_SITES_S
-from relay.control.planner.sizing import affordable_pages, can_hold, first_that_leaves_enough, spec_for
+from relay.control.planner.sizing import (
+    affordable_pages,
+    can_hold,
+    first_that_leaves_enough,
+    lacks_grammars,
+    spec_for,
+)
 
 
 def form_twins(decision: Decision, rings: list[int]) -> None:
@@ -36,7 +44,8 @@ def _form_twin(decision: Decision, plan: Plan) -> None:
     chosen: dict[StageSpec, Member] = {}
     for at_home in (True, False):
         for spec in plan.stages:
-            able = (spare for spare in spares if _may_take(decision, spare, spec, at_home))
+            able = [spare for spare in spares if _may_take(decision, spare, spec, at_home)]
+            able.sort(key=partial(lacks_grammars, layers=spec.layers, settings=decision.settings))
             rest = [other for other in plan.stages if other != spec and other not in chosen]
             if spec not in chosen and (
                 worker := first_that_leaves_enough(able, rest, spares, decision.settings)
