@@ -77,6 +77,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended |  |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended |  |
 | [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** |  |
+| [H28](h28-flood-keeps-others-out.md) | One tenant's flood of long answers kept other tenants from starting | mended |  |
 | [H29](h29-refused-job-keeps-its-case.md) | A job that was refused for its tenant's bar could keep every suspect waiting | mended |  |
 | [H30](h30-spare-without-grammars.md) | A failover could give a ring's end to a machine with no memory for grammars | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
@@ -105,6 +106,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
 | [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
+| [T8](t8-own-prompt-counted.md) | An idle cluster refused `n` > 1 for ever if the prompt was slow to read | mended |  |
+| [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -25,7 +25,7 @@ would not do as the sign: a limited ring completes fewer requests, so its queue 
 A bare limit made two new faults. Streams that started together ended together, and nobody could start between, so starts are paced. And with 59 places
 for 41 tenants, one that asked every 10 s was refused with the rest (P76). Tenants that seldom ask now have a queue of their own in an overload.
 
-Tenants with long answers could also take the whole limit, and keep all others out until one ended. So tenants that hold nothing are sure of an eighth of it.
+Tenants with long answers could also take the whole limit, and keep all others out until one ended. So there is [a reserve](h28-flood-keeps-others-out.md).
 
 **A backlog.** At first the limit went as soon as the offers fell, so a large burst, or many clients that each wait for an answer, had none. It now stays until
 300 requests are left. It goes sooner if the backlog grows, since the limit is then the cause, or if this gateway has under a sixth of the streams,

@@ -3,7 +3,9 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
 from relay.placement.record import Reason
 from tests.simulator.test_overload import cluster, job, wait_s
 from tools.simulator.client import Stream
@@ -104,3 +106,17 @@ def test_a_pause_while_requests_are_waiting_is_no_wait_behind_others(paused):
     sim.finish()
 
     assert all(each.tokens == sim.unsplit(each.job) for each in streams)
+
+
+@pytest.mark.parametrize("tokens", [250, 1000, 2000, 3500])
+@pytest.mark.parametrize("behind", [0, 1])
+def test_choices_of_one_prompt_are_all_served_however_long_that_takes_to_read(tokens, behind):
+    row_s = 0.03 if tokens == 250 else 0.008
+    sim = cluster(row_s, max_queue_s=5, checkpoint=tiny_checkpoint(4096), capacity_pages=4000, poison=False)
+    for _ in range(behind):
+        sim.submit_job(job(sim.rng, "other", 20, 4))
+    asked = job(sim.rng, "a", tokens, 4)
+    choices = [sim.submit_job(replace(asked, sampling=Sampling(n)), n / 1e4, retries=False) for n in range(3)]
+    sim.finish()
+
+    assert [each.failures for each in choices] == [[]] * 3 and wait_s(choices[0]) > 7

@@ -3,7 +3,9 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from relay.backend.interface import Sampling
 from tests.simulator.test_overload import cluster, job, longest_gap_s, wait_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
@@ -171,3 +173,45 @@ def test_a_gateways_backlog_is_not_held_back_for_good_beside_a_gateway_that_sees
         clients = [ask("gateway-0") if each.ended() else each for each in clients]
 
     assert sum(each.ended() for each in burst) > 60
+
+
+@pytest.mark.parametrize(("hogs", "holds_one"), [(1, True), (2, True), (12, False), (12, True)])
+def test_a_light_tenant_starts_beside_any_number_of_hogs_and_beside_a_stream_of_its_own(hogs, holds_one):
+    sim = cold_cluster(checkpoint=tiny_checkpoint(1024))
+    if holds_one:
+        sim.submit_job(job(sim.rng, "light", 20, 600))
+    for number in range(400):
+        sim.submit_job(job(sim.rng, "hog0", 20, 600), number / 10, retries=False)
+    for number in range(30 * (hogs - 1)):
+        sim.submit_job(
+            job(sim.rng, f"hog{1 + number % (hogs - 1)}", 20, 600), 20 + number / 20, retries=False
+        )
+    chats = [sim.submit_job(job(sim.rng, "light", 20, 8), 25 + 4 * n, retries=False) for n in range(3)]
+    sim.run_for(40)
+
+    assert all(each.tokens and wait_s(each) < 4 for each in chats)
+
+
+@pytest.mark.parametrize(("chats", "offered"), [(0, 500), (60, 600)])
+def test_a_flood_of_short_prompts_with_long_answers_is_an_overload_though_nothing_queues(chats, offered):
+    sim = cluster(
+        0.0002, max_queue_s=10, capacity_pages=40_000, checkpoint=tiny_checkpoint(1024), poison=False
+    )
+    for _ in range(chats):
+        sim.submit_job(job(sim.rng, "chats", 8, 1000)).stop_after = 4
+    sim.run_for(3)
+    for number in range(offered):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 8, 1000), number / 25, retries=False)
+    sim.run_for(offered / 25)
+
+    assert 300 <= len(under_way(sim)) < offered - 80
+
+
+def test_a_flood_of_one_prompt_with_many_seeds_is_not_taken_for_one_client_that_asks_again():
+    sim = cold_cluster()
+    asked = job(sim.rng, "a", PROMPT_TOKENS, OUTPUT_TOKENS)
+    for number in range(1000):
+        sim.submit_job(replace(asked, sampling=Sampling(number)), number / 25, retries=False)
+    sim.run_for(40)
+
+    assert 0 < len(under_way(sim)) * (PROMPT_TOKENS + OUTPUT_TOKENS) * ROW_S < 12

@@ -10,14 +10,17 @@ measures its own speed:
 """
 
 import math
+from bisect import bisect_left
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Reversible, Sequence
 from itertools import islice
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import QueueName, Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
 from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.ring.long_prompts import LONG_S
 from relay.ring.page_waiters import OVERDUE_S
 
 # The window that each queue's prompts are charged to.
@@ -25,7 +28,7 @@ LANES: dict[QueueName, Lane] = {"short": "short", "seldom": "short", "dear": "de
 _CHAT_TOKENS = 256  # No shorter prompt is dear, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
-_COMPARED = 64  # A long prompt is compared with this many of its tenant's newest requests.
+_COMPARED = 64  # A slow prompt is compared with this many of its tenant's newest requests.
 _GOES_ON = 3
 _ONSET_S = 30.0  # About how long a ring takes to fill with streams.
 _MOST_OUTPUT = 4  # Streams' rows for each row of a prompt, since prompts are sure of a fifth of a step.
@@ -85,7 +88,10 @@ class FairQueue:
         """It ends unread, so the next that shares its start must pay for that."""
         own = self._tenants.get(record.job.tenant, OrderedDict())
         for heir in own:
-            if heir.shared_tokens > record.shared_tokens and heir.prefixes & record.prefixes:
+            if (
+                heir.shared_tokens > record.shared_tokens
+                and _shared_tokens(heir, record) > record.shared_tokens
+            ):
                 heir.shared_tokens = record.shared_tokens
                 work_s = ring.work_s(heir.length - heir.shared_tokens, heir.length)
                 own[heir], self._work_s = work_s, self._work_s + work_s - own[heir]
@@ -107,14 +113,21 @@ class FairQueue:
         oldest = next(iter(self._all), None)
         return oldest if oldest and oldest.arrived_s < at_s else None
 
-    def work_by_turns_s(self, tenant: str, sent: Counter[str]) -> float:
+    def own_prompt_s(self, record: Record, ring: Ring) -> float:
+        """How much of the work here is the start of this newcomer's own prompt."""
+        if not (record.shared_tokens and (own := self._tenants.get(record.job.tenant))):
+            return 0
+        saved = (work_s - _others_s(each, record, ring) for each, work_s in islice(own.items(), _COMPARED))
+        return max((0, *saved))
+
+    def work_by_turns_s(self, tenant: str, sent: Counter[str], own_prompt_s: float) -> float:
         """What would go before this tenant's next request, if each of its own waited a turn of every tenant.
 
         `sent` counts the prompts that are on rings.
         """
-        own = self._tenants.get(tenant, OrderedDict())
+        own, mean_s = self._tenants.get(tenant, OrderedDict()), self.mean_s - own_prompt_s / len(self)
         tenants = len(self._tenants) + sum(name not in self._tenants for name in sent)
-        return max((len(own) + sent[tenant] + 1) * tenants * self.mean_s, sum(own.values()))
+        return max((len(own) + sent[tenant] + 1) * tenants * mean_s, sum(own.values()) - own_prompt_s)
 
 
 class Queues:
@@ -131,15 +144,17 @@ class Queues:
         queue, lane = self.queues[record.queue], LANES[record.queue]
         slowness = max(queue.slowness, 0 if lane == "short" else self.queues["short"].slowness)
         if not queue:
-            return slowness * min(_backlog_s(ring, lane, now_s) for ring in rings)
+            return slowness * min(_backlog_s(ring, record, now_s) for ring in rings)
         if record.queue == "short" and queue.lasted_s < _ONSET_S and queue.mean_s:
             # A new queue moves quickly only until those that it has started begin to take their share.
             answer_s = rings[0].work_s(round(answer_tokens), record.length)
             slowness = max(slowness, 1 + min(answer_s / queue.mean_s, _MOST_OUTPUT))
         on_rings = (each.record for ring in rings for each in ring.owed_s[lane])
         sent = Counter(each.job.tenant for each in on_rings if each.queue == record.queue)
-        in_order_s = (len(queue) + sent.total()) * queue.mean_s * slowness / len(rings)
-        by_turns_s = queue.work_by_turns_s(record.job.tenant, sent) * slowness / len(rings)
+        own_prompt_s = queue.own_prompt_s(record, rings[0])
+        mean_s = queue.mean_s - own_prompt_s / len(queue)
+        in_order_s = (len(queue) + sent.total()) * mean_s * slowness / len(rings)
+        by_turns_s = queue.work_by_turns_s(record.job.tenant, sent, own_prompt_s) * slowness / len(rings)
         # Later requests pass it only until it is due. And a queue that has only just formed may be a burst,
         # so they are not expected to go on coming for much longer than they have.
         return min(by_turns_s, in_order_s + min(self._timing.due_s, _GOES_ON * queue.lasted_s))
@@ -167,12 +182,28 @@ def queue_for(record: Record, ring: Ring, *, asks_seldom: bool) -> QueueName:
     return "seldom" if asks_seldom else "short"
 
 
-def note_sharing(record: Record, open_records: Reversible[Record]) -> None:
-    """What a long prompt shares with an open request is read only once. A closed one's may be evicted."""
-    if record.lane == "long":
-        record.prefixes = frozenset(prefixes_of(record.job)[1:])
-        steps = (len(record.prefixes & each.prefixes) for each in islice(reversed(open_records), _COMPARED))
-        record.shared_tokens = PREFIX_STEP_TOKENS * max(steps, default=0)
+def note_sharing(record: Record, open_records: Reversible[Record], ring: Ring) -> None:
+    """What a slow prompt shares with an open request is read only once. A closed one's may be evicted."""
+    if record.lane == "long" or ring.reading_s(record.length, record.length) > LONG_S:
+        record.prefixes = frozenset(prefixes_of(record.job))
+        shared = (_shared_tokens(record, each) for each in islice(reversed(open_records), _COMPARED))
+        record.shared_tokens = max(shared, default=0)
+
+
+def _shared_tokens(one: Record, other: Record) -> int:
+    """In whole pages, and only if both prompts are slow."""
+    if not (names := len(one.prefixes & other.prefixes)):
+        return 0
+    start = PREFIX_STEP_TOKENS * (names - 1)
+    ours, theirs = (each.job.prompt[start : start + PREFIX_STEP_TOKENS] for each in (one, other))
+    stops = range(PAGE_SLOTS, min(len(ours), len(theirs)) + 1, PAGE_SLOTS)
+    return start + PAGE_SLOTS * bisect_left(stops, True, key=lambda stop: ours[:stop] != theirs[:stop])
+
+
+def _others_s(ahead: Record, record: Record, ring: Ring) -> float:
+    """The work of the one `ahead`, less what is read anyway: for `record`, or for one before it."""
+    shared_tokens = max(ahead.shared_tokens, _shared_tokens(ahead, record) if record.shared_tokens else 0)
+    return ring.work_s(ahead.length - shared_tokens, ahead.length) if shared_tokens else math.inf
 
 
 def can_start(record: Record, ring: Ring, now_s: float) -> bool:
@@ -191,19 +222,20 @@ def can_start(record: Record, ring: Ring, now_s: float) -> bool:
 
 def counted_share(record: Record, ring: Ring) -> float:
     """How much of its wait counts just now: less while the ring reads a prompt of over `longest_turn_s`."""
+    if record.shared_tokens and _is_read_for_another(record, ring):
+        return 0
     if record.lane == "short" or not ring.status.prompts:
         return 1
-    if _is_read_for_another(record, ring):
-        return 0
     tokens = ring.status.prompts[0].tokens
     return ring.work_s(tokens, tokens) / reading_s if (reading_s := ring.reading_s(tokens, tokens)) else 1
 
 
 def _is_read_for_another(record: Record, ring: Ring) -> bool:
     """Whether the ring is in the midst of the start that it shares. A ring names a prompt only by length."""
-    lengths = {each.tokens for each in ring.status.prompts if 0 < each.done_tokens < record.shared_tokens}
-    others = (each.record for each in ring.owed_s["long"] if each.record.length in lengths)
-    return bool(lengths) and any(not record.prefixes.isdisjoint(each.prefixes) for each in others)
+    begun = (each for turn, each in enumerate(ring.status.prompts) if each.done_tokens or not turn)
+    done = {each.tokens: each.done_tokens for each in begun if each.done_tokens < record.shared_tokens}
+    others = (each.record for lane in ring.owed_s.values() for each in lane if each.record.length in done)
+    return any(each is not record and _shared_tokens(record, each) > done[each.length] for each in others)
 
 
 def _is_overdue(record: Record, now_s: float) -> bool:
@@ -224,9 +256,11 @@ def unread_tenants(lane: Lane, rings: Sequence[Ring]) -> set[str]:
     return {placement.record.job.tenant for placement in sent if not placement.is_admitted}
 
 
-def _backlog_s(ring: Ring, lane: Lane, now_s: float) -> float:
+def _backlog_s(ring: Ring, record: Record, now_s: float) -> float:
     """The oldest prompt is taken to have been running since it was sent, unless the ring says otherwise."""
-    if not (oldest := next(iter(owed_s := ring.owed_s[lane]), None)):
+    owed = ring.owed_s[LANES[record.queue]].items()
+    owed_s = {each: min(work_s, _others_s(each.record, record, ring)) for each, work_s in owed}
+    if not (oldest := next(iter(owed_s), None)):
         return 0
     whole_s, reported_s = sum(owed_s.values()), ring.status.waiting_rows * ring.candidate().row_s
     return max(whole_s - min(now_s - oldest.placed_s, owed_s[oldest]), min(whole_s, reported_s))

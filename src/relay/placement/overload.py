@@ -6,6 +6,8 @@ good. So it also ends if the backlog grows though the offers are not too many.
 
 It may be only a burst. So a ring keeps `PROMISED_STREAMS` places until requests are being turned away, or
 as many again are queued.
+
+Those who flood may hold the whole limit for minutes. So beyond it is a small *reserve*, for modest tenants.
 """
 
 import math
@@ -17,17 +19,19 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.timing import Timing
+from relay.ring.cost_meter import Rate
 from relay.store.outlets import LEAST_WRITTEN_S
 
 PROMISED_STREAMS = 300
 LEAST_LONG_STREAMS = 8  # However long they are. Chats recover first, and so have a limit of their own.
 COPIED_ROWS = 4 * PAGE_SLOTS  # What a stream recomputes though its pages were kept: the latest had not left.
-_FOR_NEWCOMERS = 1 / 8  # Of the limit. Tenants that hold nothing get this, even if others have taken it all.
+_RESERVE = 1 / 8  # Of the limit.
 # A gateway with less of the rings would keep its backlog only to make room for others that hold nothing back.
 _LEAST_SHARE = 1 / 6
 _FOR_ROWS = 0.9  # The share of a full ring's time. The rest is its steps' fixed cost.
 _BURST_S, _BURST_REQUESTS = 4.0, 10  # The larger of these may be offered beyond what the rings can do.
 _FIRST_ANSWER_TOKENS = 1024.0  # Until answers have been seen to stop, they are taken to be long.
+_OUTPUT_SPAN_S = 20.0
 _BLEND = 0.1  # The weight of a new sample in a moving mean.
 _PACE = 1.1  # Times the rate of starts that would just keep a ring at its limit.
 _CATCH_UP_S = 1.0  # Starts that were due this long ago may still be made.
@@ -42,8 +46,8 @@ class _Holding:
 
     streams: int
     recovery_s: float
-    newcomers_s: float  # The part of that for streams that are their tenant's only one.
     token_s: float  # How long each takes for a token.
+    borrowers: list[Record]  # Those that began in the reserve.
 
 
 class _Recent:
@@ -72,26 +76,38 @@ class Overload:
         self._backlog_growth = 0  # Requests offered less those served, since offers were last too many.
         self._asking, self._asking_often = _Recent(_SOON_S), _Recent(_OFTEN_FOR_S)  # Tenants.
         self._turned_away = _Recent(_RETRY_S)  # Requests' digests.
+        self._started = _Recent(_RETRY_S)  # Likewise.
+        self._borrowed_s: dict[Record, float] = {}  # Of the reserve.
+        self._oversized: set[Record] = set()  # Those that did not fit in it. Each ring may have one.
         # Moving means. Most answers stop well short of `max_tokens`.
         self._request_s, self._answer_tokens, self._uncached_share = 0.0, _FIRST_ANSWER_TOKENS, 1.0
         self._holdings: dict[tuple[Ring, Lane], _Holding] = {}  # Worked out afresh at each heartbeat.
         self._paced_s: dict[int, float] = {}  # By ring: when the next may start.
         self._has_spare = False
+        # Answers that have ended say nothing of a flood of longer ones. The tokens for each that ends do.
+        self._seen_tokens = 0.0  # Only from when a ring passes `PROMISED_STREAMS` until the overload is over.
+        self._tokens, self._answers = Rate(_OUTPUT_SPAN_S), Rate(_OUTPUT_SPAN_S)  # Made, and ended.
 
     def answer_tokens(self, record: Record) -> float:
         """How long its answer is expected to be."""
-        return max(min(record.job.max_tokens, self._answer_tokens), len(record.tokens))
+        return max(
+            min(record.job.max_tokens, max(self._answer_tokens, self._seen_tokens)), len(record.tokens)
+        )
 
     def asks_seldom(self, tenant: str, now_s: float) -> bool:
         """Whether there is an overload, in which this tenant has little part. Ask after `on_offer`."""
         return self._is_overloaded and not self._asking_often.has(tenant, now_s)
 
     def on_offer(self, record: Record, rings: Sequence[Ring], now_s: float) -> None:
-        """A client that asks again offers nothing new, or refusals would feed on themselves."""
+        """A client that asks again offers nothing new, or refusals would feed on themselves.
+
+        But it stops once it is served. A prompt that goes on coming after that is many clients'.
+        """
         if self._asking.has(record.job.tenant, now_s):
             self._asking_often.add(record.job.tenant, now_s)
         self._asking.add(record.job.tenant, now_s)
-        if record.tokens or self._turned_away.has(_digest(record), now_s):
+        digest = _digest(record)
+        if record.tokens or (self._turned_away.has(digest, now_s) and not self._started.has(digest, now_s)):
             return
         rows = round(self._uncached_share * record.length + self.answer_tokens(record))
         work_s = rings[0].work_s(rows, record.length) / len(rings)
@@ -99,12 +115,18 @@ class Overload:
         self._excess_s += work_s
         self._backlog_growth += 1
 
+    def on_tokens(self, count: int, now_s: float) -> None:
+        self._tokens.add(count, now_s)
+
     def on_turned_away(self, record: Record, now_s: float) -> None:
         self._flooded.add(record.lane)
         self._turned_away.add(_digest(record), now_s)
 
     def on_close(self, record: Record) -> None:
+        self._borrowed_s.pop(record, None)
+        self._oversized.discard(record)
         if record.tokens and not record.failure:
+            self._answers.add(1, self._drained_s)
             self._backlog_growth = max(self._backlog_growth - 1, 0)
             # One that reached its limit says only that answers are at least so long.
             tokens = max(len(record.tokens), self._answer_tokens if record.is_complete else 0)
@@ -117,8 +139,12 @@ class Overload:
         burst_s = max(_BURST_S, _BURST_REQUESTS * self._request_s)
         excess_s = self._excess_s - _FOR_ROWS * share * (now_s - self._drained_s)
         self._excess_s, self._drained_s = min(max(excess_s, 0), burst_s), now_s
+        is_crowded = any(ring.status.sequences > PROMISED_STREAMS for ring in rings)
+        seen_tokens = self._tokens.per_s(now_s) / (self._answers.per_s(now_s) + 1 / _OUTPUT_SPAN_S)
+        self._seen_tokens = seen_tokens if is_crowded or (self._seen_tokens and self._is_overloaded) else 0
         if excess_s >= burst_s:
-            self._is_overloaded, self._backlog_growth = self._is_overloaded or queued > 0, 0
+            is_full = queued > 0 or is_crowded  # Short prompts never queue, however full their ring is.
+            self._is_overloaded, self._backlog_growth = self._is_overloaded or is_full, 0
         elif excess_s <= 0 and not self._is_working_off(queued, begun, len(rings), share):
             self._is_overloaded, self._flooded = False, set()
         if self._is_overloaded and rings and queued > PROMISED_STREAMS * len(rings):
@@ -131,25 +157,55 @@ class Overload:
         is_large = queued > 0 and queued + begun > PROMISED_STREAMS * rings
         return is_large and share >= _LEAST_SHARE and not is_growing
 
+    def is_modest(self, tenant: str, ring: Ring) -> bool:
+        """Whether it has no stream there, or in an overload fewer than the mean."""
+        own = ring.streams[tenant]
+        return not own or (self._is_overloaded and own * len(ring.streams) < len(ring.placements))
+
     def has_room_for(self, record: Record, ring: Ring, now_s: float) -> bool:
+        return (
+            self._is_within_limit(record, ring, now_s)
+            or self._fits_reserve(record, ring, now_s)
+            or self._may_be_oversized(record, ring, now_s)
+        )
+
+    def _is_within_limit(self, record: Record, ring: Ring, now_s: float) -> bool:
         """Its own length does not count against it. One that resumes is not new, and always has room."""
         if record.tokens or not self._limits(ring, record.lane):
             return True
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s
         if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:
             return True
-        is_newcomer = record.job.tenant not in ring.streams
-        if is_newcomer and holding.newcomers_s / ring.our_share < _FOR_NEWCOMERS * limit_s:
-            return True
         held_s = holding.recovery_s / ring.our_share  # Other gateways' streams are taken to be like ours.
         return held_s < limit_s / 2 or (held_s < limit_s and self._paced_s.get(ring.number, 0) <= now_s)
 
+    def _fits_reserve(self, record: Record, ring: Ring, now_s: float) -> bool:
+        """A tenant that asks often must leave as much as it takes, so no number of those can use it up."""
+        if not self.is_modest(tenant := record.job.tenant, ring):
+            return False
+        borrowers = self._holding(ring, record.lane, now_s).borrowers
+        borrowed = [(each.job.tenant, self._borrowed_s.get(each, 0)) for each in borrowers]
+        cost_s = self._recovery_s(record, ring)
+        left_s = _RESERVE * self._timing.recompute_s * ring.our_share - cost_s - sum(s for _, s in borrowed)
+        own_s = sum(each_s for name, each_s in borrowed if name == tenant)
+        return left_s >= own_s + cost_s * self._asking_often.has(tenant, now_s)
+
+    def _may_be_oversized(self, record: Record, ring: Ring, now_s: float) -> bool:
+        """Or on a slow ring, where one stream costs more than the reserve, nobody could have it."""
+        borrowers = self._holding(ring, record.lane, now_s).borrowers
+        return record.job.tenant not in ring.streams and self._oversized.isdisjoint(borrowers)
+
     def on_start(self, record: Record, ring: Ring, now_s: float) -> None:
         """Streams that start together end together, and nobody could start between. So starts are paced."""
+        self._started.add(_digest(record), now_s)
         if holding := self._holdings.get((ring, record.lane)):
             recovery_s = self._recovery_s(record, ring)
+            if not self._is_within_limit(record, ring, now_s):
+                if not (fits := self._fits_reserve(record, ring, now_s)):
+                    self._oversized.add(record)
+                self._borrowed_s[record] = recovery_s if fits else 0
+                holding.borrowers.append(record)
             holding.streams, holding.recovery_s = holding.streams + 1, holding.recovery_s + recovery_s
-            holding.newcomers_s += 0 if record.job.tenant in ring.streams else recovery_s
             if record.lane == "short":
                 lasts_s = self.answer_tokens(record) * holding.token_s
                 spacing_s = lasts_s * min(recovery_s / self._timing.recompute_s, 1) / _PACE
@@ -164,11 +220,10 @@ class Overload:
         if (ring, lane) not in self._holdings:
             ours = [each for each in ring.placements.values() if each.record.lane == lane]
             recovery_s = sum(self._recovery_s(each.record, ring) for each in ours)
-            alone = (each.record for each in ours if ring.streams[each.record.job.tenant] == 1)
-            newcomers_s = sum(self._recovery_s(each, ring) for each in alone)
+            borrowers = [each.record for each in ours if each.record in self._borrowed_s]
             tokens = sum(len(each.record.tokens) for each in ours)
             token_s = min(sum(now_s - each.placed_s for each in ours) / max(tokens, 1), ring.status.trip_s)
-            self._holdings[ring, lane] = _Holding(len(ours), recovery_s, newcomers_s, token_s)
+            self._holdings[ring, lane] = _Holding(len(ours), recovery_s, token_s, borrowers)
         return self._holdings[ring, lane]
 
     def _recovery_s(self, record: Record, ring: Ring) -> float:

@@ -38,6 +38,7 @@ MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
+MAX_PASSED_OVER = 64  # Tenants that hold nothing, in one pass through an overloaded queue.
 FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
 
 
@@ -74,10 +75,11 @@ class Placer:
         has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
         self._overload.on_offer(record, rings, now_s)
         record.queue = queue_for(record, rings[0], asks_seldom=self._overload.asks_seldom(job.tenant, now_s))
+        note_sharing(record, self._records.get(job.tenant, {}), rings[0])
         excess_s = self._expected_wait_s(record, rings, now_s) - self.timing.max_queue_s
         # A pass through a long queue is dear, so only a request that might be first has one before the tick.
         queue = self.admission.queues[record.queue]
-        is_light = job.tenant not in queue and not any(job.tenant in ring.streams for ring in rings)
+        is_light = job.tenant not in queue and all(self._overload.is_modest(job.tenant, r) for r in rings)
         may_pass = not queue or is_light
         effects = self._start_queued(now_s) if excess_s > 0 and is_light else []
         would_start = is_light and record.lane == "short" and self._ready_for(record, now_s)
@@ -99,8 +101,7 @@ class Placer:
         return record, effects + (self._start_queued(now_s) if may_pass else [])
 
     def _open(self, record: Record) -> None:
-        note_sharing(record, own := self._records.setdefault(record.job.tenant, {}))
-        own[record] = None
+        self._records.setdefault(record.job.tenant, {})[record] = None
         self._count += 1
 
     def _expected_wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
@@ -137,7 +138,7 @@ class Placer:
         effects = self.placements.withdraw_all(record)
         self.placements.lost.pop(record, None)
         if record.prefixes and not record.tokens and self._rings:
-            self.admission.queues["long"].pass_on(record, next(iter(self._rings.values())))
+            self.admission.queues[record.queue].pass_on(record, next(iter(self._rings.values())))
         self.admission.queues[record.queue].remove(record)
         self._isolation.on_close(record)
         self._overload.on_close(record)
@@ -241,6 +242,7 @@ class Placer:
 
     def _on_commits(self, ring: Ring, message: Commits, now_s: float) -> list[Effect]:
         ring.on_answer(now_s)
+        self._overload.on_tokens(sum(len(commit.tokens) for commit in message.commits), now_s)
         effects: list[Effect] = []
         for commit in message.commits:
             if placement := ring.placements.get(commit.ticket):
@@ -455,7 +457,7 @@ class Placer:
         queue, rings, passed = self.admission.queues[name], list(self._rings.values()), set(self._crowded)
         lane = LANES[name]
         late = self._late_tenants(now_s) if lane == "short" else set()
-        open_rings = [ring for ring in rings if ring.is_open]
+        open_rings, limited = [ring for ring in rings if ring.is_open], 0
         while queue:
             passed |= unread_tenants(lane, rings)
             due = queue.arrived_before(now_s - self.timing.due_s)
@@ -476,6 +478,10 @@ class Placer:
                 ring = self._rings[self._router.choose(record.job, [ring.candidate() for ring in ready])]
                 self._overload.on_start(record, ring, now_s)
                 yield [self.placements.place(record, ring, "start", lane, now_s)]
+            elif open_rings and not any(self._overload.has_room_for(record, r, now_s) for r in open_rings):
+                passed.add(tenant)  # A lighter request may yet have a place in the reserve.
+                if (limited := limited + (not holds_some)) > MAX_PASSED_OVER:
+                    break
             elif holds_some or any(record.length >= ring.slots for ring in open_rings):
                 late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()
                 passed.add(tenant)

@@ -83,7 +83,7 @@ class Record:
     is_accepted: bool = False  # From then on it may wait or stall, but is never refused.
     queue: QueueName = "short"  # Where it waits to begin.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
-    prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is long.
+    prefixes: frozenset[bytes] = frozenset()  # Digests of the prompt's prefixes, if it is slow to read.
     shared_tokens: int = 0  # With another open request, as it arrived.
     failure: Reason | None = None
     placements: list[Placement] = field(default_factory=list)  # The older first.
