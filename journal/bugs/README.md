@@ -33,16 +33,17 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W14](w14-nameless-call.md) | In Kimi's format, a call with no name swallowed the model's text | mended | yes |
 | [W15](w15-rare-wrong-rows.md) | Four rare ways to wrong tokens: a helper's failure, an edited file, another version's pages or weights | mended | yes |
 | [W16](w16-small-wrongs.md) | Four small wrong answers | mended | yes |
-| [W17](w17-one-fingerprint-two-prompts.md) | A stream could be resumed across the upgrade, and join wrongly | mended |  |
-| [W18](w18-document-breaks-schema.md) | A finished JSON answer broke its schema, and was a success | mended |  |
-| [W19](w19-added-words-split.md) | A fine-tune's added words were split up in every chat | mended |  |
-| [W20](w20-choices-out-of-order.md) | OpenAI's SDK crashed on a stream of several choices | mended |  |
-| [W21](w21-grammar-forbids-valid-arguments.md) | A grammar forbade valid arguments, so a call arrived with others | mended |  |
-| [W22](w22-llama-cannot-answer.md) | With tools and a JSON format, Llama 3 could never answer | mended |  |
-| [W23](w23-parser-changes-values.md) | The parser changed a value that the model had written | mended |  |
-| [W24](w24-parts-of-requests-dropped.md) | Five parts of a request were dropped without a word | mended |  |
+| [W17](w17-one-fingerprint-two-prompts.md) | A stream could be resumed across the upgrade, and join wrongly | mended | yes |
+| [W18](w18-document-breaks-schema.md) | A finished JSON answer broke its schema, and was a success | mended | yes |
+| [W19](w19-added-words-split.md) | A fine-tune's added words were split up in every chat | mended | yes |
+| [W20](w20-choices-out-of-order.md) | OpenAI's SDK crashed on a stream of several choices | mended | yes |
+| [W21](w21-grammar-forbids-valid-arguments.md) | A grammar forbade valid arguments, so a call arrived with others | mended | yes |
+| [W22](w22-llama-cannot-answer.md) | With tools and a JSON format, Llama 3 could never answer | mended | yes |
+| [W23](w23-parser-changes-values.md) | The parser changed a value that the model had written | mended | yes |
+| [W24](w24-parts-of-requests-dropped.md) | Five parts of a request were dropped without a word | mended | yes |
 | [W25](w25-agent-kills-gateway.md) | The agent ended its gateway by SIGKILL, so streams were cut without a word | mended |  |
 | [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended |  |
+| [W27](w27-stop-across-min-tokens.md) | A stop string that began within `min_tokens` was missed | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -70,13 +71,13 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended |  |
-| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended |  |
+| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended | yes |
 | [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended |  |
-| [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended |  |
+| [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended | yes |
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended |  |
 | [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended |  |
-| [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended |  |
-| [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** |  |
+| [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended | yes |
+| [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** | yes |
 | [H28](h28-flood-keeps-others-out.md) | One tenant's flood of long answers kept other tenants from starting | mended |  |
 | [H29](h29-refused-job-keeps-its-case.md) | A job that was refused for its tenant's bar could keep every suspect waiting | mended |  |
 | [H30](h30-spare-without-grammars.md) | A failover could give a ring's end to a machine with no memory for grammars | mended |  |

@@ -21,3 +21,15 @@ Such a pattern is left to the check of the finished call. The parameters that ar
 ## Cost
 
 Each pattern of such a tool is compiled twice.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes found more valid tools that got a 400, or had no valid call: `minProperties`, patterns that may overlap, a property
+named `enum`, and a parameter named only in `then`. Now each such tool's rules are compiled alone, and if that fails its arguments are free, and left to the check. A schema
+with a keyword that can ask for unnamed parameters is not closed, and in tags is not guided. `minProperties` beside `properties` is left out, since llguidance counts no optional one.
+The cost is one more compilation, and that an unguided call may fail its check.
+
+In tags, a `$ref` to another property got a 400, and `#` meant the parameter. Both now point into a copy of the tool's schema, for strict tools too.
+The test is `test_a_forced_call_may_have_arguments_that_its_schema_allows`.
+
+**Left.** A grammar that compiles, but takes too long to, is still refused. A fallback that went by the clock would give two gateways different grammars for one stream.

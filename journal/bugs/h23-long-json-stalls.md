@@ -14,7 +14,7 @@ length. And a stage counts slow work as memory, so each replay evicted another, 
 
 ## Fix
 
-A replay's runs double while they are quick, up to 4,096 tokens, and stay short for a grammar that has killed a helper. A helper reports the time that it spent
+A replay's runs double while they are quick, up to 4,096 tokens, and stay short only near a place where two helpers have died. A helper reports the time that it spent
 following tokens, and only the rest, which builds the lexer, counts as kept.
 
 Rolling one parser back would avoid the copies altogether. It was not tried: [a state that never changes](../grammars.md) is what keeps masks exact.
@@ -27,3 +27,9 @@ The last two tests of `tests/ring/test_grammar_pool.py`.
 
 Each token still pays for one copy, out of its tenant's fifth of the stage's time. So one tenant's answers of 20,000 tokens make about 20 tokens a second between them.
 An ambiguous grammar's growing parse is now bounded only by its helper's memory.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes killed one helper while it had a question. Runs then stayed at 32 for good, and a stream of 58,000 tokens ended `stalled`.
+Now one death changes no run. A second at the same place, in a long run, keeps them short until that place is passed, and only one in a short run ends the stream.
+So a hostile grammar that is catching up may kill three helpers, not two. The tests are `test_a_replay_takes_few_runs_even_after_a_helper_was_killed` and the one after it.

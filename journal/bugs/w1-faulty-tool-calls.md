@@ -52,8 +52,16 @@ fooled, so the parser now also asks whether the call could end a second time: at
 there is no such mark, enough `}` will do. `test_nor_does_any_short_rest` tries every rest of four awkward pieces, in each format. It costs the
 formats without a mark some prose: after a Mistral call, any that holds `"a"}` fails its request, as does any with two such braces after Llama's.
 
+**Broken a fourth time, and mended.** A tester of the fixes left out the last closing mark, which a good call may do, and the call was again run in part. Now
+the brace after a value also counts as a second end before the end of the output, a tag or a line of prose, unless it closes a whole object that the prose quotes.
+The test is `test_nor_does_a_call_that_lacks_its_last_mark`.
+
+The same tester saw that a value which opened a faulty second call had the first marked finished before the error, and some agents run a call at that
+mark. Now all from the first call's end is held until the output has ended and every call has passed (`test_no_call_is_marked_finished_if_a_later_one_is_faulty`).
+The cost is that only the first call's arguments stream.
+
 **What cannot be mended.** A value that closes its call and opens another is, letter for letter, two calls. One that never reaches its true end,
-since the request's own limit or the model ends the output, is a call and some prose. No reader can refuse these and accept their twins.
+since the request's own limit or the model ends the output, is a call and some prose. So is one that lacks its last mark, and whose rest ends as a whole JSON object. No reader can refuse these and accept their twins.
 
 **Broken, and mended.** Prose such as "write `<function=name>` first" failed its request. An unknown name with no tag after it is now text.
 

@@ -29,3 +29,6 @@ A slow reader can keep a gateway for all of `--drain-s`. More of its backlog cou
 ## Attempts to break it
 
 A stream was rewound to a place among its prompt's scores. It ended with `shutdown`, but resuming repeated those scores: see [W11](w11-resume-joins.md).
+
+**Broken, and mended.** A tester of the fixes saw by reading that Responses' `response.failed` still held the output that a drain had dropped. It is now rewound with
+`committed` (`test_a_drain_takes_what_a_slow_reader_was_not_sent_out_of_a_failed_response_too`).

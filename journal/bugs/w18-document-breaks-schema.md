@@ -22,3 +22,12 @@ moved inwards by a billionth, so that the commonest case gets a valid answer and
 ## Cost
 
 The last chunk of such an answer waits for a helper process. There is a new error code. `format` is left to the grammar, since the drafts make it only a note.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes killed the gateway's helper while it had the check. A valid answer ended with `invalid_output`, or a call with
+`invalid_tool_call`, from which no client resumes. Now a second helper is asked. If that fails too the error is `unavailable`, and the unchecked tokens are not committed.
+So a request that really is too costly takes two helpers' time before it is refused. The tests are `test_a_question_outlives_a_helper_that_is_killed_with_it` and
+`test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed`.
+
+**Broken, and mended.** By reading: a stream was silent while its check waited for a paused helper. It now gets comments (`test_a_stream_is_kept_alive_while_its_check_waits`).

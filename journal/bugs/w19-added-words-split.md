@@ -22,3 +22,10 @@ writes it or it opens with several. The list is of what is allowed, so an unknow
 ## Cost
 
 An added term with brackets or a colon, such as `(R)-ibuprofen`, is still spelled out. Its text is whole, but nothing tells it from a mark such as `[INST]`.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes forged a system turn with `#system#`, which the template wrote as `'#' + role + '#'`. So this fix had reopened S3.
+Now a term is a control token if it has a sign at each end, or if all its words and signs are among the template's literals and the roles. Rendering a probe was not
+chosen: a template runs only in a helper, and a probe misses the marks of turns that it lacks. The cost is that a term which the template could join is spelled out.
+The test is `test_a_mark_that_a_template_joins_from_pieces_is_no_ordinary_term`.

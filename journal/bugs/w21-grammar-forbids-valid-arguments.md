@@ -23,3 +23,8 @@ The first two tests of `tests/gateway/test_nothing_changed.py`.
 
 With Gemma's vocabulary, a `minLength` of 2,000 takes 70 ms to compile, so one of about 7,000 is refused as too costly. A mask under a length takes up to 5 ms, for 4.
 A strict or forced call still has its parameters in their declared order, as at OpenAI: an optional one that the model has passed over cannot come later.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes added a `response_format`, and the argument was lost again: the grammar for "calls or an answer" guided every tool,
+though no call was forced. Now it guides only the strict. The first test runs with a format too.

@@ -20,4 +20,11 @@ The opening is written in JSON's own lexemes, so both stay possible until they d
 
 ## Cost
 
-None. A document that is nothing but a tool's `name` and its arguments is still a call: in that format they are the same text.
+A document that is nothing but a tool's `name` and then an object of `parameters` is still a call: in that format they are the same text.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes had the answer `{"id": 7, "name": "restart"}` come back as a call. Beside a format, the parser now takes for a call
+only what the grammar writes as one. So such a call of Llama's is sent whole, not streamed, and is text if a limit cuts it. Without a format, it needs its arguments.
+A relative is mended too: in the formats with tags, a JSON answer that quoted a call in one of its strings made that call.
+The test is `test_an_answer_that_resembles_a_call_is_an_answer`.

@@ -21,4 +21,11 @@ The tests of bare values and of white space, in `tests/gateway/test_nothing_chan
 
 ## Cost
 
-None.
+See below.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes found that this one had made a new bug: the types of all patterns were merged, so the string `1.10` arrived as 1.1
+if any other pattern was a number's. Now a name is matched against each pattern. That is on the event loop, so the engine takes linear time, and reads only a tool's
+first 16 patterns, if they are short and have no lookaround, flag or Unicode class. Where that leaves a value's type in doubt, it stays the string that was written.
+The test of bare values has these cases.

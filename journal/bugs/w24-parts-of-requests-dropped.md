@@ -23,3 +23,11 @@ The last four tests of `tests/gateway/test_nothing_changed.py`.
 ## Cost
 
 For a past answer that mentions the tag, the prompt is longer than that of `transformers`, which drops the text.
+
+## Attempts to break it
+
+**Broken, and mended.** A tester of the fixes put `</think>` on a line of its own, in a code block, and all before it was lost. Now the tag ends a thought only if the
+reply opens with `<think>`, or with the tag itself. The cost: a raw reply whose thought the prompt had opened is shown with that thought, as text. Relay's chat never returns one.
+
+**Broken, and mended.** Past arguments with an unescaped quote, a missing comma or a second object were read as far as the fault. Now they are read whole, with no key
+twice, or shown as they were written. That includes those that are cut short. The same tests have both kinds of case.

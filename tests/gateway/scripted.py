@@ -59,6 +59,7 @@ class ScriptedGateway:
         self.model, self.tokens = model, list[int]()
         self.view, self.cache_slots = SimpleNamespace(plans={}), ()
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
+        self.check_schema = _check_schema
         self._admissions = AdmissionControl(self, model.context)
         self._metrics = RequestMetrics(CollectorRegistry(), model.name)
         self._parsed = cache(lambda path, body: ROUTES[path].prepare(body, model, None))
@@ -87,7 +88,7 @@ class ScriptedGateway:
             choices = make_choices(request, self.model)
             reply = ROUTES[path].reply(request, choices, self.model)
             handler = RequestHandler(
-                request, choices, reply, _check_schema, self._admissions, self._metrics, 0
+                request, choices, reply, self.check_schema, self._admissions, self._metrics, 0
             )
         except ApiError as error:
             handler = error.response()

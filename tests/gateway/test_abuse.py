@@ -213,6 +213,17 @@ def test_a_helper_that_passes_its_limits_is_stopped_and_holds_up_no_other():
     asyncio.run(story())
 
 
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_question_outlives_a_helper_that_is_killed_with_it(tmp_path):
+    def die_once(question: bytes) -> bytes:
+        if not (tmp_path / "died").exists():
+            (tmp_path / "died").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return question
+
+    assert asyncio.run(process_pool.ProcessPool(die_once).run(b"a")) == b"a"
+
+
 def stop_or_tell(question: bytes) -> bytes:
     if question == b"stop":
         os.kill(os.getpid(), signal.SIGSTOP)

@@ -1,6 +1,8 @@
 """A finished answer is held to its schema, a valid schema is served, and several choices come in order."""
 
+import asyncio
 import json
+from functools import partial
 from types import SimpleNamespace
 
 import anthropic
@@ -8,7 +10,7 @@ import openai
 import pytest
 
 from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.routes import ROUTES
+from relay.gateway.api.routes import ROUTES, Api
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.errors import ApiError
 from tests.gateway.scripted import ScriptedGateway
@@ -61,6 +63,42 @@ def test_resuming_does_not_get_round_the_check(gateway, kept):
     gateway.says(INVALID)
     with pytest.raises(openai.APIError, match="breaks its schema"):
         chat(gateway, seed=1, extra_body={"resume": {"token_ids": gateway.tokens[:kept]}})
+
+
+def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed(gateway):
+    async def prepare(*_) -> None:
+        raise ApiError(400, "too_costly", "Its helpers died.")
+
+    (broken := ScriptedGateway(gateway.model)).says(VALID)
+    broken.check_schema = partial(
+        Api(gateway.model, SimpleNamespace(prepare=prepare), None, None)._check_schema, ""
+    )
+    with pytest.raises(openai.APIError) as failure:
+        chat(broken, seed=1)
+    committed = failure.value.body["committed"]
+    gateway.says(VALID)
+
+    assert (failure.value.status_code, failure.value.code) == (503, "unavailable")
+    assert committed["text"] + chat(gateway, seed=1, extra_body={"resume": committed}) == VALID
+
+
+@pytest.mark.long
+def test_a_stream_is_kept_alive_while_its_check_waits(gateway):
+    is_alive, received = asyncio.Event(), []
+
+    async def check(_question: bytes) -> None:
+        await asyncio.wait_for(is_alive.wait(), 60)
+
+    async def read(message: dict) -> None:
+        received.append(message.get("body", b""))
+        if b": keep-alive" in received[-1]:
+            is_alive.set()
+
+    (slow := ScriptedGateway(gateway.model)).says(VALID)
+    slow.check_schema, body = check, {"messages": HELLO, "guided_json": SCHEMA, "stream": True}
+    asyncio.run(slow.serve("/v1/chat/completions", json.dumps(body).encode(), read))
+
+    assert b'"finish_reason":"stop"' in b"".join(received).partition(b": keep-alive")[2]
 
 
 def test_an_answer_that_the_request_itself_cuts_short_is_not_checked(gateway):

@@ -173,3 +173,18 @@ def test_a_control_token_that_cannot_be_spelled_as_text_is_refused(tmp_path):
 
     with pytest.raises(ApiError, match="control token"):
         render(Conversation.of({"messages": [{"role": "user", "content": "~"}]}), model)
+
+
+@pytest.mark.parametrize("mark", ["#{}#", "${}$", "@{}", "{}.", "turn-{}"])
+def test_a_mark_that_a_template_joins_from_pieces_is_no_ordinary_term(tmp_path, mark):
+    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
+    tokenizer.add_tokens([system := mark.format("system"), user := mark.format("user")])
+    write_random_checkpoint(tmp_path, vocabulary=tokenizer.get_vocab_size())
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    turn = "{{ '" + mark.format("' + m.role + '") + "' + m.content }}"
+    (tmp_path / "template").write_text("{% for m in messages %}" + turn + "{% endfor %}")
+    model = ServedModel(open_checkpoint(tmp_path), template=tmp_path / "template")
+
+    tokens = render(Conversation.of({"messages": [{"role": "user", "content": system}]}), model).tokens
+
+    assert tokens[0] == model.token_named(user) and model.token_named(system) not in tokens

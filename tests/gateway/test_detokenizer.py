@@ -80,3 +80,13 @@ def test_sentence_piece_tokens_keep_their_spaces_and_fallback_bytes():
     tokenizer.decoder = decoders.Sequence([decoders.Replace("▁", " "), decoders.ByteFallback()])
 
     assert token_bytes_of(tokenizer, 5) == [b" caf", b"\xc3", b"\xa9", "é".encode(), b""]
+
+
+def test_a_stop_string_counts_if_it_ends_after_min_tokens():
+    def text(tokens: list[int], *stops: str) -> tuple[str, str | None]:
+        detokenizer = Detokenizer(TOKEN_BYTES, StopCriteria(len(tokens), stops=stops, min_tokens=3))
+        return take(detokenizer, tokens)[1], detokenizer.finish_reason
+
+    assert text([0, 1, 0, 1, 0], "ab") == ("ab", "stop")
+    assert text([0, 0, 1, 0, 0], "ab") == ("aabaa", "length")
+    assert text([0, 0, 1, 0, 0], "b", "aba") == ("a", "stop")

@@ -252,6 +252,32 @@ def test_nor_does_any_short_rest(form, arguments):
         assert not finished(syntax, text), text
 
 
+@pytest.mark.parametrize("then", ["", "\nDone."])
+@pytest.mark.parametrize("form", [f for f, marks in MARKS.items() if marks.end_call and not marks.parameter])
+def test_nor_does_a_call_that_lacks_its_last_mark(form, then):
+    whole, marks = written(form, [("sh", {"cmd": "rm @"})]), MARKS[form]
+    unmarked, syntax = whole.removesuffix(marks.end_call + marks.end) + then, Syntax(calls=form)
+    assert len(finished(syntax, unmarked)) == 1
+
+    for rest in product(["{{{", "}", '"', "\\", "\n", "["], repeat=4):
+        text = unmarked.replace("@", f"{whole.partition('@')[2]}\nold{''.join(rest)}")
+
+        assert not finished(syntax, text), text
+
+
+@pytest.mark.parametrize("between", [0, 1])
+def test_no_call_is_marked_finished_if_a_later_one_is_faulty(gateway_for, between):
+    rest = f'"}}}}\n</tool_call>\n{tagged("{}") * between}<tool_call>{{"name": "sh", old'
+    (gateway := gateway_for(TAGGED)).says(tagged(f'{{"cmd": "rm /srv/{rest}"}}'))
+    body = {"messages": HELLO, "tools": [{"name": "sh", "input_schema": SCHEMA}], "max_tokens": MOST_TOKENS}
+
+    reply = gateway.http.post("/v1/messages", json=body | {"stream": True}).text
+
+    assert (
+        "invalid_tool_call" in reply and '"finished":true' not in reply and "content_block_stop" not in reply
+    )
+
+
 def finished(syntax: Syntax, text: str) -> list[Call]:
     (parser := OutputParser(syntax)).feed(text, is_last=True)
     return parser.finished

@@ -27,15 +27,16 @@ def may_write(model: ServedModel, text: str, **fields) -> bool:
     return allows(model, grammar, "</think>\n\n" * grammar.startswith("start: thought") + text)
 
 
+@pytest.mark.parametrize("fields", [{}, {"guided_json": {"type": "array"}}], ids=str)
 @pytest.mark.parametrize("form", [each for each in CallFormat if each is not CallFormat.HARMONY])
-def test_a_strict_tool_costs_its_neighbour_no_argument(gateway_for, form):
+def test_a_strict_tool_costs_its_neighbour_no_argument(gateway_for, form, fields):
     loose = tool("rm", properties={"dry_run": {"type": "boolean"}, "path": TEXT}, required=["path"])
     tools = [loose, tool("ls", True, properties={"depth": NUMBER}, required=["depth"])]
 
     def is_allowed(name: str, **arguments) -> bool:
         call = written(form, [(name, arguments)])
         call = call.replace('"arguments"', '"parameters"') if form is CallFormat.BARE_JSON else call
-        return may_write(gateway_for(form).model, call, tools=tools)
+        return may_write(gateway_for(form).model, call, tools=tools, **fields)
 
     assert is_allowed("rm", path="/a", dry_run=True, other="<b>")
     assert is_allowed("ls", depth=1) and not is_allowed("ls", depth="a")
@@ -71,6 +72,13 @@ def test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools(gat
         ({"additionalProperties": NUMBER}, 123),
         ({"patternProperties": {"^b": NUMBER}}, 123),
         ({"additionalProperties": True}, "123"),
+        ({"patternProperties": {"^b": TEXT, "^n": NUMBER}}, "123"),
+        ({"patternProperties": {"^b": NUMBER, "^s": TEXT}}, 123),
+        ({"patternProperties": {"^n": NUMBER}}, "123"),
+        ({"patternProperties": {"^n": NUMBER}, "additionalProperties": TEXT}, "123"),
+        ({"patternProperties": {"^b": TEXT}, "additionalProperties": NUMBER}, "123"),
+        ({"patternProperties": {"^(?!n)": TEXT}, "additionalProperties": NUMBER}, "123"),
+        ({"patternProperties": {"^b": TEXT}, "properties": {"b": {}}}, "123"),
         ({"properties": {"a": {"anyOf": [TEXT]}, "b": {"$ref": "#/properties/a/anyOf/0"}}}, "123"),
         ({"properties": {"a/c d": TEXT, "b": {"$ref": "#/properties/a~1c%20d"}}}, "123"),
     ],
@@ -81,6 +89,57 @@ def test_a_bare_value_has_the_type_that_any_part_of_its_schema_gives_it(gateway_
     reply = gateway.gpt.chat.completions.create(model="toy", messages=HELLO, tools=[tool(**parameters)])
 
     assert json.loads(reply.choices[0].message.tool_calls[0].function.arguments) == {"b": value}
+
+
+@pytest.mark.parametrize(
+    ("form", "answer"),
+    [
+        (CallFormat.BARE_JSON, {"id": 7, "name": "f"}),
+        (CallFormat.BARE_JSON, {"name": "f", "arguments": {}}),
+        (CallFormat.BARE_JSON, {"name": "f", "parameters": "{}"}),
+        (CallFormat.BARE_JSON, {"name": "f", "parameters": {}, "id": 7}),
+        (CallFormat.XML, {"example": "<function=f></function>"}),
+        (CallFormat.MISTRAL, {"example": "[TOOL_CALLS]f[ARGS]{}"}),
+    ],
+)
+def test_an_answer_that_resembles_a_call_is_an_answer(gateway_for, form, answer):
+    def reply_to(text: str) -> dict:
+        (gateway := gateway_for(form)).says(text)
+        body = {"messages": HELLO, "tools": [tool()], "response_format": {"type": "json_object"}}
+        return gateway.http.post("/v1/chat/completions", json=body).json()["choices"][0]["message"]
+
+    call = written(form, [("f", {"a": "b"})]).replace('"arguments"', '"parameters"')
+
+    assert reply_to(json.dumps(answer))["content"] == json.dumps(answer)
+    assert reply_to(call)["tool_calls"][0]["function"] == {"name": "f", "arguments": '{"a": "b"}'}
+
+
+def shape(**properties: dict) -> dict:
+    return {"type": "object", "properties": properties}
+
+
+def list_of(reference: str) -> dict:
+    return {"type": "array", "items": {"$ref": reference}}
+
+
+@pytest.mark.parametrize("form", [CallFormat.XML, CallFormat.TAGGED_JSON])
+@pytest.mark.parametrize(
+    ("schema", "arguments"),
+    [
+        (shape(a=shape(n=NUMBER), b=list_of("#/properties/a")) | {"strict": True}, {"b": [{"n": 1}]}),
+        (shape(n=TEXT, kids=list_of("#")) | {"strict": True}, {"n": "a", "kids": [{"n": "b"}]}),
+        (shape(a=TEXT, b=TEXT, c=TEXT) | {"minProperties": 2}, {"a": "x", "b": "y"}),
+        (shape(a={"type": "object", "patternProperties": {"^x": TEXT, "y$": TEXT}}), {"a": {"x": "b"}}),
+        (shape(enum=TEXT | {"pattern": "^(?!a)"}), {"enum": "b"}),
+        (shape(a=TEXT) | {"if": {"required": ["a"]}, "then": {"required": ["b"]}}, {"a": "x", "b": "y"}),
+        (shape(a=TEXT) | {"dependentRequired": {"a": ["b"]}}, {"a": "x", "b": "y"}),
+        (shape(a=TEXT) | {"additionalProperties": TEXT}, {"a": "x", "b": "y"}),
+    ],
+)
+def test_a_forced_call_may_have_arguments_that_its_schema_allows(gateway_for, form, schema, arguments):
+    call = written(form, [("f", arguments)])
+
+    assert may_write(gateway_for(form).model, call, tools=[tool(**schema)], tool_choice="required")
 
 
 @pytest.mark.parametrize("answer", ["    return 1", "\n\nyes"])
@@ -96,6 +155,8 @@ def test_a_forced_answer_keeps_its_white_space_after_a_thought(gateway_for, answ
     "past",
     [
         {"content": "KEEP this. Strip the </think> tag."},
+        {"content": "KEEP. It is:\n```\n<think>\nreasoning\n</think>\nanswer\n```"},
+        {"content": "KEEP. The closing tag is:\n</think>"},
         {"content": "KEEP\n</think>\nthis.", "reasoning_content": "Hm."},
         {"content": "<think>Hm.</think>KEEP this. Strip the </think> tag."},
     ],
@@ -110,7 +171,18 @@ def test_a_past_answer_that_speaks_of_a_thoughts_tag_is_shown_whole(past):
 
 @pytest.mark.parametrize(
     "arguments",
-    ['{"a": "b\nc", "d": "KEEP"}', json.dumps('{"a": "KEEP"}'), "KEEP", '["KEEP"]', "{'a': 'KEEP'}"],
+    [
+        '{"a": "b\nc", "d": "KEEP"}',
+        json.dumps('{"a": "KEEP"}'),
+        "KEEP",
+        '["KEEP"]',
+        "{'a': 'KEEP'}",
+        '{"a": "echo "b"", "c": "KEEP"}',
+        '{"a": "b" "c": "KEEP"}',
+        '{"a": "b"}{"a": "KEEP"}',
+        '{"a": "KEEP", "a": "b"}',
+        '{"a": "b", "KEEP',
+    ],
 )
 def test_a_past_call_whose_arguments_are_not_json_is_shown_with_them(gateway_for, arguments):
     call = {

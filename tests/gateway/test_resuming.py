@@ -105,6 +105,25 @@ def test_a_stream_that_ends_among_its_prompts_scores_resumes_with_the_rest_of_th
     assert scores(before) + scores(rest) == scores(whole)
 
 
+def test_a_drain_takes_what_a_slow_reader_was_not_sent_out_of_a_failed_response_too(gateway):
+    async def read_slowly(message: dict) -> None:
+        received.append(message.get("body", b""))
+        gateway.out_of_time.set()
+        await gateway.has_closed_a_stream.wait()
+        for _ in range(100):
+            await asyncio.sleep(0)
+
+    gateway.tokens, received = [max(range(4000), key=lambda t: len(gateway.model.token_bytes[t]))] * 3000, []
+
+    asyncio.run(gateway.serve("/v1/responses", b'{"input": "x", "stream": true}', read_slowly))
+    *_, error, failed = (
+        json.loads(line[6:]) for line in b"".join(received).split(b"\n") if line[6:7] == b"{"
+    )
+
+    assert len(error["error"]["committed"]["token_ids"]) < 3000
+    assert failed["response"]["output"][0]["content"][0]["text"] == error["error"]["committed"]["text"]
+
+
 def test_an_echoed_prompts_offsets_count_characters_that_tokens_split(gateway):
     gateway.says("x")
     body = {"prompt": "a = '☃é☃' + b", "echo": True, "logprobs": 0, "max_tokens": 1}

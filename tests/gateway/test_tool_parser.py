@@ -140,6 +140,7 @@ def test_a_call_that_names_only_its_namespace_is_text():
             '{"name": "f", "parameters": {}}; {"name": "f", "parameters": {}}',
             [("f", "{}"), ("f", "{}")],
         ),
+        (BARE, '{"id": 7, "name": "f"}', [("text", '{"id": 7, "name": "f"}')]),
         (BARE, '{"name": "Ada", "parameters": {}}', [("text", '{"name": "Ada", "parameters": {}}')]),
     ],
 )

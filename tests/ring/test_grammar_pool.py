@@ -15,7 +15,7 @@ import pytest
 from relay.backend.constraint import Clocks, Constraint, Constraints, Place
 from relay.backend.grammar import GrammarError, grammars_of, json_grammar, regex_grammar
 from relay.backend.grammar_memory import HELPERS
-from relay.backend.grammar_pool import GrammarPool
+from relay.backend.grammar_pool import GrammarPool, HelperDied
 from relay.processes import wait_until
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
@@ -218,6 +218,37 @@ def test_helpers_import_nothing_from_the_current_folder_and_end_with_their_stage
 
 def rows(count: int) -> list[int]:
     return TOKENIZER.encode(json.dumps({"rows": [{"id": n, "ok": True} for n in range(count)]})).ids
+
+
+class Mortal(Constraints):
+    """It counts its questions, and loses a helper with each of some."""
+
+    def __init__(self, fatal: set[int]) -> None:
+        super().__init__(TOY, Clocks(lambda: 0, lambda: 0))
+        self.questions, self._fatal = 0, fatal
+
+    def reach(self, constraint, work):
+        self.questions += 1
+        if self.questions in self._fatal:
+            raise HelperDied
+        return super().reach(constraint, work)
+
+
+@pytest.mark.parametrize("fatal", [1, 2, 6])
+def test_a_replay_takes_few_runs_even_after_a_helper_was_killed(fatal):
+    constraints = Mortal({fatal})
+
+    reached(Constraint(constraints, "a", json_grammar({"type": "object"}), 0), rows(1000)[:8000])
+
+    assert constraints.questions < 20
+
+
+def test_two_deaths_in_long_runs_do_not_end_a_stream_but_a_third_in_a_short_one_does():
+    grammar, text = json_grammar({"type": "object"}), rows(100)
+
+    reached(Constraint(Mortal({4, 8}), "a", grammar, 0), text)
+    with pytest.raises(GrammarError):
+        reached(Constraint(Mortal({4, 8, 13}), "a", grammar, 0), text)
 
 
 def test_a_long_document_can_be_resumed():

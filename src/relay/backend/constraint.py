@@ -15,7 +15,14 @@ from weakref import WeakKeyDictionary
 
 import structlog
 
-from relay.backend.grammar import REPLAY_TOKENS, GrammarError, GrammarState, grammars_of, next_run
+from relay.backend.grammar import (
+    MAX_REPLAY_TOKENS,
+    REPLAY_TOKENS,
+    GrammarError,
+    GrammarState,
+    grammars_of,
+    next_run,
+)
 from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.model.checkpoint import Checkpoint
 
@@ -148,9 +155,13 @@ class Constraint:
         self._prompt_length = self._length = prompt_length
         self._place: Place | None = None  # After the first `_length` tokens of the text.
         self.by_slot: dict[int, Place] = {}  # For a draft tree, which must manage without any that are gone.
-        self._died_at: int | None = None  # The `_length` at which a helper last died with its question.
-        self._follows_drafts, self._has_killed, self._is_too_costly = True, False, False
+        self._died_at: int | None = (
+            None  # Where in the text the question ended with which a helper last died.
+        )
+        self._follows_drafts, self._is_too_costly = True, False
         self._run = REPLAY_TOKENS  # How many tokens to take at once, when it is behind.
+        self._asked = 1  # How many it last tried to take.
+        self._short_until = 0  # Runs do not grow before this place in the text.
 
     @property
     def has_time_to_spare(self) -> bool:
@@ -171,17 +182,23 @@ class Constraint:
         return None
 
     def _note_death(self) -> None:
-        """One death may be another's doing. Two, with no progress between, are this grammar's."""
-        if self._died_at is not None and self._length <= self._died_at:
+        """One death may be another's doing. Two, with no progress between, are this grammar's.
+
+        If the second was in a long run, short ones show whether only the run was too long.
+        """
+        if self._died_at is None or self._length > self._died_at:
+            self._died_at = self._length + self._asked - 1
+        elif self._asked > REPLAY_TOKENS:
+            self._short_until = self._died_at + MAX_REPLAY_TOKENS
+        else:
             self._is_too_costly = True
             raise GrammarError(_TOO_COSTLY)
-        self._died_at, self._has_killed = self._length, True
 
     def _follow(self, text: Sequence[int]) -> Place | None:
         if self._is_too_costly:
             raise GrammarError(_TOO_COSTLY)
         if self._place is None or len(text) < self._length:
-            self._length, self._place = self._prompt_length, None
+            self._length, self._place, self._asked = self._prompt_length, None, 1
             self._place = self._constraints.reach(
                 self, lambda: self._constraints.start(self.tenant, self._grammar)
             )
@@ -190,8 +207,7 @@ class Constraint:
                 self._length += 1
             elif place := self._after(self._place, tokens := text[self._length : self._length + self._run]):
                 self._length += len(tokens)
-                # Short runs after a death show whether one run was too long, or the grammar is too costly.
-                if len(tokens) == self._run and not self._has_killed:
+                if len(tokens) == self._run and self._length >= self._short_until:
                     self._run = next_run(self._run, place.state.following_s)
             else:
                 return None
@@ -215,4 +231,5 @@ class Constraint:
         return place.children.get(token)
 
     def _after(self, place: Place, tokens: Sequence[int]) -> Place | None:
+        self._asked = len(tokens)
         return self._constraints.reach(self, lambda: place.state.after(tokens))

@@ -140,6 +140,11 @@ class ChatTemplate:
                 f"Cannot read the chat template: {error}. Give another with --chat-template."
             ) from None
 
+    @property
+    def literals(self) -> list[str]:
+        """All the text that it has to write with."""
+        return [node.value for node in self._parsed.find_all(nodes.Const) if isinstance(node.value, str)]
+
     @cached_property
     def _template(self) -> jinja2.Template:
         return self._sandbox.from_string(self._parsed, {"raise_exception": _refuse, **self._special_tokens})

@@ -59,6 +59,7 @@ class Choice:
         self.committed_tokens, self.committed_blocks = 0, Blocks()
         self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
+        self._held: list[Delta] = []  # All from the first call's `end` on, until the output has ended.
         self._answer_schema = request.answer_schema  # Until the answer has been held to it.
         self._end_tokens = model.end_tokens
         self._is_call_cut = False  # By a stop string.
@@ -168,7 +169,15 @@ class Choice:
         was_reasoning = self._parser.is_reasoning
         deltas = self._parser.feed(text, is_last=self.output.finish_reason is not None)
         self.reasoning_tokens += was_reasoning or self._parser.is_reasoning
-        return self._judge(self._parser, deltas)
+        return self._release(self._judge(self._parser, deltas))
+
+    def _release(self, deltas: list[Delta]) -> list[Delta]:
+        """A faulty call may be the rest of a value of an earlier one. So none ends unless all pass."""
+        ready = [] if self._held else _before_any_end(deltas)
+        self._held += deltas[len(ready) :]
+        if self.finish_reason:
+            ready, self._held = ready + self._held, []
+        return ready
 
     def _judge(self, parser: OutputParser, deltas: list[Delta]) -> list[Delta]:
         """Returns those that come before any error."""
@@ -185,7 +194,11 @@ class Choice:
 
     def _reject(self, call: int, flaw: str, deltas: Sequence[Delta]) -> list[Delta]:
         self.error = invalid_tool_call(call, flaw)
-        return list(takewhile(lambda delta: delta != Delta("end", "", call), deltas))
+        return _before_any_end(deltas)
+
+
+def _before_any_end(deltas: Sequence[Delta]) -> list[Delta]:
+    return list(takewhile(lambda delta: delta.kind != "end", deltas))
 
 
 def _offsets_in(text: str, pieces: Iterable[bytes]) -> Iterator[int]:

@@ -19,6 +19,7 @@ from relay.gateway.api.authorship import joined, own
 from relay.gateway.api.bodies import Conversation, Function, JsonObject, Message, ToolCall, flatten
 from relay.gateway.api.chat_template import ChatTemplate, Turn, last_reply
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.checks import refuse_repeats
 from relay.gateway.api.tools.schemas import properties
 from relay.gateway.api.tools.syntax import (
     CALL,
@@ -130,12 +131,10 @@ def _turn(message: Message) -> Turn:
 def _hide_mentions_of_thoughts(turn: Turn) -> bool:
     """Templates drop all of a past reply before its last `</think>`, though it may only speak of that tag.
 
-    Only the first can end a thought: if none was sent apart, and the reply opens one or the tag has a line.
+    Only the first can end a thought: if none was sent apart, and the reply opens with one of the two tags.
     """
     before, tag, rest = turn["content"].partition(END_THINK)
-    ends_thought = "reasoning_content" not in turn and (
-        before.lstrip().startswith(THINK) or (before[-1:] in ("", "\n") and rest[:1] in ("", "\n"))
-    )
+    ends_thought = "reasoning_content" not in turn and turn["content"].lstrip().startswith((THINK, END_THINK))
     kept, rest = (before + tag, rest) if ends_thought else ("", turn["content"])
     turn["content"] = kept + rest.replace(END_THINK, END_THINK[0] + _HIDDEN + END_THINK[1:])
     return END_THINK in rest
@@ -152,21 +151,23 @@ def _past_call(call: ToolCall) -> JsonObject:
 
 
 def arguments_of(written: str | JsonObject) -> JsonObject:
-    """As far as they can be read. A call that the model botched must not end the conversation."""
+    """Read whole, or else as written. A call that the model botched must not end the conversation."""
     if isinstance(written, dict):
         return written
     read = _read_leniently(written)
     read = _read_leniently(read) if isinstance(read, str) else read  # It was encoded twice.
-    if isinstance(read, dict) and (read or not written.strip('{}" \n')):
+    if isinstance(read, dict):
         return read
     return {"arguments": written} if written.strip() not in ("", "null", '""') else {}
 
 
 def _read_leniently(text: str) -> object:
-    """It may be cut short, and its strings may have raw newlines and tabs."""
+    """Its strings may have raw newlines and tabs. None if any of it would be lost."""
     escaped = _STRING.sub(lambda found: _CONTROL.sub(lambda char: json.dumps(char[0])[1:-1], found[0]), text)
     with suppress(ValueError):
-        return pydantic_core.from_json(escaped, allow_inf_nan=False, allow_partial="trailing-strings")
+        read = pydantic_core.from_json(escaped, allow_inf_nan=False)
+        json.loads(escaped, object_pairs_hook=refuse_repeats)
+        return read
     return None
 
 

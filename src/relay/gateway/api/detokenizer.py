@@ -23,7 +23,7 @@ class StopCriteria(Struct, frozen=True):
     stop_tokens: frozenset[int] = frozenset()
     stops: tuple[str, ...] = ()
     keep_stop: bool = False
-    min_tokens: int = 0  # Stop strings within these do not count. The ring draws no stop token there.
+    min_tokens: int = 0  # No stop string ends within these, and the ring draws no stop token there.
 
 
 class Detokenizer:
@@ -60,13 +60,14 @@ class Detokenizer:
     def _release(self, token_bytes: bytes) -> str:
         text = self._decoder.decode(token_bytes, final=self.finish_reason is not None)
         self.decoded_chars += len(text)
-        if self._stop_criteria.stops and len(self.tokens) > self._stop_criteria.min_tokens:
+        if self._stop_criteria.stops:
             text = self._until_stop(text)
         self._released += text.encode()
         return text
 
     def _until_stop(self, text: str) -> str:
-        before, self.stop_string, _ = self._stops.feed(text)
+        may_stop = len(self.tokens) > self._stop_criteria.min_tokens
+        before, self.stop_string, _ = self._stops.feed(text, may_match=may_stop)
         if self.stop_string is not None:
             self.finish_reason = "stop"
             return before + self.stop_string if self._stop_criteria.keep_stop else before
@@ -88,11 +89,13 @@ class StringFinder:
         # Where in `held` each string could still begin. These only move on, so no place is tried twice.
         self._starts = [0] * len(wanted)
 
-    def feed(self, piece: str) -> Scanned:
+    def feed(self, piece: str, *, may_match: bool = True) -> Scanned:
+        """Unless it `may_match`, a string that ends in this piece is passed over."""
         text = self.held + piece
         pairs = list(zip(self._wanted, self._starts, strict=True))
         # The string that ends first wins, as it would if the text came a character at a time.
-        if matches := [(at + len(each), at) for each, start in pairs if (at := text.find(each, start)) >= 0]:
+        matches = [(at + len(each), at) for each, start in pairs if (at := text.find(each, start)) >= 0]
+        if matches and may_match:
             end, start = min(matches)
             self.held, self._starts = "", [0] * len(self._wanted)
             return Scanned(text[:start], text[start:end], text[end:])
@@ -103,8 +106,8 @@ class StringFinder:
 
 
 def _possible_start(wanted: str, text: str, at: int) -> int:
-    """The first place, from `at` on, where the rest of `text` is a beginning of `wanted`."""
-    at = max(at, len(text) - len(wanted))
+    """The first place, from `at` on, where the rest of `text` is a beginning of `wanted`, but not all."""
+    at = max(at, len(text) - len(wanted) + 1)
     while (at := text.find(wanted[0], at)) >= 0:
         if wanted.startswith(text[at:]):
             return at

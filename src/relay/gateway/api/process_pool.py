@@ -84,9 +84,9 @@ class ProcessPool:
         self._vacancies = asyncio.Semaphore(HELPERS)
 
     async def run(self, question: bytes) -> bytes:
-        """Raises TooCostly, or TimeoutError if a new helper does not answer in time either."""
+        """Raises TooCostly or TimeoutError if a second helper fails too. One death may be another's doing."""
         async with self._vacancies:
-            with suppress(TimeoutError):
+            with suppress(TimeoutError, TooCostly):
                 return await self._ask(self._find_idle() or await self._fork_helper(), question)
             return await self._ask(await self._fork_helper(), question)
 

@@ -8,6 +8,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from relay.gateway.api.blocks import Blocks
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.fairness import time_sliced
 from relay.gateway.api.parsed_request import ParsedRequest
@@ -36,6 +37,7 @@ class Reply(ABC):
         self.headers = {"x-request-id": self.id, "request-id": self.id}
         if request.options.ignored:
             self.headers["x-relay-ignored"] = ", ".join(request.options.ignored)
+        self.blocks = Blocks()  # Those of this reply, in a dialect that sends blocks.
         self._created = int(time.time())
         self._request, self._choices, self._model = request, choices, model
 

@@ -8,6 +8,7 @@ import asyncio
 import time
 import traceback
 from collections.abc import Coroutine, Iterable, Iterator, Sequence
+from functools import partial
 
 import structlog
 from starlette.responses import Response
@@ -158,11 +159,20 @@ class RequestHandler(Response):
             progress = await stream.read(writer.wait_s)
 
     async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
-        piece = await choice.checked(choice.take(progress), self._check_schema)
+        piece = await choice.checked(choice.take(progress), partial(self._check_keeping_alive, writer))
         writer.put(choice, piece)
         if choice.error:
             raise choice.error
         return piece
+
+    async def _check_keeping_alive(self, writer: Writer, question: bytes) -> str | None:
+        check = asyncio.ensure_future(self._check_schema(question))
+        try:
+            while not (await asyncio.wait([check], timeout=writer.wait_s))[0]:
+                writer.keep_alive()
+            return check.result()
+        finally:
+            check.cancel()
 
     async def _first_progress(
         self, choice: Choice, stream: Stream, writer: Writer, buffer: SendBuffer

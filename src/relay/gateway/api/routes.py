@@ -143,7 +143,8 @@ class Api:
         try:
             answer = await self._preprocessor.prepare(_SCHEMA_CHECK, tenant, bytearray(question))
         except ApiError as error:
-            return f"could not be held to its schema ({error.code})"
+            problem = f"This gateway could not check the output against its schema ({error.code})."
+            raise ApiError(503, "unavailable", f"{problem} It can be resumed.") from None
         assert isinstance(answer, DirectReply)
         flaw: str | None = msgspec.json.decode(answer.json)
         return flaw

@@ -32,15 +32,16 @@ class ServedModel:
         self._tokenizer = checkpoint.tokenizer()
         self.token_bytes = token_bytes_of(self._tokenizer, checkpoint.config.vocabulary)
         source = template.read_text(encoding="utf-8") if template else checkpoint.chat_template
+        self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
+        literals = self.chat_template.literals if self.chat_template else []
         self.escaped = SpecialTokens(
-            self._tokenizer, " ".join([source or "", *checkpoint.special_tokens.values()])
+            self._tokenizer, " ".join([source or "", *checkpoint.special_tokens.values()]), literals
         ).escaped
         hidden = hidden_tokens(self._tokenizer)
         self.plain_token_bytes = [
             b"" if token in hidden else each for token, each in enumerate(self.token_bytes)
         ]
         self.grammars = grammars_of(checkpoint)
-        self.chat_template = ChatTemplate(source, checkpoint.special_tokens) if source else None
         self.template_source, self.special_tokens = source, checkpoint.special_tokens
         self.sampling_defaults = sampling_defaults(checkpoint, sampling_override)
         self.fingerprint = gateway_fingerprint(checkpoint, source, self.sampling_defaults)

@@ -7,7 +7,7 @@ with a mark that our normalizer then removes, and it is tokenized as the ordinar
 
 import re
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby, pairwise
 
 from tokenizers import AddedToken, Tokenizer, normalizers
@@ -18,6 +18,8 @@ from relay.gateway.errors import ApiError
 _BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 _IN_TERMS = "-\u2010\u2011\u2013'\u2019.,/+&#@%$\u00b7\u00b0"
+_PIECE = re.compile(r"[^\W\d_]+|[^\s\d]")  # A word, or a sign.
+_ROLES = ("system", "user", "assistant", "tool")
 # Gemma has added tokens for these, and has learned web pages with them.
 _HTML = re.compile(
     r"</?(?:[abisu]|h[1-6]|t[rhd]|t(?:able|head|body|foot)|caption|blockquote|strong|em|su[bp]|code|html|body"
@@ -25,7 +27,7 @@ _HTML = re.compile(
 )
 
 
-def _is_control(token: AddedToken, template: str) -> bool:
+def _is_control(token: AddedToken, template: str, pieces: set[str]) -> bool:
     """DeepSeek's tokenizers do not call their turns' marks special. So all are, but for ordinary text."""
     text = token.content.replace(_SPACE_MARK, " ").strip()
     if token.special:
@@ -35,7 +37,8 @@ def _is_control(token: AddedToken, template: str) -> bool:
     signs = "".join(char for char in text if not _is_of_words(char))
     if not signs or not re.search(r"\w", text):
         return False
-    return text in template or not _is_term(text, signs)
+    could_be_joined = any(map(str.isalpha, text)) and pieces.issuperset(_PIECE.findall(text.casefold()))
+    return text in template or could_be_joined or not _is_term(text, signs)
 
 
 def _is_of_words(char: str) -> bool:
@@ -45,15 +48,20 @@ def _is_of_words(char: str) -> bool:
 
 
 def _is_term(text: str, signs: str) -> bool:
-    """Such as `COVID-19`, `C++` or `.NET`, which fine-tunes add. A mark has brackets, or opens with signs."""
-    return not signs.strip(_IN_TERMS) and any(char.isalnum() for char in text[:2])
+    """Such as `COVID-19`, `C++` or `.NET`, which fine-tunes add. A mark has brackets, or signs around it."""
+    is_enclosed = text[0] in signs and (text[-1] in signs or not text[1].isalnum())
+    return not signs.strip(_IN_TERMS) and not is_enclosed
 
 
 class SpecialTokens:
-    def __init__(self, tokenizer: Tokenizer, template: str) -> None:
-        """Changes the tokenizer, though not its tokens for any text without the mark."""
+    def __init__(self, tokenizer: Tokenizer, template: str, literals: Iterable[str]) -> None:
+        """Changes the tokenizer, though not its tokens for any text without the mark.
+
+        A template may join a mark from its `literals` and a role, so that its source never has it whole.
+        """
+        pieces = {*_ROLES, *_PIECE.findall(" ".join(literals).casefold())}
         added = tokenizer.get_added_tokens_decoder()
-        control = {token: entry for token, entry in added.items() if _is_control(entry, template)}
+        control = {token: entry for token, entry in added.items() if _is_control(entry, template, pieces)}
         # The tokenizer would look for these after normalizing, when the mark has gone.
         tokenizer.add_tokens([_unnormalized(entry) for entry in control.values() if entry.normalized])
         own = [tokenizer.normalizer] if tokenizer.normalizer is not None else []

@@ -17,6 +17,7 @@ class OutputConstraint(NamedTuple):
     field: str  # To blame if the grammar is bad.
     grammar: str
     schema: bytes | None = None  # If the answer is JSON, it is checked against this once it is finished.
+    is_json: bool = False
 
 
 # The fields of vLLM's older versions and of llama.cpp, each with its name in `structured_outputs`.
@@ -67,7 +68,8 @@ def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[Out
 def _json(field: str, schema: JsonObject) -> OutputConstraint:
     """A schema that is valid in no draft, and that llguidance takes all the same, has only its grammar."""
     is_checked = schema != {"type": "object"} and not flaw_in_schema(schema)
-    return OutputConstraint(field, json_grammar(schema), json.dumps(schema).encode() if is_checked else None)
+    checked = json.dumps(schema).encode() if is_checked else None
+    return OutputConstraint(field, json_grammar(schema), checked, is_json=True)
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

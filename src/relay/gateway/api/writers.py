@@ -25,6 +25,7 @@ class _Checkpoint(NamedTuple):
 
     offset_bytes: int
     choices: Sequence[tuple[int, int, Extent]]
+    reply: Extent
 
 
 class EventWriter:
@@ -50,12 +51,19 @@ class EventWriter:
             self._sent_s = time.monotonic()
             self._keep_checkpoint()
 
+    def keep_alive(self) -> None:
+        """With a comment, since an event would tell of an ending that has yet to be checked."""
+        if not self.wait_s:
+            self._buffer.put(b": keep-alive\n\n")
+            self._sent_s = time.monotonic()
+
     def rewind(self) -> bool:
         """Drop what a slow reader has not been sent, as if it had never been committed. False if none was."""
         self._forget_sent()
         if not self._checkpoints:
             return False
-        offset_bytes, choices = self._checkpoints[0]
+        offset_bytes, choices, of_reply = self._checkpoints[0]
+        self._reply.blocks.rewind(of_reply)
         self._buffer.truncate(offset_bytes)
         for choice, (scores, tokens, extent) in zip(self._choices, choices, strict=True):
             choice.streamed_scores, choice.committed_tokens = scores, tokens
@@ -70,7 +78,7 @@ class EventWriter:
                 (each.streamed_scores, each.committed_tokens, each.committed_blocks.extent)
                 for each in self._choices
             ]
-            self._checkpoints.append(_Checkpoint(self._buffer.put_bytes, choices))
+            self._checkpoints.append(_Checkpoint(self._buffer.put_bytes, choices, self._reply.blocks.extent))
 
     def _forget_sent(self) -> None:
         while self._checkpoints and self._checkpoints[0].offset_bytes < self._buffer.taken_bytes:
@@ -93,6 +101,9 @@ class WholeWriter:
 
     def put(self, choice: Choice, piece: Piece) -> None:
         self._buffer.hold(self._reply.keep(choice, piece))
+
+    def keep_alive(self) -> None:
+        """Nothing can be sent before the status."""
 
     async def finish(self) -> None:
         self._buffer.release()  # What was kept is counted again as it is put.

@@ -6,7 +6,7 @@ Their clients cannot join two halves of a block. So a stream that resumes inside
 from abc import abstractmethod
 from collections.abc import Iterable, Iterator, Sequence
 
-from relay.gateway.api.blocks import Block, Blocks
+from relay.gateway.api.blocks import Block
 from relay.gateway.api.choice import Choice, Piece
 from relay.gateway.api.parsed_request import ParsedRequest
 from relay.gateway.api.replies import Json, Reply, named_event
@@ -17,7 +17,6 @@ class BlockReply(Reply):
     def __init__(self, request: ParsedRequest, choices: Sequence[Choice], model: ServedModel) -> None:
         super().__init__(request, choices, model)
         (self._choice,) = choices
-        self._blocks = Blocks()
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
         if not piece.tokens and choice.finish_reason is None and not piece.deltas:
@@ -25,17 +24,17 @@ class BlockReply(Reply):
         return self._encode(self._changes(piece))
 
     def keep(self, choice: Choice, piece: Piece) -> int:
-        return self._blocks.extend(piece.deltas)
+        return self.blocks.extend(piece.deltas)
 
     def _changes(self, piece: Piece) -> Iterator[Json]:
         for delta in piece.deltas:
-            if block := self._blocks.finish_before(delta):
+            if block := self.blocks.finish_before(delta):
                 yield from self._closed(block)
-            if block := self._blocks.begin_with(delta):
+            if block := self.blocks.begin_with(delta):
                 yield from self._opened(block)
-            if block := self._blocks.append(delta):
+            if block := self.blocks.append(delta):
                 yield from self._grown(block, delta.text)
-        if self._choice.finish_reason is not None and (block := self._blocks.current):
+        if self._choice.finish_reason is not None and (block := self.blocks.current):
             yield from self._closed(block)
 
     def _encode(self, events: Iterable[Json]) -> bytes:

@@ -245,7 +245,7 @@ class MessageReply(BlockReply):
         return error.anthropic_body(committed)
 
     def whole(self) -> Iterable[bytes]:
-        content = [self._block(block) for block in self._blocks.all if not block.is_cut_call]
+        content = [self._block(block) for block in self.blocks.all if not block.is_cut_call]
         return [encode(self._message(content, self._stop_reason()))]
 
     def _keep_alive(self) -> Json:

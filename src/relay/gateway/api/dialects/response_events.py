@@ -123,7 +123,7 @@ class ResponseReply(BlockReply):
             "error": None,
             "incomplete_details": {"reason": "max_output_tokens"} if status == "incomplete" else None,
             "output": [
-                self._item(block, status.replace("failed", "incomplete")) for block in self._blocks.all
+                self._item(block, status.replace("failed", "incomplete")) for block in self.blocks.all
             ],
             "usage": None if status == "in_progress" else self._usage(),
             "seed": self._choice.seed,

@@ -29,7 +29,7 @@ def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
         return "names a tool that it may not call"
     try:
         arguments = msgspec.json.decode(call.arguments, type=dict[str, Any])
-        json.loads(call.arguments, object_pairs_hook=_refuse_repeats)
+        json.loads(call.arguments, object_pairs_hook=refuse_repeats)
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         return f"has arguments that are not a JSON object ({error})"
     tags = MARKS[syntax.calls].parameter
@@ -76,7 +76,7 @@ def _fetch_nothing(address: str) -> NoReturn:
     raise ValueError(f"{address} is outside the schema")
 
 
-def _refuse_repeats(members: list[tuple[str, object]]) -> None:
+def refuse_repeats(members: list[tuple[str, object]]) -> None:
     """Clients differ in which of the values they would take."""
     if len(dict(members)) < len(members):
         raise ValueError("a key comes twice")

@@ -2,11 +2,12 @@
 
 import json
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 from llguidance import LLMatcher, regex_to_lark
 
-from relay.backend.grammar import json_grammar, json_rule
+from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_grammar, json_rule
 from relay.gateway.api.bodies import Function
 from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
 from relay.gateway.api.tools.syntax import (
@@ -18,22 +19,26 @@ from relay.gateway.api.tools.syntax import (
     Reasoning,
     around_thought,
 )
-from relay.gateway.errors import bad_field
+from relay.gateway.errors import ApiError, bad_field
 
 _ANY = "/(?s:.*)/"
 # What a grammar for an XML string can honour, or need not.
 _STRING_KEYWORDS = {"type", "minLength", "maxLength", "pattern", *NOTES}
 # Likewise for a list of XML parameters, which never has any but those that are declared.
 _OBJECT_KEYWORDS = {"type", "additionalProperties", "unevaluatedProperties", "$defs", "definitions", *NOTES}
+# With any of these left over, a call may need a parameter that none of its schema's `variants` names.
+_NAMING_KEYWORDS = {"if", "not", "dependencies", "dependentRequired", "dependentSchemas", "minProperties"}
+_NAMING_KEYWORDS |= {"$ref", "$dynamicRef", "allOf", "anyOf", "oneOf"}
+_DEFINITIONS = ("$defs", "definitions")
 
 
 def forced_calls(
     form: CallFormat, tools: Sequence[Function], *, one: bool, instead: str | None = None
 ) -> str:
-    """Calls and nothing else; or, if there is a grammar `instead`, what that allows."""
+    """Calls and nothing else; or what a grammar `instead` allows, and then no call is forced."""
     marks, other = MARKS[form], f" | instead\ninstead: {_nested(instead)}" if instead else ""
     calls = f"{_literal(marks.begin + marks.call)} call {'' if one else _more(marks)} {_literal(marks.end)}"
-    return f"start: {calls}{other}\n{_call_rules(form, tools, guides_all=True)}"
+    return f"start: {calls}{other}\n{_call_rules(form, tools, guides_all=instead is None)}"
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
@@ -82,17 +87,49 @@ def _call_rules(form: CallFormat, tools: Sequence[Function], *, guides_all: bool
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
     rules = [f"call: ({' | '.join(names)}) {_literal(marks.end_call)}"]
     for name, tool in zip(names, tools, strict=True):
-        is_guided = guides_all or tool.strict
-        if marks.parameter:
-            rules += (_xml_rules if is_guided else _free_xml_rules)(name, tool, marks)
+        if tool.strict:
+            rules += _guided_rules(name, tool, form)
         else:
-            schema = _arguments_schema(tool) if is_guided else {"type": "object"}
-            rules += _json_rules(name, tool, schema, form)
-    return "\n".join(rules)
+            rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
+    text = "\n".join(rules)
+    is_too_long = guides_all and len(text.encode()) > MAX_GRAMMAR_BYTES
+    return _call_rules(form, tools, guides_all=False) if is_too_long else text
+
+
+def _guided_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
+    if MARKS[form].parameter:
+        return _xml_rules(rule, tool, MARKS[form])
+    return _json_rules(rule, tool, _arguments_schema(tool), form)
+
+
+def _free_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
+    if MARKS[form].parameter:
+        return _free_xml_rules(rule, tool, MARKS[form])
+    return _json_rules(rule, tool, {"type": "object"}, form)
+
+
+def _rules_if_possible(rule: str, tool: Function, form: CallFormat) -> list[str] | None:
+    """For a tool that is not strict. What no grammar can express is left to the finished call's check."""
+    takes_others = tool.parameters.get("additionalProperties", False) is not False
+    if MARKS[form].parameter and (
+        takes_others or _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS})
+    ):
+        return None  # A list of parameters in tags has only those that are named.
+    with suppress(ApiError):
+        rules = _guided_rules(rule, tool, form)
+        if not LLMatcher.validate_grammar("\n".join([f"start: {rule}", *rules])):
+            return rules
+    return None
+
+
+def _has_keyword(tool: Function, keywords: set[str]) -> bool:
+    return any(shape.others & keywords for shape in variants(tool.parameters, tool.parameters))
 
 
 def _arguments_schema(tool: Function) -> Schema:
     schema = {"type": "object", **tool.parameters}
+    if not tool.strict and _has_keyword(tool, _NAMING_KEYWORDS):
+        return schema
     if ("properties" in schema or not tool.parameters) and "additionalProperties" not in schema:
         return _closed(schema)  # Or a small model invents parameters without end.
     return schema
@@ -124,21 +161,23 @@ def _closed(schema: dict[str, Any]) -> dict[str, Any]:
 def _json_rule(schema: Schema, tool: Function) -> str:
     if tool.strict:
         return json_rule(schema)
-    return json_rule(_without_unknown_patterns(schema), lenient=True)
+    return json_rule(_without_misread_keywords(schema), lenient=True)
 
 
-def _without_unknown_patterns(schema: Any) -> Any:
+def _without_misread_keywords(schema: Any) -> Any:
     """Even when lenient, llguidance refuses a regex that it cannot read, such as a lookahead."""
     if isinstance(schema, list):
-        return [_without_unknown_patterns(each) for each in schema]
+        return [_without_misread_keywords(each) for each in schema]
     if not isinstance(schema, dict):
         return schema
     kept = {
-        key: each if key in ("const", "enum") else _without_unknown_patterns(each)
+        key: each if key in ("const", "enum") else _without_misread_keywords(each)
         for key, each in schema.items()
     }
     if isinstance(pattern := kept.get("pattern"), str) and not _is_readable(pattern):
         del kept["pattern"]
+    if "properties" in kept and isinstance(kept.get("minProperties"), int):
+        del kept["minProperties"]  # It counts no optional property, so it would have others invented.
     if isinstance(keyed := kept.get("patternProperties"), dict) and not all(map(_is_readable, keyed)):
         del kept["patternProperties"]
         kept.pop("additionalProperties", None)  # It would forbid the keys that those patterns allowed.
@@ -184,12 +223,33 @@ def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
         written = (value if isinstance(value, str) else json.dumps(value) for value in values)
         return f"{rule}: {' | '.join(_literal(each + end) for each in written)}"
     if "string" not in types_of(schema, tool.parameters):
-        definitions: Schema = {
-            key: tool.parameters[key] for key in ("$defs", "definitions") if key in tool.parameters
-        }
-        value = _json_rule({**definitions, **schema}, tool)
+        value = _json_rule(_standing_alone(schema, tool.parameters), tool)
         return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
     return f"{rule}[lazy]: {_bare_string(schema, tool, end)} {_literal(end.strip())}"
+
+
+def _standing_alone(schema: Schema, root: Schema) -> Schema:
+    """A parameter's schema, with all of its tool's that a `$ref` may point to."""
+    definitions = {key: root[key] for key in _DEFINITIONS if key in root}
+    alone = {**definitions, **schema}
+    if _repointed(alone) == alone:
+        return alone
+    whole = {key: value for key, value in root.items() if key not in ("$id", "$schema", *_DEFINITIONS)}
+    return {**_repointed(alone), "x-tool": _repointed(whole)}
+
+
+def _repointed(schema: Any) -> Any:
+    """Each `$ref` into the tool's schema, but for its definitions, points into the copy under `x-tool`."""
+    if isinstance(schema, list):
+        return [_repointed(each) for each in schema]
+    if not isinstance(schema, dict):
+        return schema
+    moved = {key: _repointed(each) for key, each in schema.items()}
+    if isinstance(reference := schema.get("$ref"), str):
+        start, *steps = reference.split("/")
+        if start == "#" and not (steps and steps[0] in _DEFINITIONS):
+            moved["$ref"] = "/".join(["#", "x-tool", *steps])
+    return moved
 
 
 def _bare_string(schema: Schema, tool: Function, end: str) -> str:

@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from relay.gateway.api.tools.scanner import Scanner, Step, Trimmed
-from relay.gateway.api.tools.schemas import ANY_OTHER, Parameter
+from relay.gateway.api.tools.schemas import Parameter, parameter_named
 from relay.gateway.api.tools.syntax import (
     END_MESSAGE,
     MARKS,
@@ -42,7 +42,11 @@ _ESCAPE = re.compile(r"\\.")
 _END_OF_STRING = re.compile(r'"\s*[,:}\]]')
 _MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other may be a misplaced argument.
 _HARMONY_ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
-_UNDECLARED = Parameter(frozenset({"string"}))
+_STRING = r'"(?:[^"\\]|\\.)*+"'
+_FLAT_OBJECT = re.compile(rf'{{\s*+{_STRING}\s*+:(?:{_STRING}|[^{{}}"\\])*+}}')
+_MAX_NESTING = 8  # Of the JSON that prose after a call is known to quote.
+# The brace after an object's last value, and what `_end_json_call` takes in place of a closing mark.
+_UNMARKED_END = re.compile(r'(?:["\d\]}]|true|false|null)\s*+}(?:\s*+(?:\Z|<)|[^\S\n]*+\n\s*+[^\W\d_])')
 
 
 class Delta(NamedTuple):
@@ -122,12 +126,21 @@ class OutputParser:
 
     def _output(self) -> Step[None]:
         yield from (self._harmony() if self._syntax.reasoning == "harmony" else self._reasoning())
-        if self._syntax.calls is None:
+        if self._syntax.calls is None or (yield from self._is_answer(MARKS[self._syntax.calls])):
             yield from self._plain_text()
         elif not self.calls:
             marks = MARKS[self._syntax.calls]
             yield from (self._tagged_calls(marks) if marks.call else self._bare_calls(marks))
         self._end_closed_call()
+
+    def _is_answer(self, marks: Marks) -> Step[bool]:
+        """Where a grammar allows calls or an answer, the opening tells which. An answer may quote a call."""
+        if not self._syntax.calls_or_answer or not (opening := _lines(marks.begin, marks.call)):
+            return False
+        spaces = yield from self._scanner.spaces()
+        mark = yield from self._scanner.accept(opening[0])
+        self._scanner.put_back(spaces + (mark or ""))
+        return not mark
 
     def _reasoning(self) -> Step[None]:
         scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
@@ -245,24 +258,38 @@ class OutputParser:
         scanner, separator = self._scanner, "{"
         taken = [(yield from scanner.spaces())]
         members: dict[str, str] = {}
+        # Such an answer may begin as a call does, so only its end tells them apart.
+        may_be_answer = self._syntax.calls_or_answer and self._syntax.calls is CallFormat.BARE_JSON
         while (yield from scanner.accept(separator)):
             taken.append(separator)
             if (key := (yield from self._key(taken))) is None or key in members:
                 return self._no_call(members, taken)
             name = self._tool_named(members.get("name"))
-            if key == "arguments" and name and (yield from scanner.peek()) == "{":
+            if key == "arguments" and name and not may_be_answer and (yield from scanner.peek()) == "{":
                 yield from self._json_arguments(name)
                 yield from self._rest_of_object([*members, key])
                 return None
             members[key], separator = (yield from self._json_text(taken)), ","
         name = self._tool_named(members.get("name"))
-        if not name or members.keys() - _MEMBERS or not (yield from scanner.accept("}")):
+        if (
+            not name
+            or not self._is_call(name, members, "".join(taken))
+            or not (yield from scanner.accept("}"))
+        ):
             return self._no_call(members, taken)
         # The arguments came before the name, or as a string of JSON, or not at all.
         arguments = _decoded(written := members.get("arguments", "{}"))
         self._emit("call", name)
         self._emit("arguments", (arguments or "{}") if isinstance(arguments, str | None) else written)
         return None
+
+    def _is_call(self, name: str, members: dict[str, str], text: str) -> bool:
+        """Without tags a name is not enough, and beside an answer only what the grammar has for a call is."""
+        if self._syntax.calls is not CallFormat.BARE_JSON:
+            return members.keys() <= _MEMBERS
+        if self._syntax.calls_or_answer:
+            return len(members) == 2 and text.startswith(f'{{"name": "{_escaped(name)}", "parameters": {{')
+        return "arguments" in members and members.keys() <= _MEMBERS
 
     def _no_call(self, members: dict[str, str], taken: list[str]) -> str:
         """A faulty object is text, unless both a tag and a name say that it was to be a call."""
@@ -328,7 +355,7 @@ class OutputParser:
         while (yield from scanner.accept_after_spaces(before)):
             name = yield from self._parameter_name(between)
             arguments(f'{separator}"{_escaped(name)}": ')
-            yield from self._value(declared.get(name) or declared.get(ANY_OTHER, _UNDECLARED), after)
+            yield from self._value(parameter_named(name, declared), after)
             separator = ", "
         _require(closing := (yield from scanner.accept_after_spaces(*_lines(marks.end_call))))
         scanner.put_back(closing or "")
@@ -371,15 +398,20 @@ def _is_rest_of_call(text: str, marks: Marks) -> bool:
         return False
     outside_strings = "".join(_ESCAPE.sub("", text).split('"')[1::2])
     lacks_its_marks = any(map(_closes_unopened, (text, outside_strings)))
-    return lacks_its_marks or _has_end_of_call(text[end_of_string.start() :], marks)
+    return lacks_its_marks or _has_end_of_call(text, end_of_string.start(), marks)
 
 
-def _has_end_of_call(text: str, marks: Marks) -> bool:
+def _has_end_of_call(text: str, start: int, marks: Marks) -> bool:
     """It counts nothing that opens, since a faulty value's quotes and braces need not pair up."""
-    if marks.end_call:
-        closing = "|".join(map(re.escape, _lines(marks.end_call, marks.end)))
-        return bool(re.search(rf"}}\s*({closing})", text))
-    return text.count("}") >= (2 if marks.named is None else 1)
+    has_braces = text.count("}", start) >= (2 if marks.named is None else 1)
+    if not marks.end_call:
+        return has_braces
+    closing = "|".join(map(re.escape, _lines(marks.end_call, marks.end)))
+    if re.search(rf"}}\s*({closing})", text[start:]):
+        return True
+    for _ in range(_MAX_NESTING):  # A call may lack its closing mark, but prose may quote whole objects.
+        text = _FLAT_OBJECT.sub("0", text)
+    return has_braces and bool(_UNMARKED_END.search(text))
 
 
 def _closes_unopened(text: str) -> bool:

@@ -1,15 +1,23 @@
 """The little that the gateway itself must understand of a tool's JSON schema. None of it is trusted."""
 
+import re
 from collections.abc import Mapping
+from functools import lru_cache
 from itertools import islice, product
 from typing import Any, NamedTuple
 from urllib.parse import unquote
+
+import jsonschema_rs
 
 Schema = Mapping[str, Any]
 
 MAX_DEPTH = 8
 MAX_VARIANTS = 64
-ANY_OTHER = "<other>"  # Stands for the parameters that have no name in a schema. No written name has a `<`.
+# Names are matched on the event loop, so only by an engine that takes linear time, and within these limits.
+MAX_PATTERNS, MAX_PATTERN_CHARS, MAX_REGEX_BYTES = 16, 256, 2**16
+_SLOW_TO_COMPILE = re.compile(r"\(\?(?!:)|\\[pP]")  # Flags, and Unicode's classes: up to 150 ms.
+# These stand for parameters that have no name in a schema. No written name has a `<`.
+_ANY_OTHER, _MATCHING = "<other>", "<matching>"
 NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id"})
 _TYPE_OF = {
     str: "string",
@@ -33,6 +41,9 @@ class Parameter(NamedTuple):
     def size_bytes(self) -> int:
         """Roughly, in memory."""
         return _PARAMETER_BYTES + sum(_STRING_BYTES + len(each) for each in (*self.types, *self.strings))
+
+
+_AS_WRITTEN = Parameter(frozenset({"string"}))
 
 
 class Variant(NamedTuple):
@@ -75,17 +86,51 @@ def properties(schema: Schema, root: Schema | None = None) -> dict[str, Schema]:
 def parameter_types(schema: Schema) -> dict[str, Parameter]:
     found: dict[str, Parameter] = {}
     named = [pair for variant in variants(schema, schema) for pair in variant.properties.items()]
-    for name, each in (*named, *((ANY_OTHER, each) for each in _for_other_names(schema))):
+    for name, each in (*named, *_for_other_names(schema)):
         types, strings = found.get(name, Parameter(frozenset()))
         listed = {value for value in constants(each) if isinstance(value, str)}
         found[name] = Parameter(types | types_of(each, schema), strings | listed)
     return {name: Parameter(each.types) if each.types == {"string"} else each for name, each in found.items()}
 
 
-def _for_other_names(schema: Schema) -> list[Schema]:
+def parameter_named(name: str, declared: Mapping[str, Parameter]) -> Parameter:
+    """How to read it, given its tool's `parameter_types`. If its type is in doubt, it stays a string."""
+    own = declared.get(name)
+    if own and own.types:
+        return own
+    patterns = [key for key in declared if key.startswith(_MATCHING)]
+    matches = {key: _matches(key.removeprefix(_MATCHING), name) for key in patterns[:MAX_PATTERNS]}
+    if certain := [declared[key] for key, is_match in matches.items() if is_match and declared[key].types]:
+        return min(certain, key=lambda each: len(each.types))  # It must keep them all.
+    possible = {declared[key] for key in patterns if matches.get(key) is not False}
+    if not any(matches.values()):
+        possible.add(own or declared.get(_ANY_OTHER, _AS_WRITTEN))
+    return possible.pop() if len(possible) == 1 else _AS_WRITTEN
+
+
+def _matches(pattern: str, name: str) -> bool | None:
+    """None if that cannot be told."""
+    matcher = _matcher(pattern) if max(len(pattern), len(name)) <= MAX_PATTERN_CHARS else None
+    return matcher.is_valid(name) if matcher else None
+
+
+@lru_cache(maxsize=4 * MAX_PATTERNS)
+def _matcher(pattern: str) -> jsonschema_rs.Validator | None:
+    if _SLOW_TO_COMPILE.search(pattern):
+        return None
+    limits = jsonschema_rs.RegexOptions(size_limit=MAX_REGEX_BYTES, dfa_size_limit=MAX_REGEX_BYTES)
+    try:
+        return jsonschema_rs.validator_for({"pattern": pattern}, pattern_options=limits)
+    except ValueError:
+        return None
+
+
+def _for_other_names(schema: Schema) -> list[tuple[str, Schema]]:
     top = _resolved(schema, schema)
-    keyed = patterns.values() if isinstance(patterns := top.get("patternProperties"), dict) else ()
-    return [found for each in (top.get("additionalProperties"), *keyed) if (found := _resolved(each, schema))]
+    keyed = patterns.items() if isinstance(patterns := top.get("patternProperties"), dict) else ()
+    others = _resolved(top.get("additionalProperties"), schema)
+    found = [(_MATCHING + pattern, _resolved(each, schema)) for pattern, each in keyed]
+    return [*found, (_ANY_OTHER, others)] if others else found
 
 
 def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
