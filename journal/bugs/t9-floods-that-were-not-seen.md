@@ -1,6 +1,6 @@
 # T9: Some floods were never seen as overload, so a lost stage stalled their streams for 21 s
 
-State: mended. A ring with over 300 streams counts as having a queue, and offers are counted in two more cases.
+State: partly mended. These floods are now seen, and the ring stops filling. But the streams that it took first last for minutes, and can still stall for over 12 s.
 
 ## How it showed
 
@@ -17,6 +17,12 @@ And a prompt that had been refused was taken, for two minutes, for the same clie
 All in `placement/overload.py`. Too many offers are an overload if there is a queue, or a ring holds over 300 streams. On such a ring, an offered answer is taken to be at least
 the tokens lately made for each answer that ended. A prompt is a retry only if no request with it has lately begun. The seed cannot tell, since a client that gives none gets a new one each time.
 
+## What is left
+
+The tester's flood, on real processes, now leaves 336 streams for 1,000. The lost stage stalled 101 of them for over 12 s, and the longest for 16.3 s (one run).
+The limit stops only starts, so the first 300 stay, with [the reserve](h28-flood-keeps-others-out.md) on top. Whether that explains all 16.3 s was not found out.
+A smaller story of the kind is expected to fail in `tests/known_issues/test_time.py`.
+
 ## Test
 
 `test_a_flood_of_short_prompts_with_long_answers_is_an_overload_though_nothing_queues` and `test_a_flood_of_one_prompt_with_many_seeds_is_not_taken_for_one_client_that_asks_again`,
@@ -24,4 +30,5 @@ in `tests/simulator/test_slack.py`.
 
 ## Cost
 
-[T4](t4-stage-lost-in-a-flood.md)'s cost now falls on these floods too. Many clients that retry one prompt keep the limit on until they have been served.
+[T4](t4-stage-lost-in-a-flood.md)'s cost now falls on these floods too. In that run, 229 of the first 1,000 requests were accepted and then ended with `full`, since no place came free.
+Many clients that retry one prompt keep the limit on until they have been served.
