@@ -26,3 +26,9 @@ another; when it is idle, and its ring is marked or etcd is down; when no gatewa
 
 A machine of a cluster that is not serving used to stop at once. It now takes 2 s, or up to `--stall-s` if a broken ring had streams.
 `Gossip` loses `can_plan`.
+
+## Attempts to break it
+
+A tester of the fix signalled every machine at once while requests were queued. The ring was marked as draining, began none of them, ran dry and left, so 14 of 16 ended
+`stalled`. If only draining rings are up, requests that were already accepted now begin there. That is
+`test_requests_that_are_queued_when_the_only_ring_begins_to_drain_are_served_there`, in `tests/simulator/test_queue_bound.py`.

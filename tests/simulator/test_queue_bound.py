@@ -120,3 +120,13 @@ def test_choices_of_one_prompt_are_all_served_however_long_that_takes_to_read(to
     sim.finish()
 
     assert [each.failures for each in choices] == [[]] * 3 and wait_s(choices[0]) > 7
+
+
+def test_requests_that_are_queued_when_the_only_ring_begins_to_drain_are_served_there():
+    sim = cluster(0.002, spares=0, poison=False)
+    streams = [sim.submit_job(job(sim.rng, "a", 300, 5), retries=False) for _ in range(30)]
+    sim.run_for(1)
+    sim.drain(sim.stage(2))
+    sim.finish()
+
+    assert all(each.tokens == sim.unsplit(each.job) for each in streams)

@@ -114,6 +114,12 @@ class Placer:
         self._overload.on_turned_away(record, now_s)
         return self.fail(record, Reason.FULL)
 
+    def _taking_rings(self) -> list[Ring]:
+        """If only draining rings are up, no request is accepted, and those that already were begin there."""
+        if self.ready:
+            return [ring for ring in self._rings.values() if ring.takes("start")]
+        return [ring for ring in self._rings.values() if "start" in POLICIES[ring.state].takes]
+
     def _hopeful_rings(self, record: Record) -> list[Ring]:
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
         return [ring for ring in alive if record.length < ring.slots]
@@ -313,7 +319,7 @@ class Placer:
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every heartbeat, after `monitor.tick`."""
         effects: list[Effect] = []
-        taking = [ring for ring in self._rings.values() if ring.takes("start")]
+        taking = self._taking_rings()
         for ring in self._rings.values():
             if POLICIES[ring.state].left_by == "recover" and taking:
                 effects += self._lose(ring, now_s)
@@ -437,8 +443,8 @@ class Placer:
         return effects
 
     def _ready_for(self, record: Record, now_s: float) -> list[Ring]:
-        free = (ring for ring in self._rings.values() if (ring, record.lane) not in self._reserved)
-        able = (ring for ring in free if ring.takes("start") and record.length < ring.slots)
+        free = (ring for ring in self._taking_rings() if (ring, record.lane) not in self._reserved)
+        able = (ring for ring in free if record.length < ring.slots)
         roomy = (ring for ring in able if self._overload.has_room_for(record, ring, now_s))
         return _best(ring for ring in roomy if can_start(record, ring, now_s))
 
