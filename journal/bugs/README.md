@@ -101,7 +101,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** |  |
-| [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | mended |  |
+| [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |

@@ -1,6 +1,6 @@
 # T3: With twins, a lost stage could cost more than a second
 
-State: mended. The waves were one cause of five. The misses of a single stream, which the audit saw most often, had nothing to do with the fault.
+State: partly mended. The waves were one cause of five. The misses of a single stream, which the audit saw most often, had nothing to do with the fault.
 
 ## How it showed
 
@@ -33,6 +33,13 @@ With seed 61, the audit's `twins` saw at most 0.82 s, and `twins-300` 0.97 s on 
 
 Twins without room for each other's streams once made some wait 154 s. That did not show again: with caches that hold half of the streams, the longest
 wait is 9 s with a spare and 11 s without.
+
+## What is left
+
+The independent audit of `9e3fc46` kept the bound with 120 streams. With 300 it saw 1.10, 1.14 and 1.65 s, while the host took an eighth of the processors' time.
+So the bound has no slack there. In virtual time the gap is 0.50 s with cheap rows, 0.99 s at 320 µs a row, and 1.08 s at 400, since the twin must compute each stream's last page.
+Mirroring unfinished pages would remove that, and has not been tried. Four streams' gaps of over 1.5 s, after the first stage was cut off, are not explained.
+The slower case is expected to fail, in `tests/known_issues/test_time.py`.
 
 ## Test
 
