@@ -55,7 +55,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H8](h8-stale-files.md) | A file that was deleted from the model's folder stayed on its joiners | mended |  |
 | [H9](h9-gateways-moved.md) | Gateways that had all changed address never met again | mended | yes |
 | [H10](h10-rings-left-unmended.md) | Rings that were not mended, or were wrongly counted as sound | mended | yes |
-| [H11](h11-needless-repairs.md) | Sound stages were replaced again and again | mended |  |
+| [H11](h11-needless-repairs.md) | Sound stages were replaced again and again | mended | yes |
 | [H12](h12-waits-after-a-fault.md) | Chats stalled long after the ring was mended, a probe was barred, and streams ended while a replacement loaded | mended | yes |
 | [H13](h13-link-stays-on-udp.md) | A link stayed for 20 s on UDP that had stopped | mended | yes |
 | [H14](h14-large-store-trips-watchdog.md) | A worker that restarted on a store of 500 GB was stopped by its own watchdog | mended | yes |
@@ -70,7 +70,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H17](h17-traceback-on-debian.md) | On Debian's Python, a removed machine ended in a traceback | mended |  |
 | [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
-| [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended |  |
+| [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended | yes |
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended | yes |
 | [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended |  |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended | yes |
@@ -91,22 +91,22 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended | yes |
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
-| [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended |  |
-| [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended |  |
-| [F4](f4-hard-stream-pays.md) | A stream that gained nothing paid for the drafts of others | **partly mended** |  |
+| [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
+| [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
+| [F4](f4-hard-stream-pays.md) | A stream that gained nothing paid for the drafts of others | **partly mended** | yes |
 | [F5](f5-memory-for-no-drafter.md) | Speculation took memory for a drafter that was not there | mended |  |
-| [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts were slower with a head or a sibling | mended |  |
-| [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slowed a busy ring | mended |  |
-| [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended |  |
+| [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts were slower with a head or a sibling | mended | yes |
+| [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slowed a busy ring | mended | yes |
+| [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended | yes |
 | [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
-| [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** |  |
+| [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
 | [T4](t4-stage-lost-in-a-flood.md) | A stage lost in a flood stalled streams for up to a minute | **partly mended** |  |
 | [T5](t5-held-text-is-silent.md) | In Messages and Responses, text that was held back stopped the keep-alive | mended | yes |
 | [T5](t5-silent-before-refusal.md) | A live gateway was silent for 10 s, and then answered 503 | mended | yes |
-| [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended |  |
-| [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended |  |
+| [T6](t6-suspects-wait.md) | A second fault during recovery stalled some of 300 streams for over 22 s | mended | yes |
+| [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended | yes |
 | [T8](t8-own-prompt-counted.md) | An idle cluster refused `n` > 1 for ever if the prompt was slow to read | mended |  |
 | [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |

@@ -21,6 +21,7 @@ state needs, though their pages are sealed, and recalls the rest. A later stage 
 
 `test_a_rebuild_behind_accepted_drafts_hides_no_row_from_the_budget`, in `tests/simulator/test_hybrid.py`: no stage reruns a row unseen.
 `test_a_lost_stage_is_not_computed_again` then saw such rows for the first time, at the stages before a restarted one. It takes them off again, and keeps its bound.
+An independent check found that looser in three cases, by 112 rows at the stages before the lost one. The old test did not see those rows, though they were run.
 
 ## Cost
 

@@ -22,6 +22,7 @@ different streams with no sign of it. A refusal is the lesser fault. Give a numb
 
 `test_a_stream_that_filled_the_cache_and_lacks_only_its_ending_gets_that_when_it_resumes`, in `tests/simulator/test_cache_limits.py`, and the last of `tests/gateway/test_answers.py`.
 What is left is expected to fail, in `tests/known_issues/test_refusals.py`.
+A test in `tests/gateway/test_limits.py` had expected such a completion to run, against the documents. It now fills the cache by a chat, and expects the 400 too.
 
 ## Cost
 

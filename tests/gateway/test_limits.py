@@ -140,9 +140,13 @@ def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_
         machines.wait_until(small.is_serving)
         with connect(small.url) as http:
             slots = PAGE_SLOTS * http.get("/status").json()["rings"][0]["report"]["capacity_pages"]
-            cut, refused = (
+            too_much, refused = (
                 http.post("/v1/completions", json=request(prompt=[5] * length, max_tokens=1000))
                 for length in (slots - 7, slots)
+            )
+            chat = {"messages": [{"role": "user", "content": "a b " * slots}], "max_tokens": 1000}
+            cut = http.post(
+                "/v1/chat/completions", json=chat | {"truncate_prompt_tokens": slots - 7, "ignore_eos": True}
             )
             assert http.get("/v1/models").json()["data"][0]["max_model_len"] == slots
 
@@ -150,7 +154,8 @@ def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_
         "length",
         7,
     )
-    assert (refused.status_code, refused.json()["error"]["code"]) == (400, "context_length_exceeded")
+    for each in (too_much, refused):  # Only a completion's limit is not cut to fit.
+        assert (each.status_code, each.json()["error"]["code"]) == (400, "context_length_exceeded")
 
 
 def test_max_model_len_is_advertised_and_held_to(tmp_path):
