@@ -11,11 +11,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L3](l3-names-lead-out.md) | A model's folder, or a gateway, could overwrite any file on a joiner | mended | yes |
 | [L4](l4-out-overwrites.md) | `relay distill --out` overwrote the model, and a worse drafter replaced a better one | mended | yes |
 | [L5](l5-weights-swept.md) | After two weeks of serving, a restart deleted the worker's own weights | mended | yes |
-| [L6](l6-another-keys-file.md) | `serve --api-keys` with another file deleted the first file's keys | mended |  |
-| [L7](l7-old-copies-delete-keys.md) | A backup with its own time, or an editor's buffer, deleted newer keys | mended |  |
-| [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended |  |
-| [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended |  |
-| [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended |  |
+| [L6](l6-another-keys-file.md) | `serve --api-keys` with another file deleted the first file's keys | mended | yes |
+| [L7](l7-old-copies-delete-keys.md) | A backup with its own time, or an editor's buffer, deleted newer keys | **partly mended** | yes |
+| [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended | yes |
+| [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended | yes |
+| [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended | yes |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -41,8 +41,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W22](w22-llama-cannot-answer.md) | With tools and a JSON format, Llama 3 could never answer | mended | yes |
 | [W23](w23-parser-changes-values.md) | The parser changed a value that the model had written | mended | yes |
 | [W24](w24-parts-of-requests-dropped.md) | Five parts of a request were dropped without a word | mended | yes |
-| [W25](w25-agent-kills-gateway.md) | The agent ended its gateway by SIGKILL, so streams were cut without a word | mended |  |
-| [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended |  |
+| [W25](w25-agent-kills-gateway.md) | The agent ended its gateway by SIGKILL, so streams were cut without a word | mended | yes |
+| [W26](w26-no-drain-when-not-serving.md) | SIGTERM skipped the drain whenever the last news said "not serving" | mended | yes |
 | [W27](w27-stop-across-min-tokens.md) | A stop string that began within `min_tokens` was missed | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
@@ -72,10 +72,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended | yes |
 | [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended | yes |
-| [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended |  |
+| [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended | yes |
 | [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended | yes |
-| [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended |  |
-| [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended |  |
+| [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended | yes |
+| [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended | yes |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended | yes |
 | [H27](h27-cache-sets-the-context.md) | Three rules went by the model's context, where the KV cache was smaller | **partly mended** | yes |
 | [H28](h28-flood-keeps-others-out.md) | One tenant's flood of long answers kept other tenants from starting | mended |  |

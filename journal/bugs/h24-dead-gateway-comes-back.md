@@ -28,3 +28,15 @@ A roster of 0.3.0 is read by the old rule, once.
 ## Cost
 
 The roster has a new field. A gateway that is gone for good, and whose address an older one took, needs `relay remove`.
+
+## Attempts to break it
+
+A tester of the fixes started a gateway on an empty folder, as when its volume does not mount, and then gave it its own folder back. Both names were now
+current, so after the next power cut every gateway awaited the stand-in. The fix had caused that: 0.3.0 recovered.
+
+A gateway that is back at the address where it was succeeded now succeeds its stand-in in turn (`Roster.homecoming`). Two conditions keep the converse above mended.
+It succeeds no gateway that has moved to that address. And it does so only once it is level, so that the stand-in's word has reached it through a gateway
+that kept running. If the disk returns while every gateway is down, the stand-in may be alone in knowing of a deletion: it is awaited, and the terminals ask
+for `relay remove`, as [L2](l2-old-disk-acts-alone.md) requires. What a stand-in told nobody before it stopped is not waited for, as with any gateway that is succeeded.
+
+The tests are `test_a_stand_in_is_not_awaited_once_the_gateways_own_disk_is_back` in `tests/agent/test_old_disks.py`, and two in `test_roster.py`.

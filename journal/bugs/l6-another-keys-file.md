@@ -36,3 +36,10 @@ In `tests/agent/test_keys_evidence.py`: `test_one_file_is_never_an_edit_of_anoth
 
 `keys-taken-serve.json` and `keys-taken-join.json` have a digest of the path in their names. A key that is left out while the file is also
 renamed stays valid on other gateways, until it is deleted from `api-keys`.
+
+## Attempts to break it
+
+A tester of the fixes copied an unchanged, read-only file to another path, and a key of it that had been deleted came back on every gateway. The fix
+had caused that: the new path had an empty record, and a first reading with a later time could bring keys back. Now no file's first text does, and nor
+does a text that this gateway has read at any other path. To bring a key back from a new file, take out the comment that Relay appends.
+The test is `test_a_copy_at_another_path_brings_no_key_back`. `keys-taken-*.json` has a new field, `held_elsewhere`.

@@ -1,6 +1,6 @@
 # L7: A backup with its own time, or an editor's buffer, deleted newer keys
 
-State: mended
+State: partly mended. Two kinds of text are byte for byte an edit, and are taken as one.
 
 ## How it showed
 
@@ -34,3 +34,18 @@ earlier lives, and folders and backups of 0.3. None of 20,000 histories fails, a
 
 `api-keys` may have one more comment. A deletion is refused, with a message, if its file bears an earlier time than the last, or if it drops the version
 line, deletes another gateway's newest key and changes something else, all at once. `keys-taken-*.json` has `arrivals` in place of `unseen`.
+
+## Attempts to break it
+
+A tester of the fixes opened an editor on a new cluster's `api-keys`, which had no version line yet, and added a key on another gateway. Saving the text
+unchanged, or with every key replaced, deleted that key: it passed for a text that was written whole. Now every `api-keys` that Relay creates, on the first
+gateway or a joiner, has a version line from the start, and every arrival renews it. A script that reads the file must skip comments.
+The test is `test_nor_does_one_on_a_file_that_relay_has_just_made_delete_the_first_key_to_arrive`.
+
+## What is left
+
+Both have tests in `tests/known_issues/test_keys.py`.
+
+- A file that comes from 0.3, or that its operator wrote whole, has no version line until a key arrives. An editor that was opened on it before then can
+  still do the above. Its text is the very one that a tool writes to delete that key, and sparing the key would leave such a tool no way to delete it.
+- A plain copy of a backup from 0.3 brings back the keys that were deleted under 0.3.

@@ -32,3 +32,8 @@ A machine of a cluster that is not serving used to stop at once. It now takes 2 
 A tester of the fix signalled every machine at once while requests were queued. The ring was marked as draining, began none of them, ran dry and left, so 14 of 16 ended
 `stalled`. If only draining rings are up, requests that were already accepted now begin there. That is
 `test_requests_that_are_queued_when_the_only_ring_begins_to_drain_are_served_there`, in `tests/simulator/test_queue_bound.py`.
+
+The same tester cut off a draining stage for 35 s. It took the link that timed out for a gateway that had gone, and left after 25 s, so streams that would have waited
+ended `stalled`. A worker now tells a gateway that hung up from one that fell silent. While any is silent, for up to `--stall-s`, it leaves neither for being idle nor for
+being deserted. A gateway that stops hangs up, so stopping every machine is as quick as before. But a stage with no spare that is stopped just after a gateway
+lost power waits out that minute. The test is `test_a_draining_stage_that_is_cut_off_waits_for_its_streams`, in `tests/agent/test_departure.py`.

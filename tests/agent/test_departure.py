@@ -40,3 +40,38 @@ def test_a_stage_stays_while_a_stream_may_need_it(plan, changes, is_marked, is_m
     due = (at_s for at_s in range(600) if departure.is_due(replace(seen, windows=at_s * is_moving), at_s))
 
     assert next(due, None) == leaves_s
+
+
+def draining_alone(stages: int) -> Simulation:
+    """Its first stage has streams, and no spare to take them."""
+    sim = Simulation(stages=stages, spares=0, poison=False)
+    stream = sim.submit(prompt=(1, 2, 3), max_tokens=200)
+    sim.run_until(lambda: stream.tokens)
+    sim.drain(sim.stage(0))
+    sim.run_for(0.3)
+    assert not stream.ended()
+    return sim
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+def test_a_draining_stage_that_is_cut_off_waits_for_its_streams(stages):
+    sim = draining_alone(stages)
+    worker, (stream,) = sim.workers[name := sim.stage(0)], sim.streams
+
+    sim.network.cut(paths := [(name, None), (None, name)])
+    sim.run_for(45)
+    sim.network.mend(paths)
+    sim.finish()
+
+    assert not stream.failures and stream.tokens == sim.unsplit(stream.job)
+    sim.run_until(lambda: not worker.process.alive, limit_s=5 * DRY_S)
+
+
+@pytest.mark.parametrize(("power_loss", "limit_s"), [(False, 2 * DRY_S), (True, STALL_S + 3 * DRY_S)])
+def test_it_waits_for_no_gateway_that_has_hung_up_and_not_for_ever_for_a_silent_one(power_loss, limit_s):
+    sim = draining_alone(stages=1)
+    worker = sim.workers[sim.stage(0)]
+
+    sim.crash("gateway-0", power_loss=power_loss)
+
+    sim.run_until(lambda: not worker.process.alive, limit_s=limit_s)

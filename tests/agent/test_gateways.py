@@ -12,8 +12,10 @@ import pytest
 
 from experiments.own_etcd import Etcd, running_etcd
 from relay.control import keys
+from relay.control.joining.arrivals import VERSION
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
+from tests.agent.test_keys_file import without
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -40,6 +42,10 @@ def is_whole(gateways: list[Machine]) -> bool:
     )
 
 
+def keys_text(machine: Machine) -> str:
+    return without(machine.folder.api_keys.read_text(), VERSION)
+
+
 def power_off(machines: Machines, machine: Machine) -> None:
     children = psutil.Process(machine.process.pid).children(recursive=True)
     machine.power_off()
@@ -56,11 +62,9 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         machines.wait_until(lambda: is_whole([first, second, third]))
 
         # Keys are the same on every gateway, wherever they are edited.
-        assert second.folder.api_keys.read_text() == "early alice\n"
+        assert keys_text(second) == "early alice\n"
         second.folder.api_keys.write_text("late bob\n")
-        machines.wait_until(
-            lambda: {each.folder.api_keys.read_text() for each in (first, third)} == {"late bob\n"}
-        )
+        machines.wait_until(lambda: {keys_text(each) for each in (first, third)} == {"late bob\n"})
 
         # The third machine comes back with a disk from before a token was revoked.
         shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))

@@ -14,6 +14,8 @@ from relay.control.joining.catching_up import CatchUp
 from relay.control.joining.keyring import Keyring, parse
 from relay.control.joining.keys_file import NOTE, Flaw, KeysFile, Kind
 from relay.control.joining.roster import Roster
+from relay.gateway.keys import ensure_keys
+from relay.options import ApiOptions
 from tests.agent.test_keys_file import BOTH, Copy, folder_of_last_version, pair, without
 
 LINES = 60  # At three a second, these take far longer than `LACKED_S`.
@@ -66,6 +68,20 @@ def test_an_edit_of_an_operators_file_during_the_upgrade_counts(
     folder.save_roster(Roster(api_keys=Keyring(2000, BOTH)))
 
     assert start(folder, write(tmp_path / "own", text, at_s))[0] == keys
+
+
+@pytest.mark.parametrize("earlier", [None, "", "first alice\n"])
+def test_a_copy_at_another_path_brings_no_key_back(tmp_path: Path, earlier: str | None) -> None:
+    folder, copy = StateFolder(tmp_path / "state"), tmp_path / "copy"
+    start(folder, own := write(tmp_path / "own", BOTH, 1))
+    start(folder, write(own, "first alice\n", 2))
+    if earlier is not None:
+        start(folder, write(copy, earlier, time.time() + 1))
+
+    keys, said = start(folder, write(copy, BOTH + "# Edited.\n" * (not earlier), time.time() + 2))
+
+    assert keys == {"first"} and "stays deleted" in str(said)
+    assert start(folder, write(copy, without(copy.read_text(), NOTE), time.time() + 3))[0] == set(parse(BOTH))
 
 
 def test_a_clock_that_is_set_back_holds_up_no_deletion(tmp_path: Path) -> None:
@@ -171,6 +187,28 @@ def test_an_editor_that_was_open_meanwhile_changes_only_its_own_lines(
     for _ in range(2):
         ours.save(buffer.replace(old, new))
         assert parse(ours.hear(theirs)) == parse(text.replace(old, new))
+
+
+@pytest.mark.parametrize("is_joiner", [False, True])
+@pytest.mark.parametrize("keeps_the_rest", [False, True])
+@pytest.mark.parametrize("prefix", ["relay-", "rotated-"])
+def test_nor_does_one_on_a_file_that_relay_has_just_made_delete_the_first_key_to_arrive(
+    tmp_path: Path, is_joiner: bool, keeps_the_rest: bool, prefix: str
+) -> None:
+    ensure_keys(ApiOptions(host="0.0.0.0"), tmp_path / "keys", print)
+    founder, joiner = Copy(), Copy()
+    founder.save((tmp_path / "keys").read_text())
+    joiner.hear(founder)
+    ours, theirs = (joiner, founder) if is_joiner else (founder, joiner)
+    buffer = ours.taken.text
+    theirs.save(theirs.taken.text * keeps_the_rest + "late bob\n")
+    ours.hear(theirs)
+
+    ours.save(buffer.replace("relay-", prefix))
+    assert "late" in ours.keys.shared
+
+    ours.save(without(ours.hear(theirs), "late"))
+    assert "late" not in ours.keys.shared
 
 
 @pytest.mark.parametrize("more", ["", "rotated carol\n"])

@@ -277,7 +277,7 @@ def test_keys_are_printed_when_they_are_made_and_never_again(tmp_path: Path) -> 
     first, second = list[str](), list[str]()
     for said in first, second:
         ensure_keys(ApiOptions(host="0.0.0.0"), tmp_path / "keys", said.append)
-    keys = (tmp_path / "keys").read_text().split()[::2]
+    keys = without((tmp_path / "keys").read_text(), VERSION).split()[::2]
 
     assert [[key in str(said) for key in keys] for said in (first, second)] == [[True] * 2, [False] * 2]
 

@@ -16,7 +16,7 @@ from relay.control.joining.roster import Gateway, Roster
 from relay.control.joining.sealing import unseal
 from relay.transport.certificates import Authority
 from relay.transport.tls import Credentials
-from tests.agent.test_gateways import power_off, status_for
+from tests.agent.test_gateways import keys_text, power_off, status_for
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long
@@ -61,7 +61,7 @@ def test_a_lost_file_deletes_no_key_and_a_full_disk_keeps_none(machines: Machine
     second.folder.api_keys.unlink()
     machines.reboot(second)
     machines.wait_until(lambda: status_for(second, "kept"))
-    assert second.folder.api_keys.read_text() == first.folder.api_keys.read_text() == text
+    assert keys_text(second) == keys_text(first) == text
 
     first.folder.api_keys.write_text(text + "new carol\nrelay-")
     machines.wait_until(lambda: status_for(second, "new") == 200)
@@ -245,3 +245,26 @@ def test_gateways_that_change_places_wait_for_each_other_and_meet(machines: Mach
     machines.reboot(second)
     machines.wait_until(lambda: status_for(first, "kept") == status_for(second, "kept") == 200)
     assert status_for(first, "leaked") == 401
+
+
+def test_a_stand_in_is_not_awaited_once_the_gateways_own_disk_is_back(machines: Machines) -> None:
+    first = machines.serve("toy", *OPEN)
+    token = first.token("--gateway")
+    second = machines.join("second", token, "--gateway", *OPEN)
+    first.folder.api_keys.write_text("kept alice\n")
+    machines.wait_until(lambda: status_for(second, "kept") == 200)
+    third = machines.join("third", token, "--gateway", *OPEN)  # Or the stand-in could not be admitted.
+    machines.wait_until(lambda: all(status_for(each, "kept") == 200 for each in (first, second, third)))
+    machines.wait_until(lambda: len(first.folder.roster.current_gateways) == 3)
+    names = first.folder.roster.current_gateways.keys()
+    power_off(machines, second)
+    own_disk = copy_of(second)
+    shutil.rmtree(second.folder.path)
+    machines.reboot(second)
+    machines.wait_until(lambda: status_for(second, "kept") == 200)
+    machines.wait_until(lambda: first.folder.roster.current_gateways.keys() - names)
+
+    power_off(machines, second)
+    restore(machines, second, own_disk)
+
+    machines.wait_until(lambda: first.folder.roster.current_gateways.keys() == names)

@@ -68,6 +68,26 @@ def test_a_gateway_that_is_only_down_is_awaited_by_one_that_restarts_at_its_addr
     assert list(roster.reachable_gateways) == ["a"]
 
 
+def after_homecoming(name: str, *starts: tuple[str, str]) -> Roster:
+    roster = after_starts(*starts, (name, "here"))
+    return roster.merge(roster.homecoming(name))
+
+
+def test_a_gateway_whose_disk_is_back_succeeds_its_stand_ins_for_good() -> None:
+    for stand_ins in "s", "ss", "st", "sts":
+        roster = after_homecoming("own", ("own", "here"), *((name, "here") for name in stand_ins))
+
+        assert list(after_starts(("own", "there"), roster=roster).current_gateways) == ["own"]
+        assert "s" in after_starts(("s", "there"), roster=roster).current_gateways
+
+
+def test_it_succeeds_none_that_has_moved_there_or_away() -> None:
+    replaced = ("own", "here"), ("new", "here"), ("other", "far")
+    roster = after_homecoming("own", *replaced, ("new", "there"), ("other", "here"))
+
+    assert list(roster.current_gateways) == ["new", "other", "own"]
+
+
 def test_a_machine_asks_its_own_site_first_and_never_two_gateways_of_one_site_among_three() -> None:
     names = [f"{site}-{number}" for site in "abcd" for number in range(4)]
     roster = Roster(gateways={name: Gateway(0, name, "") for name in names})

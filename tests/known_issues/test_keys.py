@@ -1,7 +1,9 @@
 """Texts of a keys file that an operator may or may not have meant, and that are taken as meant."""
 
+from pathlib import Path
+
 from relay.control.joining.keys_file import Kind
-from tests.agent.test_keys_file import BOTH, pair
+from tests.agent.test_keys_file import BOTH, folder_of_last_version, pair
 from tests.known_issues.marks import known_issue
 
 
@@ -26,3 +28,26 @@ def test_a_tool_that_writes_the_whole_file_does_not_undo_another_gateways_deleti
     ours.save(BOTH + "third carol\n")
 
     assert "second" not in ours.keys.shared
+
+
+@known_issue(
+    "L7: Relay 0.3 recorded no deletions, so a plain copy of a backup from then brings its keys back"
+)
+def test_a_plain_copy_of_a_backup_does_not_undo_a_deletion_under_the_last_version(tmp_path: Path) -> None:
+    ours = folder_of_last_version(tmp_path / "state", 2, BOTH)
+
+    ours.save(BOTH + "leaked eve\n")
+
+    assert "leaked" not in ours.keys.shared
+
+
+@known_issue("L7: an editor's text without a version line can look just like one that was written whole")
+def test_an_editor_on_a_file_with_no_version_line_deletes_no_key_that_arrived_meanwhile() -> None:
+    ours, theirs = pair()
+    buffer = ours.taken.text
+    theirs.save(theirs.taken.text + "third carol\n")
+    ours.hear(theirs)
+
+    ours.save(buffer)
+
+    assert "third" in ours.keys.shared

@@ -163,7 +163,7 @@ class Gossiper:
         async with asyncio.TaskGroup() as group:
             while True:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
-                    self.merge(Roster())
+                    self.merge(self.roster.homecoming(self.name) if self.is_level else Roster())
                 self._catching_up.on_round(self.roster)
                 for address in self._to_call():
                     if address not in calls or calls[address].done():

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from relay.control.joining.keyring import short_digest
 from relay.control.joining.keys_file import KeysFile, Kind
@@ -83,15 +84,18 @@ class StateFolder:
 
     def keys_file(self, kind: Kind, path: Path | None = None) -> KeysFile:
         """As it was last taken. Each `path` of an operator's has its own past, and is no edit of another."""
-        try:
-            return msgspec.json.decode(self._keys_taken(kind, path).read_bytes(), type=KeysFile)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-            keys = self.roster.api_keys
-            if not keys.records and (kind == Kind.STATE or not any(self.path.glob("keys-taken-*.json"))):
-                return KeysFile.of_last_version(keys, kind)
-            # An operator's file that is older than ours cannot undo a deletion.
-            written_ns = 0 if kind == Kind.STATE else self.keys_file(Kind.STATE).written_ns
-            return KeysFile(written_ns=written_ns, known=keys)
+        taken = _read_taken(record := self._keys_taken(kind, path)) or self._unread_keys_file(kind)
+        if kind == Kind.STATE:
+            return taken
+        others = filter(None, map(_read_taken, set(self.path.glob("keys-taken-*-*.json")) - {record}))
+        return replace(taken, held_elsewhere=frozenset(text for each in others for text in each.versions))
+
+    def _unread_keys_file(self, kind: Kind) -> KeysFile:
+        keys = self.roster.api_keys
+        if not keys.records and (kind == Kind.STATE or not any(self.path.glob("keys-taken-*.json"))):
+            return KeysFile.of_last_version(keys, kind)
+        written_ns = 0 if kind == Kind.STATE else self.keys_file(Kind.STATE).written_ns
+        return KeysFile(written_ns=written_ns, known=keys)
 
     def save_keys_file(self, kind: Kind, taken: KeysFile, path: Path | None = None) -> None:
         write_whole(self._keys_taken(kind, path), msgspec.json.encode(taken))
@@ -109,6 +113,13 @@ class StateFolder:
         write_whole(
             self.path / "roster.json", msgspec.json.format(msgspec.json.encode(roster, order="sorted"))
         )
+
+
+def _read_taken(record: Path) -> KeysFile | None:
+    try:
+        return msgspec.json.decode(record.read_bytes(), type=KeysFile)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 @contextmanager

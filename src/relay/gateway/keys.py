@@ -18,7 +18,16 @@ from starlette.datastructures import Headers
 from starlette.responses import HTMLResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from relay.control.joining.keyring import OPERATOR, by_digest, digest_of, lines_for, parse, tenant_of
+from relay.control.joining.arrivals import with_version
+from relay.control.joining.keyring import (
+    OPERATOR,
+    by_digest,
+    digest_of,
+    lines_for,
+    parse,
+    short_digest,
+    tenant_of,
+)
 from relay.control.joining.keys_file import KeysFile, Kind
 from relay.disk import Watched, state_home, write_whole
 from relay.errors import UserError
@@ -109,7 +118,8 @@ def ensure_keys(api: Options, path: Path, tell: Callable[[str], None], *, has_an
     if not has_any and not parse(text):
         clients, operators = (f"relay-{secrets.token_hex(16)}" for _ in range(2))
         comments = "".join(f"{line}\n" for line in text.splitlines())
-        write_whole(path, (comments + lines_for({clients: "default", operators: OPERATOR})).encode())
+        text = comments + lines_for({clients: "default", operators: OPERATOR})
+        write_whole(path, with_version(text, short_digest(text)).encode())
         tell(f"API key: {clients}")
         tell(f"Operator's key, for the live page and `relay status`: {operators}")
     tell(f"Add or remove keys in {path}, with no restart")

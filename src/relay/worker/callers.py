@@ -28,6 +28,7 @@ class Caller:
     hello: wire.Hello
     timer: HeartbeatTimer
     held: list[bytes] = field(default_factory=list)  # Frames that will leave with the next.
+    has_timed_out: bool = False
 
     def send(self, frame: bytes, *, hold: bool = False) -> None:
         self.held.append(frame)
@@ -53,11 +54,16 @@ class Callers:
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
         self._turns, self._latest = 0, -1
+        self._gateways_heard_s: dict[str, float] = {}  # By name. One that hangs up is forgotten.
 
     @property
     def has_gateway(self) -> bool:
         """A gateway keeps a link to every worker that it knows of."""
         return any(caller.hello.role == "gateway" for caller in self._by_number.values())
+
+    def gateways_silent_s(self, now_s: float) -> tuple[float, ...]:
+        """For each that has a link, or whose link has timed out, which may only mean that it is cut off."""
+        return tuple(now_s - heard_s for heard_s in self._gateways_heard_s.values())
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
@@ -98,6 +104,8 @@ class Callers:
     def on_close(self, connection: Connection) -> None:
         if caller := self._by_connection.pop(connection, None):
             del self._by_number[caller.number]
+            if not caller.has_timed_out:
+                self._gateways_heard_s.pop(caller.hello.peer.name, None)
             self._on_lost(caller.number)
 
     def send(self, number: int, message: wire.Message, *, can_wait: bool = False) -> None:
@@ -120,11 +128,11 @@ class Callers:
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
             is_deaf = caller.hello.role == "worker" and caller.connection.unsent_bytes > MAX_UNTRUSTED_BYTES
-            if (
-                is_deaf
-                or is_dead(caller.connection, silent_s)
-                or caller.hello.peer.name in self._host.removed()
-            ):
+            name, heard_s = caller.hello.peer.name, now_s - silent_s
+            if caller.hello.role == "gateway":
+                self._gateways_heard_s[name] = max(heard_s, self._gateways_heard_s.get(name, heard_s))
+            caller.has_timed_out |= is_dead(caller.connection, silent_s)
+            if is_deaf or caller.has_timed_out or name in self._host.removed():
                 caller.connection.abort()
             else:
                 caller.send(HEARTBEAT)

@@ -10,6 +10,7 @@ from relay.control.plan import Plan
 from relay.control.stopwatch import Stopwatch
 
 DRY_S = 2.0  # For every gateway to hear that a ring is draining, or to make a broken link again.
+QUIET_S = 1.5  # Longer than between a gateway's pings, and shorter than it takes to run dry.
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,6 +20,7 @@ class Outlook:
     has_gateway: bool
     has_etcd: bool
     windows: int  # How many batches and verdicts have come, which stops once the ring is broken.
+    gateways_silent_s: tuple[float, ...] = ()  # Of those that have not hung up.
 
 
 class Departure:
@@ -30,10 +32,12 @@ class Departure:
         """Call often."""
         if seen.plan is None:
             return True
+        # A gateway that is cut off still has its streams, though we have finished or dropped their sequences.
+        is_sure = not any(QUIET_S < each < self._limits_s["stalled"] for each in seen.gateways_silent_s)
         conditions = {
             # Until its ring is marked, a successor may be loading. Without etcd, nobody can mark it.
-            "dry": seen.is_idle and (seen.plan.draining or not seen.has_etcd),
-            "deserted": not seen.has_gateway,
+            "dry": is_sure and seen.is_idle and (seen.plan.draining or not seen.has_etcd),
+            "deserted": is_sure and not seen.has_gateway,
             # Nothing frees the sequences beyond a break, but by then their streams have moved or failed.
             "stalled": len(seen.plan.stages) > 1 and not seen.is_idle and seen.windows == self._windows,
         }

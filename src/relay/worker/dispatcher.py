@@ -158,7 +158,8 @@ class Dispatcher:
 
     def outlook(self, *, has_etcd: bool) -> Outlook:
         plan = ours.plan if (ours := self._assignments.assignment) else None
-        return Outlook(plan, self._runner.idle, self.callers.has_gateway, has_etcd, self._windows)
+        silent_s = self.callers.gateways_silent_s(self._now_s())
+        return Outlook(plan, self._runner.idle, self.callers.has_gateway, has_etcd, self._windows, silent_s)
 
     def perform(self, effects: list[Effect]) -> None:
         for effect in effects:

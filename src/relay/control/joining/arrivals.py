@@ -2,6 +2,7 @@
 
 An editor that was open meanwhile saves a text without those lines, and so does an operator who deletes them.
 So Relay writes a version line along with them: the second keeps it, and the first never had it.
+A file that Relay creates has one from the start, so that an editor's text is not taken for one written whole.
 """
 
 from collections.abc import Mapping, Sequence

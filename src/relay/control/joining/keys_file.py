@@ -74,6 +74,7 @@ class KeysFile(Struct, frozen=True):
     arrivals: tuple[Arrival, ...] = ()  # Those of which no edit has yet shown a trace, oldest first.
     outdated: str = ""  # The digest of the last text that lacked those, since an editor may save it again.
     is_inherited: bool = False  # Relay 0.3 may have shared this file, but kept no record of whether it did.
+    held_elsewhere: frozenset[str] = frozenset()  # The `versions` of the operator's files at other paths.
 
     @classmethod
     def of_last_version(cls, keys: Keyring, kind: Kind) -> "KeysFile":
@@ -142,7 +143,8 @@ class KeysFile(Struct, frozen=True):
         version = version_in(text) if version_in(text) != version_in(self.text) else ""
         arrival = Arrival.between(self.listed, _listed(text), version)
         arrivals = (*self.arrivals, arrival) if self.text and arrival.lines else self.arrivals
-        return KeysFile(text, written_ns, known, versions, arrivals[-VERSIONS_REMEMBERED:], self.outdated)
+        taken = KeysFile(text, written_ns, known, versions, arrivals[-VERSIONS_REMEMBERED:], self.outdated)
+        return replace(taken, held_elsewhere=self.held_elsewhere)
 
     def rewritten(self, keys: Keyring) -> str:
         """The text with exactly these keys. Comments stay, and so does the order."""
@@ -152,7 +154,7 @@ class KeysFile(Struct, frozen=True):
         text = "".join(line + "\n" for line in lines if parse(line).items() <= keys.shared.items())
         present = parse(text)
         added = lines_for({key: name for key, name in keys.shared.items() if key not in present})
-        if added and self.text and (not listed or listed.keys() & keys.shared.keys()):
+        if added and (version_in(text) or not listed or listed.keys() & keys.shared.keys()):
             text = with_version(text, short_digest(self.text + added))
         return text + added
 
@@ -210,11 +212,11 @@ class KeysFile(Struct, frozen=True):
     def _may_revive(self, text: str, written_ns: int, kind: Kind) -> bool:
         """Relay rewrites the state folder's file, so a deleted key there may be from an editor's old buffer.
 
-        A joiner's first text was written without knowing what the cluster has deleted. So may any text that
-        the file has held before.
+        Any file's first text may have been written without knowing what the cluster has deleted, and then
+        copied. So may a text that has been read before, at whatever path.
         """
-        is_informed = kind == Kind.SERVE or (kind == Kind.JOIN and bool(self.versions))
-        return is_informed and written_ns > self.written_ns and short_digest(text) not in self.versions
+        is_new = short_digest(text) not in {*self.versions, *self.held_elsewhere}
+        return kind != Kind.STATE and bool(self.text) and written_ns > self.written_ns and is_new
 
     def _flaw_in(self, text: str, written_ns: int) -> Flaw | None:
         if text == self.text:

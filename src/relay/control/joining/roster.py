@@ -98,6 +98,23 @@ class Roster(Struct, frozen=True):
         used = frozenset({(name, address)})
         return Roster(gateways={name: record}, addresses_used=used, successors=successors)
 
+    def homecoming(self, name: str) -> "Roster":
+        """What a gateway adds once it is level, if it is back where a newcomer had taken its place.
+
+        It succeeds that stand-in in turn. No sooner: the stand-in may be alone in knowing of a deletion.
+        And it succeeds none that came from another address, and so is only down.
+        """
+        ours, first = self.gateways.get(name), self.successors.get(name)
+        if ours is None or first is None or ours.address != first.address:
+            return Roster()
+        movers = {each for each, address in self.addresses_used if address != ours.address}
+        stand_ins = (
+            each
+            for each, last in self.current_gateways.items()
+            if last.address == ours.address and first <= last < ours and (last == first or each not in movers)
+        )
+        return Roster(successors=dict.fromkeys(stand_ins, ours))
+
     def addresses_for(self, machine: str) -> list[str]:
         """The gateways in the order that it should use them: its own site's first, and then a site at a time.
 
