@@ -3,8 +3,8 @@
 A stage works on grammars between its steps, so every stream waits for that work. It mostly takes microseconds
 a token, but a hostile grammar can take a tenth of a second, and keep the megabytes that it built meanwhile.
 So work is charged to its tenant. One in debt waits, and one that holds too much has some of it forgotten, to
-be rebuilt from the text. So is whatever a helper of the `GrammarPool` has lost. That only ever delays a
-token; it never changes one. Tenants may be many, so all of them together have a share and a debt too.
+be rebuilt from the text. So is whatever a helper of the `GrammarPool` has lost, or has no room for. That only
+ever delays a token; it never changes one. Tenants may be many, so all together have a share and a debt too.
 """
 
 import math
@@ -23,7 +23,9 @@ from relay.backend.grammar import (
     grammars_of,
     next_run,
 )
+from relay.backend.grammar_memory import OVERFULL
 from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
+from relay.backend.grammar_turns import Turns
 from relay.model.checkpoint import Checkpoint
 
 QUICK_S = 0.0003  # This much of each piece of work is quick, and the rest slow.
@@ -66,6 +68,7 @@ class Constraints:
         self._all_repaid_s = -math.inf
         self._shut_out_s: dict[str, float] = {}  # When the joint debt last made each wait, the latest last.
         self._kept_s: WeakKeyDictionary[Constraint, float] = WeakKeyDictionary()
+        self.turns: Turns[Constraint] = Turns()
 
     def prepare(self, layers: range, room_bytes: float) -> None:
         """Indexing the vocabulary takes seconds and much memory, so only the ends of a ring do it."""
@@ -80,8 +83,17 @@ class Constraints:
             self._pool.start(tenant, grammar) if self._pool else grammars_of(self._checkpoint).start(grammar)
         )
 
+    @property
+    def _is_full(self) -> bool:
+        return self._pool is not None and self._pool.is_full
+
+    def has_room_for(self, constraint: "Constraint") -> bool:
+        return not self._is_full or self.turns.is_due(constraint, self.clocks.wall_s())
+
     def has_time_to_spare(self, tenant: str) -> bool:
-        """Whether work for the tenant's drafts would make no committed token wait."""
+        """Whether work for the tenant's drafts would make no committed token wait, for time or for memory."""
+        if self._is_full:
+            return False
         now_s = self.clocks.wall_s()
         debt_s, joint_debt_s = self._repaid_s.get(tenant, now_s) - now_s, self._all_repaid_s - now_s
         return max(debt_s / MAX_DEBT_S, joint_debt_s / MAX_JOINT_DEBT_S) <= DRAFTING_DEBT_SHARE
@@ -99,6 +111,11 @@ class Constraints:
         try:
             state = work()
             _, following_s = (state.mask, state.forced), state.following_s
+            if state.fullness > OVERFULL and (
+                other := self.turns.next_to_leave(state.helper, but=constraint)
+            ):
+                self._kept_s.pop(other, None)
+                other.forget()
             return Place(state)
         except MustWait:
             return None
@@ -169,6 +186,7 @@ class Constraint:
 
     def forget(self) -> None:
         self._place, self.by_slot, self._run = None, {}, REPLAY_TOKENS
+        self._constraints.turns.end(self)
 
     def at(self, text: Sequence[int]) -> Place | None:
         """The place after this text, prompt first. Work done before a wait is kept."""
@@ -194,14 +212,19 @@ class Constraint:
             self._is_too_costly = True
             raise GrammarError(_TOO_COSTLY)
 
+    def _start(self) -> None:
+        self._length, self._place, self._asked = self._prompt_length, None, 1
+        constraints = self._constraints
+        if constraints.has_room_for(self):
+            self._place = constraints.reach(self, lambda: constraints.start(self.tenant, self._grammar))
+        if self._place:
+            constraints.turns.start(self)
+
     def _follow(self, text: Sequence[int]) -> Place | None:
         if self._is_too_costly:
             raise GrammarError(_TOO_COSTLY)
         if self._place is None or len(text) < self._length:
-            self._length, self._place, self._asked = self._prompt_length, None, 1
-            self._place = self._constraints.reach(
-                self, lambda: self._constraints.start(self.tenant, self._grammar)
-            )
+            self._start()
         while self._place and self._length < len(text):
             if place := self._place.children.get(text[self._length]):
                 self._length += 1
@@ -214,6 +237,8 @@ class Constraint:
             self._place = place
             if self._died_at is not None and self._length > self._died_at:
                 self._died_at = None
+        if self._place:
+            self._constraints.turns.serve(self, self._place.state.helper)
         return self._place
 
     def child(self, place: Place, token: int) -> Place | None:

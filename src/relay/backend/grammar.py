@@ -69,6 +69,8 @@ class GrammarState(ABC):
 
     end_tokens: frozenset[int]
     following_s: float = 0  # What a helper took to copy the state before, and to take the tokens since.
+    helper: int = 0  # Which one holds it.
+    fullness: float = 0  # The share of that helper's memory that was then in use.
 
     @property
     @abstractmethod

@@ -17,17 +17,20 @@ import traceback
 import zlib
 from contextlib import suppress
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import msgspec
 import psutil
 
 from relay.backend.grammar import GrammarError, Grammars, GrammarState, Vocabulary
+from relay.backend.grammar_memory import FULL, OVERFULL
 from relay.processes import return_freed_memory
 
 MAX_QUESTION_S = 1.0  # Of processor time, so that a busy machine does not make a grammar look costly.
 MAX_STACK_BYTES = 8 * 2**20
 LENGTH_BYTES = 4
 _PLUG_BYTES = (2**20, 2**16)
+_GAUGE_SHARE = 0.2  # Of a helper's time, for counting its free memory.
 
 
 class Question(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +48,7 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
     forced: tuple[int, ...] = ()
     error: str | None = None
     following_s: float = 0
+    fullness: float = 0
 
 
 def framed(message: Question | Answer) -> bytes:
@@ -89,7 +93,7 @@ def _live_as_helper(grammars: Grammars, stage: socket.socket, helper_bytes: int)
         _limit(resource.RLIMIT_CORE, 0)
         _limit(resource.RLIMIT_STACK, MAX_STACK_BYTES)
         _limit(resource.RLIMIT_AS, psutil.Process().memory_info().vms + helper_bytes)
-        _serve(grammars, stage)
+        _serve(_States(grammars), _Gauge(helper_bytes), stage)
     except (ConnectionError, MemoryError):
         pass
     except BaseException:
@@ -103,30 +107,85 @@ def _limit(kind: int, limit: int) -> None:
         resource.setrlimit(kind, (limit, resource.getrlimit(kind)[1]))
 
 
-def _serve(grammars: Grammars, stage: socket.socket) -> None:
-    states: dict[int, GrammarState] = {}
+class _HeapCounts(ctypes.Structure):
+    """glibc's `struct mallinfo`."""
+
+    _fields_ = (("before", ctypes.c_int * 8), ("free_bytes", ctypes.c_uint), ("after", ctypes.c_int))
+
+
+class _Gauge:
+    """The share of a helper's memory that is in use. It is zero without glibc, which alone tells."""
+
+    def __init__(self, helper_bytes: int) -> None:
+        self._count_heap = getattr(ctypes.CDLL(None), "mallinfo", None)
+        self._helper_bytes, self._free_bytes, self._due_s = helper_bytes, 0, 0.0
+        if self._count_heap:
+            self._count_heap.restype = _HeapCounts
+            self._sizes = os.open("/proc/self/statm", os.O_RDONLY)
+            self._inherited_bytes = self._mapped_bytes()
+
+    def _mapped_bytes(self) -> int:
+        return int(os.pread(self._sizes, 32, 0).split()[0]) * resource.getpagesize()
+
+    def read(self) -> float:
+        if not self._count_heap:
+            return 0
+        grown_bytes = self._mapped_bytes() - self._inherited_bytes
+        if grown_bytes < FULL * self._helper_bytes:
+            self._free_bytes = 0
+        # Counting walks the heap. But a stream loses its state for each reading that is overfull.
+        elif (
+            grown_bytes - self._free_bytes > OVERFULL * self._helper_bytes or time.thread_time() > self._due_s
+        ):
+            began_s = time.thread_time()
+            self._free_bytes = self._count_heap().free_bytes
+            self._due_s = began_s + (time.thread_time() - began_s) / _GAUGE_SHARE
+        return (grown_bytes - self._free_bytes) / self._helper_bytes
+
+
+class _States:
+    """By number. Each keeps its grammar's start, so that all of a grammar's streams share one lexer."""
+
+    def __init__(self, grammars: Grammars) -> None:
+        self.grammars = grammars
+        self.by_number: dict[int, tuple[GrammarState, GrammarState]] = {}
+        self._starts: WeakValueDictionary[str, GrammarState] = WeakValueDictionary()
+
+    def find(self, before: str | int) -> tuple[GrammarState, GrammarState]:
+        """A state, and its grammar's start."""
+        if isinstance(before, int):
+            return self.by_number[before]
+        start = self._starts[before] = self._starts.get(before) or self.grammars.start(before)
+        return start, start
+
+
+def _serve(states: _States, gauge: _Gauge, stage: socket.socket) -> None:
     decode = msgspec.msgpack.Decoder(Question).decode
     with stage.makefile("rb") as questions:
         while length := int.from_bytes(questions.read(LENGTH_BYTES)):
             question = decode(questions.read(length))
             for number in question.dropped:
-                states.pop(number, None)
+                states.by_number.pop(number, None)
             signal.setitimer(signal.ITIMER_PROF, MAX_QUESTION_S)  # Its signal is fatal.
-            stage.sendall(framed(_answer(question, grammars, states)))
+            answer = _answer(question, states, gauge)
+            stage.sendall(framed(answer))
+            if answer.fullness > FULL:  # Lexers that no stream uses must not keep any waiting.
+                states.grammars.start.cache_clear()
 
 
-def _answer(question: Question, grammars: Grammars, states: dict[int, GrammarState]) -> Answer:
+def _answer(question: Question, states: _States, gauge: _Gauge) -> Answer:
     before, began_s = question.before, time.thread_time()
     try:
-        state = (grammars.start(before) if isinstance(before, str) else states[before]).after(question.tokens)
+        state, start = states.find(before)
+        state = state.after(question.tokens)
         following_s = 0 if isinstance(before, str) else time.thread_time() - began_s
         mask, forced = state.mask, state.forced
     except GrammarError as error:
         if str(error).startswith("panic"):  # It may have spoiled a lexer that other streams share.
             raise
-        return Answer(time.thread_time() - began_s, error=str(error))
-    states[question.number] = state
-    return Answer(time.thread_time() - began_s, mask, forced, following_s=following_s)
+        return Answer(time.thread_time() - began_s, error=str(error), fullness=gauge.read())
+    states.by_number[question.number] = state, start
+    return Answer(time.thread_time() - began_s, mask, forced, following_s=following_s, fullness=gauge.read())
 
 
 if __name__ == "__main__":

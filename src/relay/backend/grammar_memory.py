@@ -8,6 +8,8 @@ from typing import NamedTuple
 HELPERS = 4
 # For all of one helper's states. There are several helpers only if each can have the second.
 LEAST_HELPER_BYTES, AMPLE_HELPER_BYTES, MAX_HELPER_BYTES = 64 * 2**20, 128 * 2**20, 512 * 2**20
+# Shares of that. A full helper's lexers still grow, and an overfull one needs room between its allocations.
+FULL, OVERFULL = 0.6, 0.75
 # The parent at its peak, as it indexes the vocabulary. What it then frees covers the pages that helpers copy.
 _PARENT_BYTES, _PARENT_BYTES_A_TOKEN = 30 * 10**6, 1900
 

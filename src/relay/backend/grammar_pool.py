@@ -20,11 +20,12 @@ from contextlib import suppress
 from typing import IO, NamedTuple
 
 import msgspec
+import structlog
 
 from relay.backend import grammar_helper
 from relay.backend.grammar import GrammarError, GrammarState, Vocabulary
 from relay.backend.grammar_helper import LENGTH_BYTES, MAX_QUESTION_S, Answer, Question, framed, packed
-from relay.backend.grammar_memory import helpers_within
+from relay.backend.grammar_memory import FULL, helpers_within
 from relay.model.checkpoint import Checkpoint
 from relay.processes import PYTHON
 
@@ -32,11 +33,14 @@ MAX_WAIT_S = 0.2  # Then the question is *late*: the step goes on, and a later o
 MAX_SILENCE_S = 10.0  # Then the helper is given up. Its own limit cannot end one that is paused.
 MAX_START_S = 60.0  # The same for one that has never answered, whose parent may still be starting.
 APART_S = 60.0  # How long a tenant with a late question is kept to that helper, and others from it.
+FULL_FOR_S = 1.0  # Then it is tried again: only a question tells it which states it can free.
 MAX_LATE_ANSWERS = 256
 _READ_BYTES = 2**16
 assert MAX_WAIT_S < MAX_QUESTION_S < MAX_SILENCE_S < MAX_START_S
 
 _decode_answer = msgspec.msgpack.Decoder(Answer).decode
+
+log = structlog.get_logger()
 
 
 class MustWait(Exception):
@@ -79,6 +83,7 @@ class _Helper:
         self.asked: _Asked | None = None
         self.has_answered = False
         self.states = 0
+        self.full_until_s = 0.0
         self.dropped: deque[int] = deque()  # Any thread's garbage collection may add to it.
         connection.setblocking(False)
 
@@ -103,6 +108,7 @@ class _Helper:
             else:
                 raise ConnectionError
         answer, self._received, self.has_answered = _decode_answer(self._received[LENGTH_BYTES:]), b"", True
+        self.full_until_s = time.monotonic() + FULL_FOR_S if answer.fullness > FULL else 0
         return answer
 
     def close(self) -> None:
@@ -160,11 +166,25 @@ class _Seat:
     def asked(self) -> _Asked | None:
         return self.helper.asked if self.helper else None
 
+    @property
+    def is_full(self) -> bool:
+        return self.helper is not None and time.monotonic() < self.helper.full_until_s
+
+    @property
+    def states(self) -> int:
+        return self.helper.states if self.helper else 0
+
+
+def _best_of(seats: list[_Seat]) -> _Seat:
+    now_s = time.monotonic()
+    return min(seats, key=lambda seat: (seat.is_full, max(seat.apart_until_s, now_s), seat.states))
+
 
 class _RemoteState(GrammarState):
     def __init__(self, pool: "GrammarPool", helper: _Helper, asked: _Asked, answer: Answer) -> None:
         self._pool, self._helper, self._tenant, self._number = pool, helper, asked.key.tenant, asked.number
         self._answer, self.end_tokens, self.following_s = answer, pool.end_tokens, answer.following_s
+        self.helper, self.fullness = id(helper), answer.fullness
         helper.states += 1
 
     def __del__(self) -> None:
@@ -219,6 +239,10 @@ class GrammarPool:
         for seat in self._seats:
             self._vacate(seat)
 
+    @property
+    def is_full(self) -> bool:
+        return bool(self._seats) and all(seat.is_full for seat in self._seats)
+
     def take_bill(self) -> Bill:
         """Since the last call."""
         bill, self._spent_s, self._waited_s = Bill(self._spent_s, self._waited_s), {}, 0.0
@@ -256,7 +280,7 @@ class GrammarPool:
         if not (free := [seat for seat in own or self._seats if not seat.asked]):
             raise MustWait
         if holder is None:
-            return min(free, key=lambda s: (max(s.apart_until_s, now_s), s.helper.states if s.helper else 0))
+            return _best_of(free)
         for seat in free:
             if seat.helper is holder:
                 return seat
@@ -279,6 +303,7 @@ class GrammarPool:
         try:
             answer = helper.receive(wait_s)
         except ConnectionError:
+            log.warning("a grammar helper died, and its states will be rebuilt", tenant=asked.key.tenant)
             self._vacate(seat)
             return
         if answer:
