@@ -1,6 +1,6 @@
 # H31: Ordinary JSON streams overfilled a small worker's grammar helper, again and again
 
-State: mended. Streams whose grammars do not all fit take turns, and the helper lives. They are still about half as fast as with ample memory.
+State: mended. Streams whose grammars do not all fit take turns, and the helper lives. They pause, and are up to twice as slow as with ample memory.
 
 ## How it showed
 
@@ -36,6 +36,7 @@ At first, all of a tenant's streams that were due could start together, and took
 
 ## Cost
 
-The tester's load now ends in 167 s on one busy core, with no death, and with a longest pause of 14 s. As one tenant it takes 214 s, and 16 s. With ample memory it took 97 s.
+The tester's load now ends in 104 s on one core of a busy machine, with no death and a longest pause of 13 s. With ample memory the tester saw 97 s. Before tenants' shares were
+added, and on a busier machine, it took 167 s, or 214 s as one tenant, whose longest pause was 16 s. With SmolLM2 at 2 GB, 150 streams of 100 tokens take 44 s, with no death.
 A load that used to fit in the last two fifths of a helper now loses its drafts, or takes turns. A `--stall-s` under the pause would end such streams.
 Without glibc's `mallinfo` nothing is measured, and helpers fill as before. One answer that takes a quarter of a helper can still kill it.
