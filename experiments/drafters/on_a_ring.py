@@ -56,6 +56,8 @@ def main(
     profile: str = "harbourline",
     streams: int = 300,
     concurrency: int | None = None,
+    # Runs with speculation off, as the baseline. It gains nothing, and has no journal entry of its own. Off
+    # because the drafter is what is measured. Turn it on to get a ratio's denominator.
     off: bool = False,
 ) -> None:
     tokenizer = open_checkpoint().tokenizer()

@@ -42,6 +42,8 @@ def show(results: dict[Trial, Figures], keys: tuple[str, ...]) -> None:
 def main(
     names: Annotated[list[str] | None, typer.Argument(help=f"Of {', '.join(FAILURES)}; else all.")] = None,
     processes: int = os.cpu_count() or 1,
+    # Saves measuring again; that time was not recorded, and there is no journal entry. Off so that the plots
+    # show the present code. Turn it on after changing only how they are drawn.
     redraw: Annotated[bool, typer.Option(help="Only draw what was last measured.")] = False,
 ) -> None:
     for folder in (MEASURED, PLOTS):

@@ -22,4 +22,5 @@ The two tests with `grammars` in their names, in `tests/control/test_unequal_mac
 
 ## Cost
 
-An end may go to a farther machine, or one with a smaller cache. A straggler stays if the only spare lacks that memory.
+An end may go to a farther machine, or one with a smaller cache. If one spare has the cache and another the memory for grammars, structured output is kept,
+and streams that are too long for the smaller cache end with `cache_too_small`. A straggler stays if the only spare lacks that memory.

@@ -55,6 +55,9 @@ class ServingOptions:
     """The same on every node. A joiner learns them from the cluster, and fetches any file that one names."""
 
     speculation: Speculation = "adaptive"
+    # With its distilled drafter, the toy runs at 2.72 times speculation off on `steady`. Unset because one
+    # that lies beside the model is found anyway. Set it if the file is elsewhere. See
+    # journal/speed-history.md and journal/distilling.md.
     drafter: Drafter = None
     # Drafts with no training. With a hit rate planted at 0.75, a head made one stream of an 8B over three
     # times as fast as speculation off; no trained head was measured. Unset because it needs a file made for
@@ -62,8 +65,8 @@ class ServingOptions:
     # journal/heads.md.
     draft_model: DraftModel = None
     # A twin ring cuts the gap after a lost stage from about 12 s to about 1 s among 300 streams, and gives
-    # 1.3 times the median speed. Off because it takes twice the machines. Turn it on where a stall of seconds
-    # is too long. See journal/twins.md.
+    # 1.3 times the median speed (1.14 in virtual time). Off because it takes twice the machines. Turn it on
+    # where a stall of seconds is too long. See journal/twins.md.
     standby: Standby = False
     # Nodes send no UDP. It has no measured gain, and links fall back to TCP by themselves. Off because TCP is
     # slow under loss: 3.6 tokens a second at 1%, against 13.9. Turn it on where UDP is forbidden. See

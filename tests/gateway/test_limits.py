@@ -156,6 +156,7 @@ def test_an_output_that_fills_the_cache_ends_with_length_and_a_prompt_that_does_
     )
     for each in (too_much, refused):  # Only a completion's limit is not cut to fit.
         assert (each.status_code, each.json()["error"]["code"]) == (400, "context_length_exceeded")
+    assert [each.json()["error"]["param"] for each in (too_much, refused)] == ["max_tokens", "prompt"]
 
 
 def test_max_model_len_is_advertised_and_held_to(tmp_path):

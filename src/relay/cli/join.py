@@ -81,6 +81,8 @@ def token(
         Option("--gateway", help="A token for `join --gateway`. Its holder controls the whole cluster."),
     ] = False,
     hours: Annotated[float, Option(min=0, max=1e6, help="Hours until it expires.")] = options.TOKEN_HOURS,
+    # Lets a token outlive today's gateways. There is no gain to measure. Unset because it needs an address
+    # that lasts. Set it for a long-lived token, to a name in DNS. See journal/many-machines.md.
     via: Annotated[
         list[str] | None,
         Option(help="HOST:PORT of a later gateway's registrar. The host may lead to any. May be repeated."),

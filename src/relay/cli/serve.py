@@ -30,6 +30,9 @@ def serve(
     port: Annotated[int, Option(min=1, max=65535, help="The API's port.")] = 8000,
     rings: options.MostRings = None,
     no_worker: options.NoWorker = False,
+    # Uses an etcd that you already run, such as a newer one than is bundled. There is no gain to measure.
+    # Unset because the bundled one needs no set-up. Set it if you keep a sound etcd anyway. See
+    # journal/embedded-etcd.md.
     etcd: Annotated[str, Option(help="URLs of an etcd of your own, separated by commas.")] = "",
     etcd_tls_dir: Annotated[
         Path | None, Option(help="Its client's ca.pem, node.pem and node-key.pem.")

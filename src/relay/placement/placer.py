@@ -463,7 +463,7 @@ class Placer:
         queue, rings, passed = self.admission.queues[name], list(self._rings.values()), set(self._crowded)
         lane = LANES[name]
         late = self._late_tenants(now_s) if lane == "short" else set()
-        open_rings, limited = [ring for ring in rings if ring.is_open], 0
+        open_rings, limited = [ring for ring in rings if ring.is_open] or self._taking_rings(), 0
         while queue:
             passed |= unread_tenants(lane, rings)
             due = queue.arrived_before(now_s - self.timing.due_s)

@@ -49,7 +49,7 @@ def load(
     capacity_pages: int,
     serving: ServingOptions = _DEFAULTS,
     *,
-    # For tests. `Layers` says why it is off.
+    # For tests. `LayerRange` says why it is off.
     poison: bool = False,
     has_room: bool = True,
 ) -> Loaded:

@@ -322,6 +322,8 @@ class SamplingBody(ModelBody):
     ignore_eos: bool = False
     structured_outputs: StructuredOutputs | None = None
 
+    # Goes on from a broken stream's tokens, exactly. The time that it saves was not measured. Unset because a
+    # new request has none. Set it after an error, as Relay's client does. See journal/committed-prefix.md.
     resume: Resume | None = None
     prediction: Prediction | None = None
     speculation: Literal["on", "off"] = "on"
@@ -353,6 +355,6 @@ class GenerationBody(SamplingBody):
     return_token_ids: bool = False
     return_tokens_as_token_ids: bool = False
     # Reports each window as it is sent, accepted or rejected. It gains no speed, its cost was not measured,
-    # and it has no journal entry of its own: journal/window-protocol.md explains the events. Off because it
-    # lengthens the reply. Turn it on to see why a stream is slow.
+    # and it has no journal entry: docs/api.md lists the events. Off because it lengthens the reply. Turn it
+    # on to see why a stream is slow.
     trace: bool = False

@@ -34,9 +34,13 @@ class Options(ApiOptions, ClusterOptions):
     state_dir: Annotated[Path | None, Option(help="For logs, keys and etcd.", show_default=".relay/PORT")] = (
         None
     )
+    # Puts gateways and etcd's members in other cities. There is no gain to measure, and no journal entry. It
+    # is 0 because each adds processes. Raise it to test the loss of the first city.
     distant_gateways: Annotated[
         int, Option(min=0, help="Later cities with a gateway too, and so with a member of etcd.")
     ] = 0
+    # Real packets, as `relay bench --packets` has, which says what they show. Unset because it needs root,
+    # and namespaces that are already made. Set it to test loss or congestion. See journal/link-emulator.md.
     wan: Annotated[
         str | None, Option(help="Run each city in the network namespace WAN-CITY, with no emulated links.")
     ] = None
