@@ -110,6 +110,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T7](t7-pause-counted-as-queue.md) | A pause counted as waiting behind others, and ended requests | mended | yes |
 | [T8](t8-own-prompt-counted.md) | An idle cluster refused `n` > 1 for ever if the prompt was slow to read | mended |  |
 | [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** |  |
+| [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -7,6 +7,7 @@ import pytest
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
 from tests.simulator.test_overload import cluster, completed_per_s, job, longest_gap_s
+from tests.simulator.test_refusals import assert_few_end_late, flood
 from tests.simulator.test_slack import CAPACITY, assert_recovers_in_time, cold_cluster, offer
 
 pytestmark = pytest.mark.long
@@ -51,3 +52,10 @@ def test_twins_keep_every_gap_of_300_streams_within_a_second_on_slower_machines(
     sim.run_for(5)
 
     assert longest_gap_s(streams) <= 1
+
+
+@known_issue("T10")
+def test_requests_that_are_accepted_just_before_the_limit_comes_are_served():
+    flood(sim := cold_cluster(gateway_count=3), 20, 200)
+
+    assert_few_end_late(sim, 0)

@@ -12,10 +12,11 @@ measures its own speed:
 import math
 from bisect import bisect_left
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Container, Reversible, Sequence
-from itertools import islice
+from collections.abc import Container, Iterator, Reversible, Sequence
+from itertools import chain, islice
 
 from relay.backend.interface import PAGE_SLOTS
+from relay.placement.overload import Places
 from relay.placement.record import QueueName, Record
 from relay.placement.ring import Lane, Ring
 from relay.placement.router import PREFIX_STEP_TOKENS, prefixes_of
@@ -30,6 +31,7 @@ _CHAT_TOKENS = 256  # No shorter prompt is dear, however slow the ring.
 LONG_PROMPTS = 16
 _COMPARED = 64  # A slow prompt is compared with this many of its tenant's newest requests.
 _GOES_ON = 3
+_PASSING = 2  # For each start from another queue, `seldom` has its turn, and may have one in the reserve.
 _ONSET_S = 30.0  # About how long a ring takes to fill with streams.
 _MOST_OUTPUT = 4  # Streams' rows for each row of a prompt, since prompts are sure of a fifth of a step.
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
@@ -100,6 +102,9 @@ class FairQueue:
     def __contains__(self, tenant: str) -> bool:
         return tenant in self._tenants
 
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._tenants)
+
     def head(self, passing_over: Container[str], now_s: float) -> Record | None:
         """One whose client is about to give up goes last, or a long queue would start nothing else."""
         first = None
@@ -158,6 +163,20 @@ class Queues:
         # Later requests pass it only until it is due. And a queue that has only just formed may be a burst,
         # so they are not expected to go on coming for much longer than they have.
         return min(by_turns_s, in_order_s + min(self._timing.due_s, _GOES_ON * queue.lasted_s))
+
+    def wait_for_place_s(self, record: Record, places: Sequence[Places], seldom_per_s: float) -> float:
+        """How long the limit for recovery should hold it back. `places` has one for each ring.
+
+        The queues share those places, and tenants that seldom ask will take some while it waits. The limit
+        goes with the flood, which may be a burst, so it is not foreseen for longer than an onset.
+        """
+        queue = self.queues[record.queue]
+        others = [each for name, each in self.queues.items() if name not in (record.queue, "long")]
+        ahead: float = len(queue) + sum(min(len(each), len(queue) + 1) for each in others)
+        if record.queue != "seldom":
+            ahead += min(seldom_per_s * self._timing.max_queue_s, _PASSING * len(queue))
+        waits_s = (each.wait_s(ahead / len(places), chain(queue, *others)) for each in places)
+        return min(_ONSET_S, *waits_s)
 
     def end_turn(self, record: Record) -> None:
         """It is being sent to a ring."""

@@ -12,8 +12,10 @@ Those who flood may hold the whole limit for minutes. So beyond it is a small *r
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
+from itertools import islice
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.record import Record
@@ -48,6 +50,36 @@ class _Holding:
     recovery_s: float
     token_s: float  # How long each takes for a token.
     borrowers: list[Record]  # Those that began in the reserve.
+    ends: list[tuple[float, float]] | None = None  # See `Places`.
+
+
+@dataclass(frozen=True, slots=True)
+class Places:
+    """When a ring's limit will let requests start. Times are from now, and room is in seconds of recovery."""
+
+    room_s: float  # Negative if it holds too much.
+    unpaced_s: float  # The room in which starts are not paced.
+    limit_s: float
+    each_s: float  # The room that one takes.
+    lasts_s: float  # For how long it does.
+    ends: Sequence[tuple[float, float]]  # When each stream should end, with its room. The soonest first.
+    reserve_ends_s: Sequence[float]  # Likewise for those in the reserve, if the request may borrow from it.
+    is_modest: Callable[[str], bool]
+
+    def wait_s(self, ahead: float, queued_tenants: Iterable[str]) -> float:
+        """Only modest tenants are ahead of it for the reserve."""
+        rivals = islice(filter(self.is_modest, queued_tenants), len(self.reserve_ends_s))
+        return min((self._wait_within_limit_s(ahead), *self.reserve_ends_s[len(list(rivals)) :]))
+
+    def _wait_within_limit_s(self, ahead: float) -> float:
+        rounds, wanted_s = divmod(ahead * self.each_s, self.limit_s)
+        room_s, free_s = self.room_s, 0.0
+        for end_s, freed_s in self.ends:
+            if room_s > wanted_s:
+                break
+            room_s, free_s = room_s + freed_s, end_s
+        paced_s = (ahead * self.each_s - self.unpaced_s) / self.limit_s * self.lasts_s / _PACE
+        return max(free_s + rounds * self.lasts_s, paced_s)
 
 
 class _Recent:
@@ -75,6 +107,7 @@ class Overload:
         self._drained_s = 0.0
         self._backlog_growth = 0  # Requests offered less those served, since offers were last too many.
         self._asking, self._asking_often = _Recent(_SOON_S), _Recent(_OFTEN_FOR_S)  # Tenants.
+        self.seldom_offers = Rate(_SOON_S)  # From those that do not ask often, even before an overload.
         self._turned_away = _Recent(_RETRY_S)  # Requests' digests.
         self._started = _Recent(_RETRY_S)  # Likewise.
         self._borrowed_s: dict[Record, float] = {}  # Of the reserve.
@@ -106,6 +139,7 @@ class Overload:
         if self._asking.has(record.job.tenant, now_s):
             self._asking_often.add(record.job.tenant, now_s)
         self._asking.add(record.job.tenant, now_s)
+        self.seldom_offers.add(not self._asking_often.has(record.job.tenant, now_s), now_s)
         digest = _digest(record)
         if record.tokens or (self._turned_away.has(digest, now_s) and not self._started.has(digest, now_s)):
             return
@@ -177,7 +211,35 @@ class Overload:
         if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:
             return True
         held_s = holding.recovery_s / ring.our_share  # Other gateways' streams are taken to be like ours.
-        return held_s < limit_s / 2 or (held_s < limit_s and self._paced_s.get(ring.number, 0) <= now_s)
+        is_last_chance = record.queue_time.seconds > self._timing.max_queue_s
+        is_time = is_last_chance or self._paced_s.get(ring.number, 0) <= now_s
+        return held_s < limit_s / 2 or (held_s < limit_s and is_time)
+
+    def places_for(self, record: Record, ring: Ring, wait_s: float, now_s: float) -> Places | None:
+        """None if no limit will hold it back. Without one it would wait `wait_s`.
+
+        The first refusal brings the limit on those already queued, so it is allowed for once that is near.
+        """
+        is_near = max(wait_s, ring.status.waiting_rows * ring.candidate().row_s) > self._timing.due_s
+        if record.lane == "long" or not (self._limits(ring, "short") or (self._is_overloaded and is_near)):
+            return None
+        holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s * ring.our_share
+        if holding.ends is None:
+            ours = (each.record for each in ring.placements.values() if each.record.lane == record.lane)
+            holding.ends = sorted(
+                (self._tokens_left(each) * holding.token_s, self._recovery_s(each, ring)) for each in ours
+            )
+        room_s, each_s = limit_s - holding.recovery_s, min(self._recovery_s(record, ring), limit_s)
+        lasts_s = self.answer_tokens(record) * holding.token_s
+        is_modest, unpaced_s = partial(self.is_modest, ring=ring), max(room_s - limit_s / 2, 0)
+        borrowers = holding.borrowers if is_modest(record.job.tenant) else ()
+        reserve_ends_s = sorted(self._tokens_left(each) * holding.token_s for each in borrowers)
+        return Places(room_s, unpaced_s, limit_s, each_s, lasts_s, holding.ends, reserve_ends_s, is_modest)
+
+    def _tokens_left(self, record: Record) -> float:
+        """An answer that is already longer than was expected is taken to be half done."""
+        made = len(record.tokens)
+        return self.answer_tokens(record) - made or min(made, record.job.max_tokens - made)
 
     def _fits_reserve(self, record: Record, ring: Ring, now_s: float) -> bool:
         """A tenant that asks often must leave as much as it takes, so no number of those can use it up."""
@@ -206,6 +268,7 @@ class Overload:
                 self._borrowed_s[record] = recovery_s if fits else 0
                 holding.borrowers.append(record)
             holding.streams, holding.recovery_s = holding.streams + 1, holding.recovery_s + recovery_s
+            holding.ends = None
             if record.lane == "short":
                 lasts_s = self.answer_tokens(record) * holding.token_s
                 spacing_s = lasts_s * min(recovery_s / self._timing.recompute_s, 1) / _PACE

@@ -108,7 +108,12 @@ class Placer:
         """Lost streams go first. What they will cost is not known until they have, so this is the least."""
         lost = sum(each.lane == record.lane for each in self.placements.lost)
         lost_s = lost * rings[0].work_s(COPIED_ROWS, record.length) / len(rings)
-        return lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
+        wait_s = lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
+        places = [each for ring in rings if (each := self._overload.places_for(record, ring, wait_s, now_s))]
+        if len(places) < len(rings):
+            return wait_s
+        seldom_per_s = self._overload.seldom_offers.per_s(now_s)
+        return max(wait_s, self.admission.wait_for_place_s(record, places, seldom_per_s))
 
     def _turn_away(self, record: Record, now_s: float) -> list[Effect]:
         self._overload.on_turned_away(record, now_s)

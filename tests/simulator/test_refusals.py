@@ -1,0 +1,53 @@
+"""A request that the limit for recovery will hold back too long is refused at once, and not after its 200."""
+
+from random import Random
+
+import pytest
+
+from tests.simulator.test_overload import cluster, job
+from tests.simulator.test_queue_bound import ended_after_s
+from tests.simulator.test_slack import cold_cluster
+from tools.simulator import Simulation
+from tools.simulator.models import tiny_checkpoint
+
+pytestmark = pytest.mark.long
+
+
+def assert_few_end_late(sim: Simulation, least_served: int) -> None:
+    served, late = sum(bool(each.tokens) for each in sim.streams), len(ended_after_s(sim.streams))
+    assert late <= 0.01 * (served + late) and served >= least_served
+
+
+def flood(sim: Simulation, prompt_tokens: int, output_tokens: int) -> None:
+    rng = Random(0)
+    for number in range(400):
+        tenant = f"t{int(40 * rng.random() ** 3)}"
+        sim.submit_job(job(rng, tenant, prompt_tokens, output_tokens), number / 13, retries=False)
+    sim.run_for(31)
+
+
+def test_a_flood_of_a_ring_with_no_pages_kept_is_refused_at_once():
+    flood(sim := cold_cluster(), 60, 40)
+
+    assert_few_end_late(sim, 70)
+
+
+def test_light_tenants_are_not_refused_while_the_reserve_is_about_to_come_free():
+    sim = cold_cluster(checkpoint=tiny_checkpoint(1024))
+    for number in range(300):
+        sim.submit_job(job(sim.rng, "hog", 20, 600), number / 10, retries=False)
+    chats = [sim.submit_job(job(sim.rng, f"t{n}", 100, 8), 25 + n / 10, retries=False) for n in range(6)]
+    sim.run_for(35)
+
+    assert all(each.tokens for each in chats)
+
+
+def test_a_flood_of_long_answers_is_refused_at_once_when_no_place_will_come_free():
+    sim = cluster(
+        0.0002, max_queue_s=10, capacity_pages=40_000, checkpoint=tiny_checkpoint(1024), poison=False
+    )
+    for number in range(700):
+        sim.submit_job(job(sim.rng, f"t{number % 40}", 8, 1000), number / 35, retries=False)
+    sim.run_for(24)
+
+    assert_few_end_late(sim, 300)
