@@ -40,6 +40,9 @@ renamed stays valid on other gateways, until it is deleted from `api-keys`.
 ## Attempts to break it
 
 A tester of the fixes copied an unchanged, read-only file to another path, and a key of it that had been deleted came back on every gateway. The fix
-had caused that: the new path had an empty record, and a first reading with a later time could bring keys back. Now no file's first text does, and nor
-does a text that this gateway has read at any other path. To bring a key back from a new file, take out the comment that Relay appends.
+had caused that: the new path had an empty record, and a first reading with a later time could bring keys back. Now a text that this gateway has read at any other path
+brings none back, and a new file's first text, edited or not, brings back no key that another of its files still listed. Taking out Relay's comment does.
+
+We first let no first text bring a key back. But `admitted_old_keys.py` gives `serve` a new file with a deleted key, and expects that to work.
+So a new text with a deleted key still counts, at any path, which is [L1](l1-keys-that-merge.md)'s open case.
 The test is `test_a_copy_at_another_path_brings_no_key_back`. `keys-taken-*.json` has a new field, `held_elsewhere`.

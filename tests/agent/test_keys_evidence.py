@@ -74,7 +74,8 @@ def test_an_edit_of_an_operators_file_during_the_upgrade_counts(
 def test_a_copy_at_another_path_brings_no_key_back(tmp_path: Path, earlier: str | None) -> None:
     folder, copy = StateFolder(tmp_path / "state"), tmp_path / "copy"
     start(folder, own := write(tmp_path / "own", BOTH, 1))
-    start(folder, write(own, "first alice\n", 2))
+    write(folder.api_keys, "first alice\n", folder.api_keys.stat().st_mtime + 0.001)
+    assert start(folder, own)[0] == {"first"}
     if earlier is not None:
         start(folder, write(copy, earlier, time.time() + 1))
 

@@ -88,7 +88,7 @@ class StateFolder:
         if kind == Kind.STATE:
             return taken
         others = filter(None, map(_read_taken, set(self.path.glob("keys-taken-*-*.json")) - {record}))
-        return replace(taken, held_elsewhere=frozenset(text for each in others for text in each.versions))
+        return replace(taken, held_elsewhere=frozenset(trace for each in others for trace in each.traces))
 
     def _unread_keys_file(self, kind: Kind) -> KeysFile:
         keys = self.roster.api_keys

@@ -74,7 +74,7 @@ class KeysFile(Struct, frozen=True):
     arrivals: tuple[Arrival, ...] = ()  # Those of which no edit has yet shown a trace, oldest first.
     outdated: str = ""  # The digest of the last text that lacked those, since an editor may save it again.
     is_inherited: bool = False  # Relay 0.3 may have shared this file, but kept no record of whether it did.
-    held_elsewhere: frozenset[str] = frozenset()  # The `versions` of the operator's files at other paths.
+    held_elsewhere: frozenset[str] = frozenset()  # The `traces` of the operator's files at other paths.
 
     @classmethod
     def of_last_version(cls, keys: Keyring, kind: Kind) -> "KeysFile":
@@ -85,6 +85,11 @@ class KeysFile(Struct, frozen=True):
     @property
     def listed(self) -> dict[str, str]:
         return _listed(self.text)
+
+    @property
+    def traces(self) -> set[str]:
+        """Digests of its texts, and of the keys in the last, by which a copy at another path is known."""
+        return {*self.versions, *map(short_digest, parse(self.text))}
 
     def still_in(self, text: str) -> dict[str, str]:
         """The keys that were taken, less any that a flawed text lacks."""
@@ -120,7 +125,8 @@ class KeysFile(Struct, frozen=True):
         may_revive = not flaw and awaited is None and self._may_revive(text, written_ns, kind)
         refused, unshared = [], []
         for key in (key for key, tenant in after.items() if before.get(key) != tenant):
-            if self.known.record(key).is_deleted and (key in before or not may_revive):
+            is_carried_over = key in before or (not before and short_digest(key) in self.held_elsewhere)
+            if self.known.record(key).is_deleted and (is_carried_over or not may_revive):
                 refused.append(after[key])
             elif not may_add:
                 unshared += [after[key]] * (key not in self.known.shared)
@@ -212,11 +218,12 @@ class KeysFile(Struct, frozen=True):
     def _may_revive(self, text: str, written_ns: int, kind: Kind) -> bool:
         """Relay rewrites the state folder's file, so a deleted key there may be from an editor's old buffer.
 
-        Any file's first text may have been written without knowing what the cluster has deleted, and then
-        copied. So may a text that has been read before, at whatever path.
+        A joiner's first text was written without knowing what the cluster has deleted. So may any text that
+        has been read before, at whatever path.
         """
         is_new = short_digest(text) not in {*self.versions, *self.held_elsewhere}
-        return kind != Kind.STATE and bool(self.text) and written_ns > self.written_ns and is_new
+        is_informed = kind == Kind.SERVE or (kind == Kind.JOIN and bool(self.text))
+        return is_informed and written_ns > self.written_ns and is_new
 
     def _flaw_in(self, text: str, written_ns: int) -> Flaw | None:
         if text == self.text:
