@@ -33,3 +33,9 @@ In tags, a `$ref` to another property got a 400, and `#` meant the parameter. Bo
 The test is `test_a_forced_call_may_have_arguments_that_its_schema_allows`.
 
 **Left.** A grammar that compiles, but takes too long to, is still refused. A fallback that went by the clock would give two gateways different grammars for one stream.
+
+**Broken again, and mended.** A tester of the fixes found two faults in that fallback. A schema that could be neither compiled nor checked, as with a `$ref` to a URL,
+let any forced call through. Such a tool is now always guided, so it gets a 400 if that fails (`test_a_forced_call_that_cannot_be_checked_is_guided_or_refused`).
+And in tags, `additionalProperties` switched off all guidance. Now the named parameters are guided, and others may follow them, whose values only the check sees
+(`test_a_forced_call_that_may_have_other_parameters_is_guided_in_its_own`).
+The cost is that a small model may now add parameters that the schema allows: SmolLM2 did in 2 calls of 12, which then need more tokens.

@@ -60,6 +60,10 @@ The same tester saw that a value which opened a faulty second call had the first
 mark. Now all from the first call's end is held until the output has ended and every call has passed (`test_no_call_is_marked_finished_if_a_later_one_is_faulty`).
 The cost is that only the first call's arguments stream.
 
+That fix failed a good call if later prose quoted JSON with `{}`, LaTeX or a Python dict, as a tester of the fixes found. A pair of braces with no `"` between them
+cannot end a call's arguments, so such pairs are now set aside first (`test_paired_braces_in_later_prose_do_not_fail_a_call`). Prose that ends a line with other braces
+that are not JSON's, such as `{a: "b", c: {d: "e"}}`, still fails its request: an error beats a wrong call.
+
 **What cannot be mended.** A value that closes its call and opens another is, letter for letter, two calls. One that never reaches its true end,
 since the request's own limit or the model ends the output, is a call and some prose. So is one that lacks its last mark, and whose rest ends as a whole JSON object. No reader can refuse these and accept their twins.
 

@@ -28,3 +28,7 @@ A document that is nothing but a tool's `name` and then an object of `parameters
 only what the grammar writes as one. So such a call of Llama's is sent whole, not streamed, and is text if a limit cuts it. Without a format, it needs its arguments.
 A relative is mended too: in the formats with tags, a JSON answer that quoted a call in one of its strings made that call.
 The test is `test_an_answer_that_resembles_a_call_is_an_answer`.
+
+**Broken again, and mended.** Beside `json_object`, a call with `arguments` or `"type": "function"` then came back as the answer, as a tester of the fixes found.
+Where any object is an answer, a tool's name with an object of arguments, and at most that `type`, is now a call. The cost is that such an object cannot be the answer.
+Beside a schema it still is the answer, since the schema asked for it. The test is `test_a_call_in_another_spelling_is_a_call_unless_the_answers_schema_asks_for_it`.

@@ -278,6 +278,14 @@ def test_no_call_is_marked_finished_if_a_later_one_is_faulty(gateway_for, betwee
     )
 
 
+@pytest.mark.parametrize(
+    "prose", ['{"a": [], "b": {}}', '"a", then \\frac{1}{2}\nWait.', "\"a\", with {'b': {'c': 1}}"]
+)
+@pytest.mark.parametrize("form", [f for f, marks in MARKS.items() if marks.end_call and not marks.parameter])
+def test_paired_braces_in_later_prose_do_not_fail_a_call(form, prose):
+    assert len(finished(Syntax(calls=form), written(form, [("f", {"a": "b"})]) + f"\nSee {prose}")) == 1
+
+
 def finished(syntax: Syntax, text: str) -> list[Call]:
     (parser := OutputParser(syntax)).feed(text, is_last=True)
     return parser.finished

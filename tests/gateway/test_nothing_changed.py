@@ -1,12 +1,14 @@
 """What a client sent reaches the model, and what the model may write reaches the client."""
 
 import json
+from contextlib import suppress
 
 import pytest
 
 from relay.gateway.api.routes import ROUTES
 from relay.gateway.api.served_model import ServedModel
 from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from relay.gateway.errors import ApiError
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse, prompt
 from tests.gateway.test_endings import gateway_for as gateway_for
 from tests.gateway.test_endings import written
@@ -95,7 +97,7 @@ def test_a_bare_value_has_the_type_that_any_part_of_its_schema_gives_it(gateway_
     ("form", "answer"),
     [
         (CallFormat.BARE_JSON, {"id": 7, "name": "f"}),
-        (CallFormat.BARE_JSON, {"name": "f", "arguments": {}}),
+        (CallFormat.BARE_JSON, {"type": "job", "name": "f", "arguments": {}}),
         (CallFormat.BARE_JSON, {"name": "f", "parameters": "{}"}),
         (CallFormat.BARE_JSON, {"name": "f", "parameters": {}, "id": 7}),
         (CallFormat.XML, {"example": "<function=f></function>"}),
@@ -112,6 +114,44 @@ def test_an_answer_that_resembles_a_call_is_an_answer(gateway_for, form, answer)
 
     assert reply_to(json.dumps(answer))["content"] == json.dumps(answer)
     assert reply_to(call)["tool_calls"][0]["function"] == {"name": "f", "arguments": '{"a": "b"}'}
+
+
+@pytest.mark.parametrize(
+    "call", [{"name": "f", "arguments": {}}, {"type": "function", "name": "f", "parameters": {"a": "b"}}]
+)
+def test_a_call_in_another_spelling_is_a_call_unless_the_answers_schema_asks_for_it(gateway_for, call):
+    def message(**fields) -> dict:
+        (gateway := gateway_for(CallFormat.BARE_JSON)).says(json.dumps(call))
+        body = {"messages": HELLO, "tools": [tool()], **fields}
+        return gateway.http.post("/v1/chat/completions", json=body).json()["choices"][0]["message"]
+
+    assert message(response_format={"type": "json_object"})["tool_calls"][0]["function"]["name"] == "f"
+    assert message(guided_json={"type": "object", "required": list(call)})["content"] == json.dumps(call)
+
+
+@pytest.mark.parametrize("note", [{"$ref": "https://a.example/b"}, {"$ref": "#/$defs/B"}, {"type": "str"}])
+@pytest.mark.parametrize("form", [CallFormat.XML, CallFormat.TAGGED_JSON])
+def test_a_forced_call_that_cannot_be_checked_is_guided_or_refused(gateway_for, form, note):
+    tools = [tool(properties={"to": TEXT, "note": note}, required=["to"])]
+
+    with suppress(ApiError):
+        call = written(form, [("f", {"other": "a"})])
+        assert not may_write(gateway_for(form).model, call, tools=tools, tool_choice="required")
+
+
+@pytest.mark.parametrize("others", [True, {}, TEXT], ids=str)
+@pytest.mark.parametrize("form", WITH_TAGS)
+def test_a_forced_call_that_may_have_other_parameters_is_guided_in_its_own(gateway_for, form, others):
+    own = {"unit": {"enum": ["c"]}, "days": NUMBER}
+    tools = [tool(properties=own, required=["unit"], additionalProperties=others)]
+
+    def is_allowed(**arguments) -> bool:
+        call = written(form, [("f", arguments)])
+        return may_write(gateway_for(form).model, call, tools=tools, tool_choice="required")
+
+    assert is_allowed(unit="c") and is_allowed(unit="c", days=1, day="a", days2="b")
+    assert is_allowed(unit="c", days2="b")
+    assert not (is_allowed(unit="k") or is_allowed(other="a") or is_allowed(unit="c", days="a"))
 
 
 def shape(**properties: dict) -> dict:

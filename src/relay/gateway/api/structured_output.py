@@ -18,6 +18,7 @@ class OutputConstraint(NamedTuple):
     grammar: str
     schema: bytes | None = None  # If the answer is JSON, it is checked against this once it is finished.
     is_json: bool = False
+    is_any_object: bool = False
 
 
 # The fields of vLLM's older versions and of llama.cpp, each with its name in `structured_outputs`.
@@ -67,9 +68,10 @@ def _in_structured_outputs(asked: StructuredOutputs, field: str) -> Iterator[Out
 
 def _json(field: str, schema: JsonObject) -> OutputConstraint:
     """A schema that is valid in no draft, and that llguidance takes all the same, has only its grammar."""
-    is_checked = schema != {"type": "object"} and not flaw_in_schema(schema)
+    is_any_object = schema == {"type": "object"}
+    is_checked = not is_any_object and not flaw_in_schema(schema)
     checked = json.dumps(schema).encode() if is_checked else None
-    return OutputConstraint(field, json_grammar(schema), checked, is_json=True)
+    return OutputConstraint(field, json_grammar(schema), checked, is_json=True, is_any_object=is_any_object)
 
 
 def _schema(given: JsonObject | str, field: str) -> JsonObject:

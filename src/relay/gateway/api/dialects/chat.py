@@ -148,6 +148,7 @@ def _syntax(
         only_known_tools=must_call or _is_restricted(body, tools),
         must_call=must_call,
         calls_or_answer=bool(constraint and constraint.is_json),  # A client's own grammar may write calls.
+        answer_is_any_object=bool(constraint and constraint.is_any_object),
         schemas={tool.name: encode(tool.parameters) for tool in tools if _is_checked(tool, must_call)},
         one_call=not body.parallel_tool_calls,
         after_thought=around_thought(thought, rendered.call_format)[1]

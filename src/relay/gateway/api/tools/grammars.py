@@ -9,6 +9,7 @@ from llguidance import LLMatcher, regex_to_lark
 
 from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_grammar, json_rule
 from relay.gateway.api.bodies import Function
+from relay.gateway.api.tools.checks import flaw_in_schema
 from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
 from relay.gateway.api.tools.syntax import (
     MARKS,
@@ -22,6 +23,7 @@ from relay.gateway.api.tools.syntax import (
 from relay.gateway.errors import ApiError, bad_field
 
 _ANY = "/(?s:.*)/"
+_PARAMETER_NAME = '/[^\\n<>"]+/'
 # What a grammar for an XML string can honour, or need not.
 _STRING_KEYWORDS = {"type", "minLength", "maxLength", "pattern", *NOTES}
 # Likewise for a list of XML parameters, which never has any but those that are declared.
@@ -38,7 +40,7 @@ def forced_calls(
     """Calls and nothing else; or what a grammar `instead` allows, and then no call is forced."""
     marks, other = MARKS[form], f" | instead\ninstead: {_nested(instead)}" if instead else ""
     calls = f"{_literal(marks.begin + marks.call)} call {'' if one else _more(marks)} {_literal(marks.end)}"
-    return f"start: {calls}{other}\n{_call_rules(form, tools, guides_all=instead is None)}"
+    return f"start: {calls}{other}\n{_call_rules(form, tools, is_forced=instead is None)}"
 
 
 def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
@@ -47,7 +49,7 @@ def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
     Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it would cost any
     other tool those that the model wrote late.
     """
-    marks, rules = MARKS[form], _call_rules(form, tools, guides_all=False)
+    marks, rules = MARKS[form], _call_rules(form, tools, is_forced=False)
     if form is CallFormat.BARE_JSON:
         text = f"/\\s*([^{{\\s](?s:.*))?/ & ~({_literal(PYTHON_TAG)} {_ANY})"
         return f"start: {_literal(PYTHON_TAG)}? call | TEXT\nTEXT: {text}\n{rules}"
@@ -82,18 +84,22 @@ def _more(marks: Marks) -> str:
     return "" if marks.between is None else f"({_literal(marks.between + marks.call)} call)*"
 
 
-def _call_rules(form: CallFormat, tools: Sequence[Function], *, guides_all: bool) -> str:
+def _call_rules(
+    form: CallFormat, tools: Sequence[Function], *, is_forced: bool, is_brief: bool = False
+) -> str:
     """Defines `call`: all of one call after its opening."""
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
     rules = [f"call: ({' | '.join(names)}) {_literal(marks.end_call)}"]
+    guides_all = is_forced and not is_brief
     for name, tool in zip(names, tools, strict=True):
-        if tool.strict:
+        # Where no check can follow, the grammar holds a forced call to its schema, or has it refused.
+        if tool.strict or (is_forced and flaw_in_schema(tool.parameters)):
             rules += _guided_rules(name, tool, form)
         else:
             rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
     text = "\n".join(rules)
     is_too_long = guides_all and len(text.encode()) > MAX_GRAMMAR_BYTES
-    return _call_rules(form, tools, guides_all=False) if is_too_long else text
+    return _call_rules(form, tools, is_forced=True, is_brief=True) if is_too_long else text
 
 
 def _guided_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
@@ -110,10 +116,7 @@ def _free_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
 
 def _rules_if_possible(rule: str, tool: Function, form: CallFormat) -> list[str] | None:
     """For a tool that is not strict. What no grammar can express is left to the finished call's check."""
-    takes_others = tool.parameters.get("additionalProperties", False) is not False
-    if MARKS[form].parameter and (
-        takes_others or _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS})
-    ):
+    if MARKS[form].parameter and _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS}):
         return None  # A list of parameters in tags has only those that are named.
     with suppress(ApiError):
         rules = _guided_rules(rule, tool, form)
@@ -205,14 +208,25 @@ def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
             value, count = f"{rule}_{len(rules)}", "" if name in shape.required else "?"
             parts.append(f"({_literal(before + name + between)} {value} {_literal(then)}){count}")
             rules.append(_xml_value(value, schema, tool, after))
+        if not tool.strict and tool.parameters.get("additionalProperties", False) is not False:
+            parts.append(f"({rule}_{len(rules)} {_literal(then)})*")
+            rules.append(_other_parameter(f"{rule}_{len(rules)}", [*shape.properties, *undeclared], marks))
         options.append(" ".join(parts))
     return [f"{rule}: {' | '.join(options)}", *rules]
+
+
+def _other_parameter(rule: str, names: list[str], marks: Marks) -> str:
+    """One with none of these names. It is a single lexeme, since the lexer never backs up."""
+    assert marks.parameter
+    before, between, after, _ = marks.parameter
+    name = " & ".join([_PARAMETER_NAME, *(f"~{_literal(each)}" for each in names)])
+    return f"{rule}[lazy]: {_literal(before)} ({name}) {_literal(between)} {_ANY} {_literal(after.strip())}"
 
 
 def _free_xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
     assert marks.parameter
     before, between, after, then = marks.parameter
-    parameter = f'{_literal(before)} /[^\\n<>"]+/ {_literal(between)} {rule}_value {_literal(then)}'
+    parameter = f"{_literal(before)} {_PARAMETER_NAME} {_literal(between)} {rule}_value {_literal(then)}"
     value = f"{rule}_value[lazy]: {_ANY} {_literal(after.strip())}"
     return [f"{rule}: {_literal(f'{tool.name}{marks.named}')} ({parameter})*", value]
 

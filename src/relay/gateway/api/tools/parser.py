@@ -44,6 +44,8 @@ _MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other m
 _HARMONY_ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
 _STRING = r'"(?:[^"\\]|\\.)*+"'
 _FLAT_OBJECT = re.compile(rf'{{\s*+{_STRING}\s*+:(?:{_STRING}|[^{{}}"\\])*+}}')
+# The brace that ends a call's arguments has the last quote of a value before it, so it is none of these.
+_PAIR_WITHOUT_QUOTES = re.compile(r'{[^{}"]*+}')
 _MAX_NESTING = 8  # Of the JSON that prose after a call is known to quote.
 # The brace after an object's last value, and what `_end_json_call` takes in place of a closing mark.
 _UNMARKED_END = re.compile(r'(?:["\d\]}]|true|false|null)\s*+}(?:\s*+(?:\Z|<)|[^\S\n]*+\n\s*+[^\W\d_])')
@@ -284,9 +286,14 @@ class OutputParser:
         return None
 
     def _is_call(self, name: str, members: dict[str, str], text: str) -> bool:
-        """Without tags a name is not enough, and beside an answer only what the grammar has for a call is."""
+        """Without tags a name is not enough, and beside a schema only what the grammar has for a call is."""
         if self._syntax.calls is not CallFormat.BARE_JSON:
             return members.keys() <= _MEMBERS
+        if self._syntax.answer_is_any_object:  # Its grammar lets the model spell a call as it likes.
+            others = {
+                key: _decoded(each) for key, each in members.items() if key not in ("name", "arguments")
+            }
+            return members.get("arguments", "").startswith("{") and others in ({}, {"type": "function"})
         if self._syntax.calls_or_answer:
             return len(members) == 2 and text.startswith(f'{{"name": "{_escaped(name)}", "parameters": {{')
         return "arguments" in members and members.keys() <= _MEMBERS
@@ -409,8 +416,9 @@ def _has_end_of_call(text: str, start: int, marks: Marks) -> bool:
     closing = "|".join(map(re.escape, _lines(marks.end_call, marks.end)))
     if re.search(rf"}}\s*({closing})", text[start:]):
         return True
-    for _ in range(_MAX_NESTING):  # A call may lack its closing mark, but prose may quote whole objects.
-        text = _FLAT_OBJECT.sub("0", text)
+    for whole in (_PAIR_WITHOUT_QUOTES, _FLAT_OBJECT):  # In this order: the second takes quotes away.
+        for _ in range(_MAX_NESTING):  # A call may lack its closing mark, but prose may quote whole objects.
+            text = whole.sub("0", text)
     return has_braces and bool(_UNMARKED_END.search(text))
 
 

@@ -163,6 +163,7 @@ class Syntax(Struct, frozen=True):
     only_known_tools: bool = False  # A call of any other is an error, and not left to the client.
     must_call: bool = False
     calls_or_answer: bool = False  # A grammar allows calls alone, or a JSON answer alone.
+    answer_is_any_object: bool = False  # That answer has no schema.
     schemas: dict[str, bytes] = {}  # In JSON, for the tools whose calls must keep them.
     one_call: bool = False  # Nothing after its first call is passed on, and a second ends the output.
     after_thought: str | None = None  # If a grammar forces this, any more white space is the answer's own.
