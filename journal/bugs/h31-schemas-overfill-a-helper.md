@@ -1,6 +1,6 @@
 # H31: Ordinary JSON streams overfilled a small worker's grammar helper, again and again
 
-State: mended. Streams whose grammars do not all fit take turns, and the helper lives. They pause, and are up to twice as slow as with ample memory.
+State: partly mended. Streams whose grammars do not all fit take turns, and the helper lives. They pause, and are up to twice as slow as with ample memory.
 
 ## How it showed
 
@@ -40,3 +40,10 @@ The tester's load now ends in 104 s on one core of a busy machine, with no death
 added, and on a busier machine, it took 167 s, or 214 s as one tenant, whose longest pause was 16 s. With SmolLM2 at 2 GB, 150 streams of 100 tokens take 44 s, with no death.
 A load that used to fit in the last two fifths of a helper now loses its drafts, or takes turns. A `--stall-s` under the pause would end such streams.
 Without glibc's `mallinfo` nothing is measured, and helpers fill as before. One answer that takes a quarter of a helper can still kill it.
+
+## Attempts to break it
+
+A tester of the fix found that it makes one case worse. If the lexer of a *single* schema grows to three quarters of a small helper, ending streams' turns frees nothing,
+since they all share it. One then runs, and each other gets a token every 8 s: 40 streams made 45 tokens a second, where they had made 650. No token changed.
+The fix stays, since without it ordinary streams ended `stalled`. Replacing a helper that evictions do not empty has not been tried.
+It is expected to fail, with a model of such a helper, in `tests/known_issues/test_large_lexers.py`.

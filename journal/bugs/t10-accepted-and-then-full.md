@@ -32,7 +32,7 @@ The share of the accepted that ended with `full`, in virtual time, before the re
 | `test_slack.py`'s, at random times | 14 of 135 | 0 of 121 |
 | the same through three gateways | 33 of 192 | 4 of 150 |
 
-With pages on a spare it was 4 of 386, and 2 of 382 with the first of those two versions. The audit has not been run again on real processes.
+With pages on a spare it was 4 of 386, and 2 of 382 with the first of those two versions. On real processes, with seed 72, it was then 0 in `flood-kill`, and still 6% in `flood-cold`.
 
 ## What is left
 

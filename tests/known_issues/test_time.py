@@ -59,3 +59,12 @@ def test_requests_that_are_accepted_just_before_the_limit_comes_are_served():
     flood(sim := cold_cluster(gateway_count=3), 20, 200)
 
     assert_few_end_late(sim, 0)
+
+
+@known_issue("T11")
+def test_tenants_that_ask_once_are_served_as_a_flood_begins_on_a_ring_with_no_pages_kept():
+    sim = cold_cluster()
+    quiet = [sim.submit_job(job(sim.rng, f"quiet {n}", 120, 40), 4 + 2 * n, retries=False) for n in range(6)]
+    flood(sim, 120, 40)
+
+    assert all(each.tokens for each in quiet)
