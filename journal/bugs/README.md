@@ -91,6 +91,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [S6](s6-secrets-in-logs.md) | Tokens and API keys reached logs, and a stranger could fill them | mended | yes |
 | [S7](s7-roster-outgrows-revocation.md) | A worker's token could enrol until nothing could be revoked or removed | mended | yes |
 | [S8](s8-tenants-through-the-drafter.md) | One tenant could learn another's rare tokens, and find its vectors in stored pages | mended | yes |
+| [S9](s9-removal-on-a-full-disk.md) | A machine with a full disk went on taking links from a removed one | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |

@@ -42,14 +42,40 @@ class Watched(Generic[Value]):
         if (now_s := time.monotonic()) >= self._look_s:
             self._look_s = now_s + LOOK_EVERY_S
             try:
-                text = self._path.read_text(errors="replace")
-            except (FileNotFoundError, PermissionError):
-                text = ""
+                text = self._read()
             except OSError:  # Out of descriptors, say, which tells nothing of the file.
                 text = self._text
             if text != self._text:
                 self._text, self._value = text, self._parse(text)
         return self._value
+
+    def _read(self) -> str:
+        try:
+            return self._path.read_text(errors="replace")
+        except (FileNotFoundError, PermissionError):
+            return ""
+
+
+class Names(Watched[frozenset[str]]):
+    """A set that only grows, even on a full disk: what its file has no room for is an empty file beside it."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(path, lambda text: frozenset(text.split()))
+        self._prefix = f"{path.name}."
+
+    def add(self, names: Iterable[str]) -> None:
+        """Raises OSError if not even an empty file can be made."""
+        self.look_again()
+        if new := set(names) - self():
+            try:
+                write_whole(self._path, "\n".join(sorted(self() | new)).encode())
+            except OSError:
+                for name in new:
+                    inside(self._path.parent, self._prefix + name).touch(0o600)
+
+    def _read(self) -> str:
+        beside = sorted(self._path.parent.glob(f"{self._prefix}*"))
+        return "\n".join([super()._read(), *(each.name.removeprefix(self._prefix) for each in beside)])
 
 
 class FolderInUseError(UserError):

@@ -1,10 +1,13 @@
-"""A machine that comes back as it was needs no room on its disk."""
+"""A machine that comes back as it was needs no room on its disk, nor does one that hears of a removal."""
 
+import resource
 from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 
+from tests.agent.test_joining import takes_link
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -35,3 +38,19 @@ def test_a_worker_and_a_gateway_restart_on_a_full_disk(tmp_path: Path) -> None:
             assert machine.process.poll() is None
             with connect(first.url) as http:
                 assert Reading(http, max_tokens=20).until().tokens == reference(20)
+
+
+def test_a_worker_with_a_full_disk_refuses_a_removed_machine(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--stages=1", "--no-worker")
+        full = machines.join("full", first.token())
+        machines.wait_until(first.is_serving)
+        removed = machines.join("removed", first.token())
+        machines.wait_until(lambda: removed.folder.identity and removed.name in first.nodes())
+        assert takes_link(first, full, removed, "worker")
+        psutil.Process(full.process.pid).rlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+        assert first.operate("remove", removed.name).returncode == 0
+
+        machines.wait_until(lambda: not takes_link(first, full, removed, "worker"))
+        assert first.is_serving()

@@ -224,8 +224,12 @@ def test_a_stranger_cannot_keep_a_connection_to_the_registrar(joined: Cluster) -
 
 
 def is_answered(cluster: Cluster, caller: Machine, role: str) -> bool:
-    """Whether the first stage takes a link from this machine's worker, in this role."""
-    value, _ = entry(cluster.first.folder.gateway, keys.member_key(cluster.first.name))
+    return takes_link(cluster.first, cluster.first, caller, role)
+
+
+def takes_link(gateway: Machine, callee: Machine, caller: Machine, role: str) -> bool:
+    """Whether the callee's worker takes a link from the caller's, in this role."""
+    value, _ = entry(gateway.folder.gateway, keys.member_key(callee.name))
     stage = keys.decode(value, keys.Registration).member
     hello = wire.Hello(replace(stage.peer, name=caller.name), role, stage.fingerprint, stage.peer)
     plain = socket.create_connection(split_address(stage.peer.address), TIMEOUT_S)

@@ -150,6 +150,8 @@ def _counterpart(own_copy: Path, spec: ClusterSpec, name: str) -> Path:
 
 
 def _link(path: Path, original: Path | None) -> None:
+    if path.is_symlink() and path.readlink() == original:  # A full disk might not take it back.
+        return
     if original or path.is_symlink():
         path.unlink(missing_ok=True)
     if original:

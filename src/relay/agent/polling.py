@@ -16,7 +16,6 @@ from relay.agent.model_files import ModelFiles
 from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
 from relay.control.joining.messages import ClusterSpec, News
-from relay.disk import write_whole
 from relay.errors import UserError
 from relay.terminal import Terminal
 from relay.transport.certificates import is_due
@@ -75,7 +74,8 @@ class NewsPoller:
 
     async def _take(self, news: News) -> None:
         self._printer.on_news(news.problem)
-        self._note_removed(news.removed)
+        for credentials in self._machine.nodes_credentials:
+            credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, news.gateways)
         if news.spec_stamp > self._model_files.replica.spec.stamp:
@@ -83,9 +83,3 @@ class NewsPoller:
             await self._model_files.adopt(spec, self._terminal)
         else:
             await self._model_files.look_for_new_drafter()
-
-    def _note_removed(self, nodes: list[str]) -> None:
-        """The list only grows, so a gateway that is behind cannot let a node back in."""
-        for credentials in self._machine.nodes_credentials:
-            if not (known := credentials.removed()) >= set(nodes):
-                write_whole(credentials.removed_file, "\n".join(sorted({*known, *nodes})).encode())

@@ -19,7 +19,7 @@ import structlog
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
-from relay.disk import Watched
+from relay.disk import Names, Watched
 
 LOOK_EVERY_S = 1.0
 WARN_EVERY = timedelta(hours=1)
@@ -55,9 +55,9 @@ class Credentials:
         self.key = directory / "node-key.pem"
         self.files = self.authority, self.certificate, self.key
         self.registrar_authority = directory / "registrar-ca.pem"
-        self.gateways_file, self.removed_file = directory / "gateways", directory / "removed"
+        self.gateways_file = directory / "gateways"
         self.gateways = Watched(self.gateways_file, str.split)  # The addresses of their registrars.
-        self.removed = Watched(self.removed_file, lambda text: frozenset(text.split()))  # Nodes' names.
+        self.removed = Names(directory / "removed")  # Of nodes.
         self._contexts: WeakSet[ssl.SSLContext] = WeakSet()
 
     @classmethod
