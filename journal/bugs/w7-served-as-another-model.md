@@ -32,6 +32,7 @@ What a file does not say cannot be checked: llama.cpp's converter leaves out Mis
 ## Test
 
 `tests/model/test_accounting.py`. Its `published_configs.json` has fields like those of seventeen releases, which must all load.
+Those of gpt-oss, Qwen3-Next, Qwen3.5 and DeepSeek V3.1 were later compared with copies of the releases' own files. The few fields that they lacked load too, and so does Llama 2's.
 
 ## Cost
 

@@ -57,7 +57,7 @@ class Watched(Generic[Value]):
 
 
 class Names(Watched[frozenset[str]]):
-    """A set that only grows, even on a full disk: what its file has no room for is an empty file beside it."""
+    """A set that only grows, even on a full disk: a name with no room is an empty file beside the list."""
 
     def __init__(self, path: Path) -> None:
         super().__init__(path, lambda text: frozenset(text.split()))

@@ -314,3 +314,39 @@ def test_a_grammar_is_not_worn_out_by_the_streams_that_follow_it():
         for token in chance.choices(words, k=1200):
             assert state.allows(token)
             state = state.after([token])
+
+
+@pytest.mark.parametrize("name", ["tools", "documents"])
+def test_what_a_request_leaves_out_is_none_to_the_template(served, name):
+    source = "{% if NAME is not none %}Use {{ NAME | tojson }}.{% endif %}{{ messages[0].content }}"
+
+    assert prompt(served(source.replace("NAME", name))) == "hi"
+
+
+def test_a_template_may_go_through_tools_that_are_not_there(served):
+    assert prompt(served("{% for tool in tools %}{{ tool }}{% endfor %}{{ messages[0].content }}")) == "hi"
+
+
+@pytest.mark.parametrize("source", [QWEN, QWEN_CODER, CARELESS["keeps the last system message"]], ids="abc")
+def test_results_that_come_back_in_another_order_stay_with_their_calls(served, source):
+    calls = {"role": "assistant", "tool_calls": [called("a", '{"path": "x"}'), called("b", '{"path": "y"}')]}
+    results = [{"role": "tool", "tool_call_id": each, "content": f"from {each}"} for each in "ab"]
+    model = served(source)
+
+    in_order = prompt(model, messages=[*HELLO, calls, *results], tools=TOOLS)
+
+    assert prompt(model, messages=[*HELLO, calls, *reversed(results)], tools=TOOLS) == in_order
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({}, ""),
+        ({"reasoning_effort": "high"}, "True"),
+        ({"reasoning_effort": "none"}, "False"),
+        ({"chat_template_kwargs": {"enable_thinking": True}}, "True"),
+        ({"reasoning_effort": "high", "chat_template_kwargs": {"thinking": False}}, "False"),
+    ],
+)
+def test_deepseeks_switch_for_thinking_is_set_too(served, fields, expected):
+    assert prompt(served("{{ messages[0].content }}{{ thinking }}"), **fields) == "hi" + expected

@@ -10,6 +10,7 @@ The prompt that comes out knows which characters the template wrote: see `author
 import json
 import re
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import cached_property, partial, wraps
 from typing import Any, NoReturn
@@ -30,6 +31,7 @@ from relay.gateway.errors import bad_field
 
 DEFAULT_NOW = "2024-07-26"  # The day that Llama 3's templates assume when they have no clock.
 MAX_TEMPLATE_CHARS = 2**19  # Three times the longest that llama.cpp ships.
+_UNLESS_GIVEN = {"tools": None, "documents": None}  # To Jinja, an undefined name "is not none".
 
 Turn = dict[str, Any]  # A message, in the form that templates expect.
 
@@ -155,9 +157,12 @@ class ChatTemplate:
         except ValueError:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
         messages = [turn | {"role": own(turn["role"])} for turn in turns]  # Some make a token of the role.
-        ours = {"messages": messages, "strftime_now": now.strftime}
+        variables |= {"messages": messages, "strftime_now": now.strftime}
+        render = partial(self._template.render, _from_last_reply=len(turns) - last_reply(turns))
         try:
-            return self._template.render(variables | ours, _from_last_reply=len(turns) - last_reply(turns))
+            with suppress(TypeError):  # Hermes' templates go through the tools, even if there are none.
+                return render(_UNLESS_GIVEN | variables)
+            return render(variables)
         except (
             jinja2.TemplateError,
             SyntaxError,

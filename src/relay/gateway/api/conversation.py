@@ -113,7 +113,10 @@ def _variables(chat: Conversation) -> JsonObject:
     prompts = chat.add_generation_prompt is not False and not chat.continue_final_message
     effort = chat.reasoning_effort
     thinking = {"reasoning_effort": effort, "enable_thinking": effort != "none"} if effort else {}
-    return {"add_generation_prompt": prompts, **thinking, **chat.chat_template_kwargs}
+    variables: JsonObject = {"add_generation_prompt": prompts, **thinking, **chat.chat_template_kwargs}
+    if "enable_thinking" in variables:
+        variables.setdefault("thinking", variables["enable_thinking"])  # DeepSeek's name for it.
+    return variables
 
 
 def _turn(message: Message) -> Turn:
@@ -126,6 +129,19 @@ def _turn(message: Message) -> Turn:
     }
     role = "system" if message.role == "developer" else message.role
     return {"role": role, "content": flatten(message.content), **{k: v for k, v in extras.items() if v}}
+
+
+def _results_in_order(turns: list[Turn]) -> Iterator[Turn]:
+    """Clients match a result to its call by id. Most templates show no ids, so a model goes by the order."""
+    places: dict[str, int] = {}
+    for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
+        together = list(run)
+        if not is_result:
+            ids = [call["id"] for turn in together for call in turn.get("tool_calls", ())]
+            places = {each: at for at, each in enumerate(ids)} if len(set(ids)) == len(ids) else {}
+        elif all(turn.get("tool_call_id") in places for turn in together):
+            together.sort(key=lambda turn: places[turn["tool_call_id"]])
+        yield from together
 
 
 def _hide_mentions_of_thoughts(turn: Turn) -> bool:
@@ -298,6 +314,8 @@ def _worded(
     tools: list[JsonObject],
     variables: JsonObject,
 ) -> str:
+    if not wording.calls_apart:
+        turns = list(_results_in_order(turns))
     if wording.tools == "in plain words":
         plain = _calls_in_turns_of_text(turns)
         turns, tools = _with_tools_described(plain, tools, MARKS[CallFormat.TAGGED_JSON]), []

@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import pydantic_core
-from llguidance.gbnf_to_lark import any_to_lark
+from llguidance.gbnf_to_lark import is_lark_syntax
 
 from relay.backend.grammar import choice_grammar, json_grammar, regex_grammar
 from relay.gateway.api.bodies import GenerationBody, JsonObject, StructuredOutputs
+from relay.gateway.api.gbnf.lark import to_lark
 from relay.gateway.api.tools.checks import flaw_in_schema
 from relay.gateway.errors import bad_field
 
@@ -86,6 +87,6 @@ def _schema(given: JsonObject | str, field: str) -> JsonObject:
 
 def _lark(grammar: str, field: str) -> str:
     try:
-        return any_to_lark(grammar)
-    except Exception as error:  # Its reader of GBNF raises nothing more particular.
+        return grammar if is_lark_syntax(grammar) else to_lark(grammar)
+    except (ValueError, RecursionError) as error:
         raise bad_field(field, f"this is neither Lark nor GBNF: {error}") from None

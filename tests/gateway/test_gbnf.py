@@ -1,0 +1,129 @@
+"""A grammar in GBNF allows exactly the texts that it describes, though llguidance has a greedy lexer."""
+
+import random
+from functools import cache
+from itertools import product
+
+import pytest
+
+from relay.gateway.api.gbnf.lark import to_lark
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.errors import ApiError
+from tests.gateway.test_conversations import CHECKPOINT, allows, parse
+
+LETTERS, LONGEST = "abéè", 4
+JSON = r"""
+root   ::= object
+value  ::= object | array | string | number | ("true" | "false" | "null") ws
+object ::= "{" ws ( member ("," ws member)* )? "}" ws  # A comment.
+member ::= string ":" ws value
+array  ::=
+  "[" ws ( value ("," ws value)* )? "]" ws
+string ::= "\"" ( [^"\\\x00-\x1F] | "\\" (["\\bfnrt] | "u" [0-9a-fA-F]{4}) )* "\"" ws
+number ::= "-"? ("0" | [1-9] [0-9]{0,15}) ("." [0-9]+)? ([eE] [-+]? [0-9]+)? ws
+ws     ::= | " " | "\n" [ \t]{0,20}
+"""
+
+
+@cache
+def model() -> ServedModel:
+    return ServedModel(CHECKPOINT)
+
+
+def grammar_of(gbnf: str) -> str:
+    return parse(model(), grammar=gbnf).prompts[0].job.sampling.grammar
+
+
+@pytest.mark.parametrize(
+    ("gbnf", "good", "bad"),
+    [
+        ('root ::= text " Paris."\ntext ::= [^\\n]+', "It is Paris.", "It is"),
+        ('root ::= word "ing."\nword ::= [a-z]+', "chasing.", "ing."),
+        ('root ::= ("cat" | "cats") "s!"', "cats!", "cat!"),
+        ('root ::= "(" root ")" | [a-z)]+', "((a)b))", "((a)"),
+        ("root ::= .* [!]", "a\nb!", "a\nb"),
+        (r'root ::= "\u0041123" "\U000000e9"', "A123é", "䄒3é"),
+        (r"root ::= [\u0020-\u007e]+", "a ~", "é"),
+        ("root ::= [a&&b~~/[-]+", "a&b~/[-", "c"),
+        ('root ::= start-B start_b\nstart-B ::= "a"{2}\nstart_b ::= "b"{1,} "c"{0}', "aabb", "aabc"),
+        (JSON, '{"a": [1, -2.5e3, "é\\n", {}],\n  "b": null}', '{"a": [01]}'),
+    ],
+)
+def test_a_grammar_means_what_it_does_in_gbnf(gbnf, good, bad):
+    grammar = grammar_of(gbnf)
+
+    assert (allows(model(), grammar, good), allows(model(), grammar, bad)) == (True, False)
+
+
+@pytest.mark.parametrize(
+    "gbnf",
+    [
+        'a ::= "x"',
+        "root ::= b",
+        'root ::= "x',
+        "root ::= [b-a]",
+        'root ::= ("x"',
+        r'root ::= "\q"',
+        "root ::= *",
+    ],
+)
+def test_a_faulty_grammar_is_refused(gbnf):
+    with pytest.raises(ApiError, match="neither Lark nor GBNF"):
+        grammar_of(gbnf)
+
+
+def test_a_json_string_stays_one_lexeme():
+    """By single characters, each mask would take a step of the parser for every token in the vocabulary."""
+    (free_text,) = (line for line in to_lark(JSON).splitlines() if "[^" in line)
+
+    assert free_text.count(r"/\x{22}/") == 2
+
+
+def joined(firsts: set[str], seconds: set[str]) -> set[str]:
+    return {first + second for first in firsts for second in seconds if len(first + second) <= LONGEST}
+
+
+def drawn(rng: random.Random, depth: int):
+    """An expression, and a function from each rule's short texts to its own."""
+    kind = rng.choice(["word", "class", "rule", *(["series", "series", "choice", "repeat"] * depth)])
+    if kind == "word":
+        word = "".join(rng.choices(LETTERS, k=rng.randrange(4)))
+        return f'"{word}"', lambda _: {word}
+    if kind == "class":
+        some, sign = rng.sample(LETTERS, rng.randint(1, 3)), rng.choice(["", "^"])
+        return f"[{sign}{''.join(some)}]", lambda _: set(LETTERS) - set(some) if sign else set(some)
+    if kind == "rule":
+        name = rng.choice(["root", "x", "y"])
+        return name, lambda rules: rules[name]
+    (left, lefts), (right, rights) = drawn(rng, depth - 1), drawn(rng, depth - 1)
+    if kind == "series":
+        return f"({left} {right})", lambda rules: joined(lefts(rules), rights(rules))
+    if kind == "choice":
+        return f"({left} | {right})", lambda rules: lefts(rules) | rights(rules)
+    sign, least, most = rng.choice([("*", 0, LONGEST), ("+", 1, LONGEST), ("?", 0, 1), ("{2,3}", 2, 3)])
+
+    def repeated(rules):
+        texts = [{""}]
+        for _ in range(most):
+            texts.append(joined(texts[-1], lefts(rules)))
+        return set().union(*texts[least:])
+
+    return f"({left}){sign}", repeated
+
+
+@pytest.mark.parametrize("seeds", [range(at, at + 50) for at in range(0, 150, 50)], ids=str)
+def test_random_grammars_allow_their_short_texts_and_no_others(seeds):
+    texts = ["".join(each) for length in range(LONGEST + 1) for each in product(LETTERS, repeat=length)]
+    for seed in seeds:
+        rng = random.Random(seed)
+        rules = {name: drawn(rng, 3) for name in ("root", "x", "y")}
+        gbnf = "\n".join(f"{name} ::= {text}" for name, (text, _) in rules.items())
+        known, last = {name: set() for name in rules}, None
+        while known != last:
+            known, last = {name: texts_of(known) for name, (_, texts_of) in rules.items()}, known
+        start = model().grammars.matcher(to_lark(gbnf))
+
+        matchers = {text: start.deep_copy() for text in texts}
+        allowed = {t for t, m in matchers.items() if m.consume_tokens(model().encode(t)) and m.is_accepting()}
+
+        assert allowed == known["root"], gbnf
