@@ -151,13 +151,14 @@ class ChatTemplate:
     def _template(self) -> jinja2.Template:
         return self._sandbox.from_string(self._parsed, {"raise_exception": _refuse, **self._special_tokens})
 
-    def render(self, turns: Sequence[Turn], /, **variables: object) -> str:
+    def render(self, turns: Sequence[Turn], in_any_order: bool = False, /, **variables: object) -> str:
         try:
             now = datetime.fromisoformat(str(variables.get("now", DEFAULT_NOW)))
         except ValueError:
             raise bad_field("chat_template_kwargs", f"'now' must be a date, such as {DEFAULT_NOW}") from None
         messages = [turn | {"role": own(turn["role"])} for turn in turns]  # Some make a token of the role.
         variables |= {"messages": messages, "strftime_now": now.strftime}
+        variables |= {"raise_exception": _refuse_unless_for_order} if in_any_order else {}
         render = partial(self._template.render, _from_last_reply=len(turns) - last_reply(turns))
         try:
             with suppress(TypeError):  # Hermes' templates go through the tools, even if there are none.
@@ -170,6 +171,7 @@ class ChatTemplate:
             ValueError,
             LookupError,
             ArithmeticError,
+            RecursionError,  # Hermes' templates, for a parameter that has a list of types.
         ) as error:
             raise bad_field("messages", f"the model's chat template refuses them: {error}") from None
 
@@ -184,6 +186,11 @@ def last_reply(turns: Sequence[Turn]) -> int:
 
 def _refuse(reason: str) -> NoReturn:
     raise jinja2.TemplateError(reason)
+
+
+def _refuse_unless_for_order(reason: str) -> str:
+    """Mistral's templates want the user and the assistant to take turns, but can write any order."""
+    return "" if "must alternate" in reason else _refuse(reason)
 
 
 def _to_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:

@@ -7,7 +7,7 @@ without a word, so each wording is first tried with a mark on every message, cal
 
 import json
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import deepcopy
 from itertools import count, groupby, pairwise, product
@@ -59,15 +59,17 @@ class _Arguments(JsonObject):
 
 
 class _Wording(NamedTuple):
-    tools: Literal["as given", "filled in", "in plain words"]
+    tools: Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
     system_turns: int | None  # How many may lead, with neighbours merged. None leaves the turns as they are.
     calls_apart: bool  # Each call gets a turn with nothing else in it.
+    in_any_order: bool  # Turns need not alternate, nor a result follow its call.
 
 
 # In order of preference.
 _WORDINGS = [
-    *map(_Wording._make, product(("as given", "filled in"), (None, 1, 0), (False, True))),
-    *(_Wording("in plain words", system_turns, False) for system_turns in (None, 1, 0)),
+    *map(_Wording._make, product(("as given", "filled in"), (None, 1, 0), (False, True), [False])),
+    *map(_Wording._make, product(("as given", "filled in", "described"), (1, 0), (False, True), [True])),
+    *(_Wording("in plain words", system_turns, False, False) for system_turns in (None, 1, 0)),
 ]
 
 
@@ -88,8 +90,7 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
         variables |= {"reasoning_effort": "low"} if variables.get("reasoning_effort") == "none" else {}
     if chat.continue_final_message:
         turns[-1]["content"] += _CUT_HERE
-    past = turns[:-1] if chat.continue_final_message else turns
-    hidden = [turn for turn in past if turn["role"] == "assistant" and _hide_mentions_of_thoughts(turn)]
+    hidden = [turn for turn in turns if turn["role"] == "assistant" and _hide_mentions_of_thoughts(turn)]
     wording = _fit(template, turns, tools, variables)
     text = _worded(wording, template, turns, tools, variables)
     text = _unhidden(text) if hidden else text
@@ -99,10 +100,13 @@ def render(chat: Conversation, model: ServedModel) -> Rendered:
     reply = flatten(chat.messages[-1].content) if chat.continue_final_message else None
     reasoning = _reasoning(text, reply, template.reasoning)
     is_spared = reasoning in OPENED and not variables.get("enable_thinking", True)
-    own_format = template.call_format if wording.tools != "in plain words" else None
-    return Rendered(
-        tokens, reasoning, "none" if is_spared else reasoning, own_format or CallFormat.TAGGED_JSON
-    )
+    return Rendered(tokens, reasoning, "none" if is_spared else reasoning, _call_format(wording, template))
+
+
+def _call_format(wording: _Wording, template: ChatTemplate) -> CallFormat:
+    """The one that the prompt asks for. In Harmony all else is inside a message, where no call is read."""
+    keeps_own = wording.tools != "in plain words" or template.call_format is CallFormat.HARMONY
+    return template.call_format if template.call_format and keeps_own else CallFormat.TAGGED_JSON
 
 
 def _variables(chat: Conversation) -> JsonObject:
@@ -218,17 +222,34 @@ def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
     plain: list[Turn] = []
     for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
         if is_result:
-            results = (_between("<tool_response>", turn["content"], "</tool_response>") for turn in run)
-            plain.append({"role": "user", "content": joined(results, "\n")})
+            plain.append(_from_the_user(run))
         else:
             plain += map(_calls_in_plain_words, run)
     return plain
+
+
+def _from_the_user(results: Iterable[Turn]) -> Turn:
+    quoted = (_between("<tool_response>", turn["content"], "</tool_response>") for turn in results)
+    return {"role": "user", "content": joined(quoted, "\n")}
+
+
+def _without_strays(turns: list[Turn]) -> Iterator[Turn]:
+    """A result that does not follow its call comes from the user. A reply that says nothing is left out."""
+    ids: set[str] = set()
+    for turn in turns:
+        if turn["role"] == "tool" and turn.get("tool_call_id") in ids:
+            yield turn
+        elif turn["role"] != "assistant" or turn["content"] or "tool_calls" in turn:
+            ids = ids | {call["id"] for call in turn["tool_calls"]} if "tool_calls" in turn else set()
+            yield _from_the_user([turn]) if turn["role"] == "tool" else turn
 
 
 def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks: Marks) -> list[Turn]:
     if not tools:
         return turns
     name, arguments = "<the tool's name>", "<a JSON object>"
+    if marks.parameter:
+        arguments = "{}<a parameter's name>{}<its value>{}{}".format(*marks.parameter)
     call = (
         f'{{"name": {name}, "arguments": {arguments}}}'
         if marks.named is None
@@ -316,11 +337,12 @@ def _worded(
 ) -> str:
     if not wording.calls_apart:
         turns = list(_results_in_order(turns))
+    if wording.in_any_order:
+        turns = list(_without_strays(turns)) or turns
     if wording.tools == "in plain words":
-        plain = _calls_in_turns_of_text(turns)
-        turns, tools = _with_tools_described(plain, tools, MARKS[CallFormat.TAGGED_JSON]), []
-    elif template.call_format and not template.shows_tools:  # DeepSeek's leave that to the system message.
-        turns, tools = _with_tools_described(turns, tools, MARKS[template.call_format]), []
+        turns = _calls_in_turns_of_text(turns)
+    if wording.tools in ("described", "in plain words") or not template.shows_tools:  # As DeepSeek's do not.
+        turns, tools = _with_tools_described(turns, tools, MARKS[_call_format(wording, template)]), []
     elif wording.tools == "filled in":
         tools = [tool | {"function": _filled_in(tool["function"])} for tool in tools]
     if wording.system_turns is not None:
@@ -331,7 +353,7 @@ def _worded(
         turns = [
             turn | {"content": turn["content"] or None} if "tool_calls" in turn else turn for turn in turns
         ]
-    return template.render(turns, **variables, **({"tools": tools} if tools else {}))
+    return template.render(turns, wording.in_any_order, **variables, **({"tools": tools} if tools else {}))
 
 
 def _filled_in(function: JsonObject) -> JsonObject:

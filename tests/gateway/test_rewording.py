@@ -1,0 +1,65 @@
+"""However a conversation is reworded, the model may call tools in its own format."""
+
+import pytest
+
+from relay.gateway.api.tools.syntax import CallFormat
+from tests.gateway.templates import QWEN, QWEN_CODER
+from tests.gateway.test_conversations import parse, prompt
+from tests.gateway.test_conversations import served as served
+from tests.gateway.test_families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of
+
+CALL = {"role": "assistant", "tool_calls": [{"id": "c", "function": {"name": "f", "arguments": "{}"}}]}
+TURNS = {
+    "S": {"role": "system"},
+    "U": {"role": "user"},
+    "A": {"role": "assistant"},
+    "W": CALL,
+    "T": {"role": "tool", "tool_call_id": "c"},
+    "C": CALL | {"content": ""},
+    "E": {"role": "assistant", "content": ""},
+}
+
+
+def messages_of(shape: str) -> list[dict]:
+    return [{"content": f"kept_{at}_"} | TURNS[letter] for at, letter in enumerate(shape)]
+
+
+@ALL
+@pytest.mark.parametrize("shape", ["UWTAU", "SUWTWT", "UCTU", "SUCTUCTU", "TAU", "STAUCT", "UCAT", "UEU"])
+def test_an_agents_history_keeps_the_models_format_and_its_order(name, shape):
+    fields = {"messages": messages_of(shape), "tools": TOOLS}
+
+    text = prompt(model_of(name), **fields)
+
+    assert parse(model_of(name), **fields).syntax.calls is FORMATS[name]
+    assert text.count("Does it.") == 1 and "<tool_call>\n{" not in text
+    said = [f"kept_{at}_" for at, letter in enumerate(shape) if letter in "UAT"]
+    assert said == sorted(said, key=text.index)
+
+
+def test_harmony_is_asked_for_its_own_calls_even_in_plain_words(served):
+    source = (FOLDER / f"{GPT_OSS}.jinja").read_text().replace("= tool_call.function", "= {}")
+    fields = {"messages": messages_of("UCT"), "tools": TOOLS}
+
+    assert parse(served(source), **fields).syntax.calls is CallFormat.HARMONY
+    assert "reply with:\n<|channel|>commentary to=functions." in prompt(served(source), **fields)
+
+
+@pytest.mark.parametrize(
+    ("source", "example"), [(QWEN, '{"name": <'), (QWEN_CODER, "<parameter=<a")], ids="ab"
+)
+def test_tools_that_a_template_cannot_write_are_described_in_its_format(served, source, example):
+    endless = "{% macro typed(x) %}{{ typed(x) }}{% endmacro %}{% if tools %}{{ typed(tools) }}{% endif %}"
+
+    text = prompt(served(endless + source), tools=TOOLS)
+
+    assert "Does it." in text and example in text
+
+
+@ALL
+def test_a_message_that_is_continued_may_speak_of_the_end_of_a_thought(name):
+    reply = {"role": "assistant", "content": "The tag </think> ends"}
+
+    text = prompt(model_of(name), messages=[*messages_of("U"), reply], continue_final_message=True)
+
+    assert text.endswith(reply["content"])
