@@ -49,6 +49,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W31](w31-results-out-of-order.md) | Results of parallel calls that came back in another order were given to the wrong calls | mended |  |
 | [W32](w32-deepseek-never-thinks.md) | DeepSeek V3.1 never thought, whatever the request said | mended |  |
 | [W35](w35-reworded-out-of-its-format.md) | Once a conversation was reworded, the model's calls came back as text | mended |  |
+| [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended |  |
+| [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -350,3 +350,15 @@ def test_results_that_come_back_in_another_order_stay_with_their_calls(served, s
 )
 def test_deepseeks_switch_for_thinking_is_set_too(served, fields, expected):
     assert prompt(served("{{ messages[0].content }}{{ thinking }}"), **fields) == "hi" + expected
+
+
+def test_every_reasoning_item_of_a_turn_reaches_the_template(served):
+    def thought(text: str) -> dict:
+        return {"type": "reasoning", "summary": [], "content": [{"type": "reasoning_text", "text": text}]}
+
+    model = served("{% for m in messages %}{{ m.reasoning_content }}{{ m.content }}{% endfor %}")
+    items = [*HELLO, thought("First."), {"role": "assistant", "content": "Hm."}, thought("Second."), *HELLO]
+
+    request = parse_response(ResponsesBody.of({"input": items}), model, None)
+
+    assert model.decode(request.prompts[0].job.prompt) == "hiFirst.Second.Hm.hi"

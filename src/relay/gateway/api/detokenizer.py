@@ -24,6 +24,7 @@ class StopCriteria(Struct, frozen=True):
     stops: tuple[str, ...] = ()
     keep_stop: bool = False
     min_tokens: int = 0  # No stop string ends within these, and the ring draws no stop token there.
+    chosen_tokens: frozenset[int] = frozenset()  # The stop tokens that only the client asked for.
 
 
 class Detokenizer:
@@ -32,6 +33,7 @@ class Detokenizer:
         self.decoded_chars = 0
         self.finish_reason: FinishReason | None = None if stop_criteria.max_tokens else "length"
         self.stop_string: str | None = None  # The one that ended the choice, if any did.
+        self._stop_token: int | None = None
         self._token_bytes = token_bytes
         self._stop_criteria = stop_criteria
         self._decoder = _Utf8Decoder("replace")
@@ -43,11 +45,18 @@ class Detokenizer:
         """All that has been released."""
         return self._released.decode()
 
+    @property
+    def stop_reason(self) -> str | int | None:
+        """The client's own stop that ended the choice, if any did."""
+        return self._stop_token if self.stop_string is None else self.stop_string
+
     def take_one(self, token: int) -> str:
         self.tokens.append(token)
         token_bytes = self._token_bytes[token]
         if token in self._stop_criteria.stop_tokens:
-            self.finish_reason, token_bytes = "stop", b""
+            self.finish_reason = "stop"
+            self._stop_token = token if token in self._stop_criteria.chosen_tokens else None
+            token_bytes = token_bytes if self._stop_criteria.keep_stop and self._stop_token == token else b""
         elif len(self.tokens) == self._stop_criteria.max_tokens:
             self.finish_reason = "length"
         return self._release(token_bytes)

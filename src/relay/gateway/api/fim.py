@@ -58,3 +58,9 @@ def repository(fim_tokens: FimTokens, files: Sequence[OtherFile]) -> str:
     if not fim_tokens.file:
         return opening + "".join(f"\n\n--- snippet ---\n\n{file.text}" for file in files)
     return opening + "".join(f"{fim_tokens.file}{name}\n{text}" for name, text in (*files, ("filename", "")))
+
+
+def ends_of_gap(fim_tokens: FimTokens, model: ServedModel) -> frozenset[int]:
+    """After any of these, a model goes on to another file."""
+    marks = filter(None, (fim_tokens.repository, fim_tokens.file, fim_tokens.padding))
+    return frozenset(token for token in map(model.token_named, marks) if token is not None)

@@ -30,6 +30,7 @@ class DialectFields:
     constraint: OutputConstraint | None
     echoes_logprobs: bool = False
     cuts_to_fit: bool = False  # A limit on output that passes the context is lowered, not refused.
+    ends: frozenset[int] = frozenset()  # Tokens that end this kind of output, besides the model's own.
 
 
 def parse_generation(
@@ -45,7 +46,9 @@ def parse_generation(
     prompts: list[Prompt] = []
     for whole in dialect.prompts:
         tokens = _truncated(whole, body, dialect, model.context)
-        stop_criteria = _stop_criteria(body, _token_limit(len(tokens), dialect, model.context), model)
+        stop_criteria = _stop_criteria(
+            body, dialect.ends, _token_limit(len(tokens), dialect, model.context), model
+        )
         job = Job(
             tenant=body.user if tenant is None else tenant,
             prompt=tokens,
@@ -172,15 +175,18 @@ def _prompt_logprobs(body: GenerationBody, dialect: DialectFields, prompt_tokens
     return count
 
 
-def _stop_criteria(body: GenerationBody, max_tokens: int, model: ServedModel) -> StopCriteria:
+def _stop_criteria(
+    body: GenerationBody, ends: frozenset[int], max_tokens: int, model: ServedModel
+) -> StopCriteria:
     if body.min_tokens > max_tokens:
         raise bad_field("min_tokens", f"is more than the {max_tokens} tokens that the output may have")
     return StopCriteria(
         max_tokens,
-        stop_tokens=frozenset(body.stop_token_ids).union(() if body.ignore_eos else model.end_tokens),
+        stop_tokens=ends.union(body.stop_token_ids, () if body.ignore_eos else model.end_tokens),
         stops=(body.stop,) if isinstance(body.stop, str) else tuple(body.stop),
         keep_stop=body.include_stop_str_in_output,
         min_tokens=body.min_tokens,
+        chosen_tokens=frozenset(body.stop_token_ids).difference(model.end_tokens),
     )
 
 

@@ -132,7 +132,7 @@ class ChunkedReply(Reply):
         fields: Json = {"index": choice.index, "finish_reason": choice.finish_reason, **said}
         if choice.finish_reason == "stop" and choice.calls:
             fields["finish_reason"] = "tool_calls"
-        fields["stop_reason"] = choice.output.stop_string
+        fields["stop_reason"] = choice.output.stop_reason
         fields["token_ids"] = tokens if self._request.options.return_token_ids else None
         if len(self._request.seeds) > 1:
             fields["seed"] = choice.seed

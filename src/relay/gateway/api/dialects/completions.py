@@ -45,8 +45,10 @@ def parse_completion(body: CompletionBody, model: ServedModel, tenant: str | Non
     prompts = cast(list[str | list[int]], body.prompt if is_batch else [body.prompt])
     encoded = [_encode_prompt(prompt, body, model) for prompt in prompts]
     echoes_logprobs = body.echo and body.logprobs is not None
+    fim_tokens = fim.fim_tokens_of(model) if any(_has_gap(each, body, model) for each in prompts) else None
+    ends = fim.ends_of_gap(fim_tokens, model) if fim_tokens else frozenset()
     dialect = DialectFields(
-        encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs
+        encoded, "prompt", body.max_tokens, body.logprobs, constraint_of(body), echoes_logprobs, ends=ends
     )
     request = parse_generation(body, dialect, model, tenant)
     if body.return_hidden_states:
@@ -74,9 +76,13 @@ def _with_hidden_states(request: ParsedRequest, body: CompletionBody) -> ParsedR
     return replace(request, prompts=tuple(prompts))
 
 
+def _has_gap(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> bool:
+    """An empty suffix is the end of a file. Only a model that cannot fill in takes it for none."""
+    return bool(body.suffix or (body.suffix == "" and isinstance(prompt, str) and fim.fim_tokens_of(model)))
+
+
 def _encode_prompt(prompt: str | list[int], body: CompletionBody, model: ServedModel) -> Sequence[int]:
-    # An empty suffix is the end of a file. Only a model that cannot fill in takes it for none.
-    if body.suffix or (body.suffix is not None and isinstance(prompt, str) and fim.fim_tokens_of(model)):
+    if body.suffix is not None and _has_gap(prompt, body, model):
         if not isinstance(prompt, str):
             raise bad_field("suffix", "needs the prompt as text, not as token ids")
         prompt = fim.gap(

@@ -70,7 +70,7 @@ class InfillBody(PlainBody):
 
 
 def parse_plain(body: PlainBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
-    return _parse(body, body.prompt, "prompt", [], model, tenant)
+    return _parse(body, body.prompt, "prompt", frozenset(), model, tenant)
 
 
 def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
@@ -80,12 +80,16 @@ def parse_infill(body: InfillBody, model: ServedModel, tenant: str | None) -> Pa
     ]
     sides = model.escaped(body.input_prefix + body.prompt), model.escaped(body.input_suffix)
     text = fim.repository(fim_tokens, files) + fim.gap(fim_tokens, *sides)
-    ends = [each for each in (fim_tokens.repository, fim_tokens.file, fim_tokens.padding) if each]
-    return _parse(body, text, "input_prefix", ends, model, tenant)
+    return _parse(body, text, "input_prefix", fim.ends_of_gap(fim_tokens, model), model, tenant)
 
 
 def _parse(
-    body: PlainBody, text: str | TokenIds, field: str, ends: list[str], model: ServedModel, tenant: str | None
+    body: PlainBody,
+    text: str | TokenIds,
+    field: str,
+    ends: frozenset[int],
+    model: ServedModel,
+    tenant: str | None,
 ) -> ParsedRequest:
     fields = {
         "prompt": text,
@@ -93,7 +97,6 @@ def _parse(
         "repetition_penalty": body.repeat_penalty or body.repetition_penalty,
         "temperature": max(body.temperature, 0),
         "stop": body.stop,
-        "stop_token_ids": list(map(model.token_named, ends)),
         "json_schema": body.json_schema,
         "grammar": body.grammar,
         "return_token_ids": body.return_tokens or body.stream,
@@ -101,7 +104,9 @@ def _parse(
     completion = CompletionBody.of(body.given(SamplingBody) | fields)
     limit = body.max_tokens if body.n_predict < 0 else body.n_predict
     prompt = model.encode(text, add_special_tokens=True) if isinstance(text, str) else text
-    dialect = DialectFields([prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True)
+    dialect = DialectFields(
+        [prompt], field, limit, None, constraint_of(completion), cuts_to_fit=True, ends=ends
+    )
     request = parse_generation(completion, dialect, model, tenant)
     ignored = tuple(name for name in _IGNORED if getattr(body, name))
     ignored += ("repeat_last_n",) if body.repeat_last_n != -1 else ()

@@ -224,7 +224,8 @@ def _add_item(turns: list[JsonObject], item: Item) -> None:
                 {"id": item.call_id, "function": call}
             )
         case ReasoningItem():
-            _turn_of("assistant", turns)["reasoning_content"] = _joined(item.content or item.summary)
+            turn, thought = _turn_of("assistant", turns), _joined(item.content or item.summary)
+            turn["reasoning_content"] = turn.get("reasoning_content", "") + thought
         case MessageItem(role="user"):
             turns.append({"role": "user", "content": _joined(item.content)})
         case MessageItem():
