@@ -23,6 +23,8 @@ On over off for `steady` at 300 streams, in virtual time: the median, the slowes
 | `thin` | 2.25, 1.70, 1.98 | 2.25, 1.70, 1.98 |
 | `lan` | 1.33, 1.20, 1.18 | 1.20, 1.16, 1.03 |
 
+Counting the links too ([F4](bugs/f4-hard-stream-pays.md#three-draws-that-still-missed)) left a generated `steady` as it was on `harbourline`, and took 1% of its median on `lan` and on `thin`.
+
 A rest is hard to end, since the allowance grows only as streams outlive what was expected of them, or as new ones come. So a drafter that gains under
 a fifth may spend its funds on starting, and then gain those streams nothing.
 

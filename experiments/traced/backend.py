@@ -11,7 +11,7 @@ class Played:
 
     count, width, row_bytes, vocabulary, context = 2, 1, 512, 4096, 8192
     taps = ()
-    efficient_rows, max_sequences = 1, 4096
+    efficient_rows, max_sequences, is_recurrent = 1, 4096, False
     capacity_pages, used_pages, page_bytes = 10**6, 0, 2**14
 
     def __init__(self, traces: list[Trace]) -> None:

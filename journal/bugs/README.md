@@ -102,12 +102,12 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
-| [F4](f4-hard-stream-pays.md) | A stream that gained nothing paid for the drafts of others | **partly mended** | yes |
+| [F4](f4-hard-stream-pays.md) | A stream that gained nothing paid for the drafts of others | mended | yes |
 | [F5](f5-memory-for-no-drafter.md) | Speculation took memory for a drafter that was not there | mended |  |
 | [F6](f6-reading-is-not-priced.md) | Short answers after cached prompts were slower with a head or a sibling | mended | yes |
 | [F7](f7-drafter-runs-for-nothing.md) | A middling drafter slowed a busy ring | mended | yes |
 | [F8](f8-one-stage-overhead.md) | A small model on one stage was slower with speculation | mended | yes |
-| [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **open** |  |
+| [F9](f9-late-first-tokens-on-thin.md) | On `thin`, first tokens are sometimes much later with speculation | **partly mended** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | **partly mended** | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
@@ -120,6 +120,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T9](t9-floods-that-were-not-seen.md) | Some floods were never seen as overload, so a lost stage stalled their streams for 21 s | **partly mended** |  |
 | [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** |  |
 | [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **open** |  |
+| [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,6 +1,6 @@
 # F9: On `thin`, first tokens are sometimes much later with speculation
 
-State: open. The cause is the link's uneven rate, which speculation off has too. Nothing that was tried has been kept.
+State: partly mended. A link's first overflow no longer cuts its rate for seconds. Behind a long backlog, runs still differ by up to a half, with speculation or without.
 
 ## How it showed
 
@@ -17,20 +17,44 @@ The rate drops for seconds after the link has overflowed, and when that happens 
 | off | 7.9, 8.5, 7.8, 7.6 | 1.2, 4.0, 1.3, 4.4 |
 | on | 7.8, 10.2, 7.2, 8.1 | 2.7, 3.5, 3.0, 3.7 |
 
+A first overflow can understate a link's capacity by a quarter. The window was then cut to below that, the first stage learned the low rate, and it never offered the link enough to correct it.
+
 ## Fix
 
-None is kept. These were tried, on `steady` with speculation on, and on the 100 requests with it off.
+A back-off at most halves the window (`_DEEPEST_BACK_OFF`). It used to go down to a quarter.
+
+| the least that is kept of the window | 0.25, as before | **0.5** | 0.7 |
+|---|---|---|---|
+| The 100 requests, off: p99 in virtual time, s | 1.2 to 4.4 | 0.83 to 0.86 | 0.83 to 0.87 |
+| The same, on | 2.7 to 3.7 | 0.70 to 0.84 | 0.70 to 0.75 |
+| The generated `steady`, off | 4.0 to 5.3 | 3.8 to 5.5 | 4.0 to 6.8 |
+| The same, on | 3.6 to 8.2 | 3.8 to 5.3 | |
+| A CUBIC download's share of a full `thin` link, on real packets: hops of 60 and 20 ms | 0.52, 0.38 | 0.45, 0.43 | 0.42, 0.47 |
+| The longest gap as a link falls from 100 to 8 Mbit/s, on real packets, s | 0.79 | 0.67 | 1.05 |
+| Packets dropped as one falls from 1,000 to 32, and from 200 to 4, in virtual time | 8,900, 8,800 | 10,800, 10,300 | 11,300, 11,500 |
+
+Each range is of four to six seeds. The runs on real packets are one each, on a busy machine.
+
+These were tried before, on `steady` with speculation on, and on the 100 requests with it off.
 
 | tried | `steady` | 100 requests |
 |---|---|---|
-| **Backing off to 0.7 of the window at the least,** and not to 0.25 (`_DEEPEST_BACK_OFF`) | 7.8, 7.7, 6.8, 7.4 | 0.84, 0.87, 0.84, 0.83 |
 | Capping a link's cost for a row at what rows lately took, and not twice that | 7.5, 9.4, 6.7, 7.4 | 0.8, 1.2, 0.8, 1.2 |
 | Pacing at 1.6 times the known capacity | | 1.1, 3.9, 1.1, 4.3 |
 | Forgetting that capacity after 2 s | | 1.1, 3.8, 1.0, 4.1 |
 | Allowing 100 ms of queue, or 10 | | 1.1, 4.0, 1.0, 4.1; 1.5, 4.8, 1.3, 5.0 |
 
-The first is the one to follow up. It changes congestion control on every link, and has not been tried on real packets, beside TCP, or on a link that suddenly narrows.
-
 ## Test
 
-It is expected to fail, in `tests/known_issues/test_floor.py`.
+`tests/simulator/test_thin_links.py` has the 100 requests. `tests/transport/test_link.py` has a link that suddenly narrows.
+
+## Cost
+
+A link that suddenly narrows drops up to two fifths more packets before it settles, and may fall back to TCP for a moment. It is still full and steady within about two seconds.
+
+## What is left
+
+With 160 requests in place of 100, the p99 is 4.2 to 5.3 s off, and 4.2 to 5.6 s on. So a pair can still pass 1.25, and one of five gave 1.33. That is expected to fail, in `tests/known_issues/test_floor.py`.
+
+The stall after the first overflow enters the first stage's estimate of a row's time on the link, by a different amount in each run. It has been seen at 135 and 150 µs, where the truth is about 120, and it takes
+several seconds to fall. Capping that estimate at what rows lately took still gave 3.3 to 5.3 s on `steady`, and at 0.85 of that, 2.6 to 6.6 s. The transport knows a full link's capacity, and telling the first stage has not been tried.

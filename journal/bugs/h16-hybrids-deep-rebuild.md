@@ -20,10 +20,13 @@ state needs, though their pages are sealed, and recalls the rest. A later stage 
 ## Test
 
 `test_a_rebuild_behind_accepted_drafts_hides_no_row_from_the_budget`, in `tests/simulator/test_hybrid.py`: no stage reruns a row unseen.
-`test_a_lost_stage_is_not_computed_again` then saw such rows for the first time, at the stages before a restarted one. It takes them off again, and keeps its bound.
-An independent check found that looser in three cases, by 112 rows at the stages before the lost one. The old test did not see those rows, though they were run.
+`test_a_lost_stage_is_not_computed_again` then saw such rows for the first time, at the stages before a restarted one. Those had run ahead while it loaded its pages, and had to go back
+to their snapshots. Allowing for them made the test looser, so it is again as it was, and they are no longer run: a hybrid's stream that resumes from a snapshot first has every stage load its
+pages. In that test the last stream's rows then leave 3.5 s sooner.
 
 ## Cost
 
-Those rows now cross the links, and a stage that had missed the windows may compute them too. The reruns of drafts when the log is full remain. They are
+A hybrid's stream that resumes over a page past its snapshot waits one more trip, and up to 0.1 s, even if no stage has anything to load, as on a twin.
+
+The rows of a rebuild now cross the links, and a stage that had missed the windows may compute them too. The reruns of drafts when the log is full remain. They are
 bounded by the trees, and count in the measured cost of a row.

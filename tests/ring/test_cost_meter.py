@@ -35,6 +35,15 @@ def test_a_links_bandwidth_shows_through_jitter_and_another_clock():
     assert meter.row_s == approx(row_s, rel=0.25)
 
 
+@pytest.mark.parametrize(("row_s", "jitter_s"), [(800e-6, 0), (0, 0.01)])
+def test_a_row_or_two_show_a_thin_link_but_jitter_does_not(row_s: float, jitter_s: float):
+    rng, meter = Random(1), LinkMeter()
+    for step in range(500):
+        rows, sent_s = rng.choice([0, 1, 2]), step * 0.02
+        meter.observe(rows, sent_s, sent_s + 0.05 + rows * row_s + rng.uniform(0, jitter_s))
+    assert meter.row_s == approx(row_s, rel=0.4, abs=30e-6)
+
+
 def test_a_slow_start_is_forgotten_though_no_large_batch_follows():
     meter = LinkMeter()
     batches = [(0, 0.0), *[(500, 0.1)] * 10, *[(35, 0.0002)] * 200]

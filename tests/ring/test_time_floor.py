@@ -21,13 +21,13 @@ from tools.simulator.models import timeless_constraints, tiny_checkpoint
 LAYER = Cost(0.0025, 0.0002)
 
 
-def first_stage_of_two() -> StageRunner:
+def first_stage_of_two(layer: Cost = LAYER) -> StageRunner:
     model = tiny_checkpoint()
     runner = StageRunner(
-        partial(load, model, None), SpeculationConfig("off"), ModelledCost(LAYER), timeless_constraints(model)
+        partial(load, model, None), SpeculationConfig("off"), ModelledCost(layer), timeless_constraints(model)
     )
     cuts = pairwise((0, 1, model.config.layers))
-    stages = tuple(StageSpec(Peer(f"w{first}", first, "", ""), first, stop, LAYER) for first, stop in cuts)
+    stages = tuple(StageSpec(Peer(f"w{first}", first, "", ""), first, stop, layer) for first, stop in cuts)
     assignment = Assignment(Plan(0, 1, 1, stages, 64), 0)
     runner.prepare(assignment.shard)
     runner.assign(assignment, 0)
@@ -44,6 +44,18 @@ def test_a_worker_that_wakes_late_loses_no_time_and_gains_none() -> None:
         for batch in (effect.message for effect in effects if isinstance(effect, Forward)):
             free_s, steps = free_s + LAYER.of(len(batch.windows[0].tokens)), steps + 1
             assert abs(not_before_s - free_s) < 1e-9
+
+
+def test_no_empty_batch_passes_a_chunk_that_has_yet_to_leave() -> None:
+    """It would come back first, and the chunk be taken for lost."""
+    runner, now_s, leaving = first_stage_of_two(Cost(0.01, 0.004)), 0.0, []
+    runner.receive(Submit(1, 1, Job("tenant", (1,) * 400, 4, Sampling(seed=1)), ()), 0, now_s)
+    while now_s < 1:
+        effects, not_before_s = runner.advance(now_s := max(now_s, runner.wake_s))
+        leaving += [(max(now_s, not_before_s), each.message) for each in effects if isinstance(each, Forward)]
+
+    assert {batch.is_long for _, batch in leaving} == {False, True}
+    assert [at_s for at_s, _ in leaving] == sorted(at_s for at_s, _ in leaving)
 
 
 def test_held_effects_leave_in_order_and_never_early() -> None:

@@ -27,6 +27,14 @@ def test_no_draft_leaves_until_rows_have_measured_the_links():
     assert budget.draft_room(room=100, left=100) == 100
 
 
+def test_batches_of_one_row_can_fill_a_link_but_a_flood_is_soon_forgotten():
+    budget = TokenBudget([COST] * 2, row_bytes=128, now_s=0)
+    budget.on_answer(budget.on_send(began_s=0), (Load(COST), Load(COST, link_row_s=0.001)), now_s=0.2)
+    for step in range(10_000):
+        budget.on_batch(rows=1, taps_s=0, now_s=step * 0.005)
+    assert budget.are_links_behind(now_s=50) and not budget.are_links_behind(now_s=52)
+
+
 def test_a_step_has_room_for_an_efficient_batch_unless_it_would_take_seconds():
     plain, quick, slow = (
         TokenBudget([cost], row_bytes=512, now_s=0, efficient_rows=rows)

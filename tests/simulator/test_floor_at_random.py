@@ -6,8 +6,7 @@ from tests.simulator.floor import FLOOR, draw, on_over_off
 
 pytestmark = pytest.mark.long
 
-KNOWN_MISS = 48  # In tests/known_issues.
-SEEDS = [seed for seed in range(28, 58) if seed != KNOWN_MISS]
+SEEDS = [*range(28, 58), 110, 126]  # The last two were found by fresh draws.
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -1,5 +1,6 @@
 """Speculation stops when it does not pay. Speeds are in virtual time, at the costs of an 8B."""
 
+import time
 from functools import partial
 from random import Random
 from statistics import median
@@ -7,22 +8,28 @@ from statistics import median
 import pytest
 
 from relay.backend.interface import Sampling
+from relay.control.plan import Peer, Plan, StageSpec
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ServingOptions
 from relay.ring.floor import Floor
-from relay.ring.messages import Job
+from relay.ring.interface import Respond
+from relay.ring.messages import Commits, Cost, Job, Submit
 from relay.speculation.config import SpeculationConfig
 from relay.speculation.drafters import draft_model
 from relay.speculation.tree import forest
 from relay.speculation.tree.forest import Forest
 from relay.speculation.tree.nodes import SequenceInfo
 from relay.testbed.profile import Profile
+from relay.worker.assignment import Assignment
+from relay.worker.loading import load, time_one_layer
+from relay.worker.modelled_cost import ModelledCost
+from relay.worker.process import stopwatch_for
 from relay.worker.stage_runner import StageRunner
 from tests.simulator.test_never_slower import speed_after_a_long_prompt
 from tests.speculation.heads import _write_eagle3
 from tools.random_model import write_random_checkpoint
 from tools.simulator import Simulation, simulation
-from tools.simulator.models import toy_checkpoint
+from tools.simulator.models import timeless_constraints, toy_checkpoint, unsplit
 from tools.simulator.oracle_drafter import Answers
 
 pytestmark = pytest.mark.long
@@ -110,6 +117,32 @@ def test_one_stage_stops_tending_trees_for_a_text_that_nothing_predicts(monkeypa
     assert stream.tokens == sim.unsplit(job)
     assert len(commits) < job.max_tokens / 2
     assert len(counted) < job.max_tokens / 2
+
+
+def test_a_workers_own_stopwatch_stops_the_toys_trees_too(monkeypatch):
+    """Nothing is modelled. The ring's clock is this thread's processor time, so a busy machine only helps."""
+    model, floor, commits, commit = toy_checkpoint(), ModelledCost(Cost(0, 0)), [], forest._commit
+    monkeypatch.setattr(forest, "_commit", lambda *given: commits.append(1) or commit(*given))
+    loader, speculation = partial(load, model, None), SpeculationConfig("adaptive")
+    runner = StageRunner(
+        loader, speculation, floor, timeless_constraints(model), stopwatch=stopwatch_for(floor)
+    )
+    stage = StageSpec(Peer("w", 0, "", ""), 0, model.config.layers, time_one_layer(model))
+    assignment = Assignment(Plan(0, 1, 1, (stage,), 256), 0)
+    runner.prepare(assignment.shard)
+    runner.assign(assignment, time.thread_time())
+
+    for ticket in range(2):  # The first compiles the kernels, and measures the costs.
+        job, tokens = Job("tenant", (1, 2, 3), 400, Sampling(1 + ticket, 2.0)), []
+        commits.clear()
+        runner.receive(Submit(1, ticket, job, ()), 0, time.thread_time())
+        while len(tokens) < job.max_tokens or runner.is_mid_step:
+            for effect in runner.advance(time.thread_time()).effects:
+                if isinstance(effect, Respond) and isinstance(effect.message, Commits):
+                    tokens += [token for each in effect.message.commits for token in each.tokens]
+
+    assert tokens == unsplit(model, job)
+    assert len(commits) < job.max_tokens / 2
 
 
 def test_trees_that_were_left_alone_still_find_the_text_that_they_missed():

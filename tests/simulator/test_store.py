@@ -7,7 +7,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from relay.backend.footprint import snapshot_slots
 from relay.backend.interface import PAGE_SLOTS
 from relay.speculation.config import SpeculationConfig
 from relay.store.files import EXPIRY_S
@@ -214,13 +213,6 @@ def test_a_lost_stage_is_not_computed_again(spares, kinds, stage):
     streams = [sim.submit((first, *PROMPT), 100) for first in range(3)]
     sim.run_until(lambda: all(len(stream.tokens) > 20 for stream in streams))
     lost_s = sim.clock.now_s
-    # While a restarted stage loads, those before it run ahead. A recurrent state cannot go back, so they then
-    # run their own sealed rows since its last snapshot again.
-    lengths = [len(stream.job.prompt) + len(stream.tokens) for stream in streams]
-    reruns = [0] * 4
-    if kinds == "hybrid" and not spares:
-        interval = snapshot_slots(sim.checkpoint.config)
-        reruns[:stage] = [sum(length % interval // PAGE_SLOTS * PAGE_SLOTS for length in lengths)] * stage
 
     sim.crash(name := sim.stage(stage), power_loss=bool(spares))
     if not spares:
@@ -228,8 +220,7 @@ def test_a_lost_stage_is_not_computed_again(spares, kinds, stage):
 
     assert_exact_and_freed(sim)
     assert all(not each.failures and each.arrivals_s[-1] > lost_s for each in streams)
-    others = [rows - rerun for rows, rerun in zip(rows_computed(sim), reruns, strict=True)]
-    assert max(others) < len(PROMPT)  # Of three prompts, and with what they still had to write.
+    assert max(rows_computed(sim)) < len(PROMPT)  # Of three prompts, and with what they still had to write.
 
 
 def test_a_restarted_stage_loads_the_next_streams_pages_while_the_last_one_resumes():

@@ -86,6 +86,23 @@ def test_a_full_link_is_used_but_not_flooded(mbit_s: float, loss_share: float) -
     assert path.near.dropped_by_queue - drops < 0.05 * (len(path.near.sent_packets) - packets)
 
 
+@pytest.mark.parametrize(("before_mbit_s", "mbit_s"), [(1000, 32), (32, 4)])
+def test_a_link_that_suddenly_narrows_is_soon_used_and_not_flooded(
+    before_mbit_s: float, mbit_s: float
+) -> None:
+    path = Path(before_mbit_s)
+    path.stream(min(BATCH_BYTES, int(before_mbit_s * 1600)), STEP_S, for_s=3)
+    path.set(bytes_per_s=mbit_s * 1e6 / 8)
+    for _ in range(400):
+        path.send(bytes(int(mbit_s * 2500)))  # A fiftieth of a second's worth.
+    path.run(2)
+    frames, packets, drops = len(path.far.received), len(path.near.sent_packets), path.near.dropped_by_queue
+    path.run(4)
+
+    assert len(path.far.received) - frames > 0.7 * 4 * 50
+    assert path.near.dropped_by_queue - drops < 0.05 * (len(path.near.sent_packets) - packets)
+
+
 @pytest.mark.parametrize("mtu_bytes", [1500, 576], ids=["datagrams", "stream"])
 def test_an_urgent_frame_passes_megabytes_that_were_sent_before_it(mtu_bytes: int) -> None:
     path = Path(mbit_s=32)

@@ -108,6 +108,10 @@ class Layers(Protocol):
         """What one page takes when it is exported."""
 
     @property
+    def is_recurrent(self) -> bool:
+        """Whether the model has recurrent layers, among these or not."""
+
+    @property
     def efficient_rows(self) -> int:
         """A step of fewer rows spends much of its time fetching weights."""
 

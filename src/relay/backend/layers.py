@@ -62,7 +62,7 @@ class LayerRange:
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
-        self.efficient_rows = efficient_rows(config)
+        self.efficient_rows, self.is_recurrent = efficient_rows(config), bool(config.recurrent_layers)
         self.taps = tuple(layer for layer in layers if layer in taps)
         self._kept = list(dict.fromkeys([layers[-1], *self.taps]))
         self.weights, self._matrices = load_weights(checkpoint, layers, self._kept, processor)

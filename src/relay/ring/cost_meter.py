@@ -10,6 +10,7 @@ _MIN_WEIGHT = 0.02
 _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more about the slope than the prior.
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
 _RECENT_BLEND = 0.03
+_WIDE_JITTER_S = 0.005
 
 
 class CostMeter:
@@ -34,15 +35,39 @@ class CostMeter:
         mean[2] += blend * (seconds - mean[2])
         self.cost = self._fit()
 
+    @property
+    def _prior_rows_squared(self) -> float:
+        return _PRIOR_ROWS_SQUARED
+
     def _fit(self) -> Cost:
         means = self._means.values()
         weight = sum(w for w, _, _ in means)
         rows = sum(w * x for w, x, _ in means) / weight
         seconds = sum(w * y for w, _, y in means) / weight
-        spread = sum(w * (x - rows) ** 2 for w, x, _ in means) + _PRIOR_ROWS_SQUARED
-        rise = sum(w * (x - rows) * y for w, x, y in means) + _PRIOR_ROWS_SQUARED * self._prior.row_s
+        spread = sum(w * (x - rows) ** 2 for w, x, _ in means) + self._prior_rows_squared
+        rise = sum(w * (x - rows) * y for w, x, y in means) + self._prior_rows_squared * self._prior.row_s
         row_s = max(rise / spread, 0)
         return Cost(max(seconds - rows * row_s, 0), row_s)
+
+
+class LinkCostMeter(CostMeter):
+    """Nothing is known of a link beforehand, so its prior only keeps jitter from being taken for a slope.
+
+    With little jitter, batches of a row or two are enough to show that a link is thin.
+    """
+
+    def __init__(self) -> None:
+        super().__init__(Cost(0, 0))
+        self._noise = 1.0  # The mean square of the fit's errors, in units of `_WIDE_JITTER_S`.
+
+    def observe(self, rows: int, seconds: float) -> None:
+        error = min(abs(seconds - self.cost.of(rows)) / _WIDE_JITTER_S, 2)
+        self._noise += _RECENT_BLEND * (error**2 - self._noise)
+        super().observe(rows, seconds)
+
+    @property
+    def _prior_rows_squared(self) -> float:
+        return max(min(self._noise, 1) * _PRIOR_ROWS_SQUARED, 1)
 
 
 class ContextMeter:

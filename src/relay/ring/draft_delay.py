@@ -24,6 +24,7 @@ class Carried(NamedTuple):
     prompts: int  # ...and the rest of those.
     drafts: int
     is_queried: bool  # The drafter is run after it.
+    taps_s: float  # How long its taps hold the slowest link.
 
 
 class DraftDelay:
@@ -33,13 +34,15 @@ class DraftDelay:
         self._needed_steps = Rate(_SPAN_S)  # Those with committed rows.
         self._overhead = Rate(_SPAN_S)  # Seconds of the drafter, and of steps that carry only drafts.
         self._overhead_from_s: tuple[float, float] | None = None  # The last step's start, and its rows' end.
+        self._link_load = Rate(_SPAN_S)  # Seconds of the slowest link: taps, and batches of drafts alone.
+        self._links_s = self._links_added_s = 0.0  # A trip's wait at links, and the drafts' part of it.
         self._wire_s = 0.0  # The part of a trip that no row lengthens.
         self._ideal_s = 0.0
         self._share = self._most_s = 0.0  # What drafts add: a share of the time in stages, up to a limit.
 
     def plain_s(self, token_s: float) -> float:
         """For a token that took this long to go round, having waited for its step."""
-        added_s = min(self._share * max(token_s - self._wire_s, 0), self._most_s)
+        added_s = min(self._share * max(token_s - self._wire_s, 0), self._most_s) + self._links_added_s
         return min(max(self._ideal_s, token_s - added_s), token_s)
 
     def on_step(self, rows: Carried, now_s: float) -> None:
@@ -47,6 +50,7 @@ class DraftDelay:
         self._prompts.add(rows.prompts, now_s)
         self._drafts.add(rows.drafts, now_s)
         self._needed_steps.add(rows.tokens > 0, now_s)
+        self._link_load.add(rows.taps_s + (not rows.tokens) * self._budget.link_step_s, now_s)
         if rows.drafts or rows.is_queried:
             unneeded_s = 0 if rows.tokens else self._budget.step_s
             self._overhead_from_s = now_s, now_s + self._budget.last_step_s - unneeded_s
@@ -61,6 +65,7 @@ class DraftDelay:
         wire_s = max(trip_s - sum([load.held_s + load.link_queue_s for load in loads]), 0)
         blend = _FALLING_BLEND if wire_s < self._wire_s else _RISING_BLEND
         self._wire_s += (blend if self._ideal_s else 1) * (wire_s - self._wire_s)
+        self._links_s += _FALLING_BLEND * (sum([load.link_queue_s for load in loads]) - self._links_s)
         budget = self._budget
         step = Cost(budget.step_s, budget.row_s * budget.last_row_weight)
         ring = Cost(
@@ -87,6 +92,9 @@ class DraftDelay:
         in_place = min(max(budget.streams / (budget.trip_s + budget.last_step_s / 2) - tokens, 0), drafts)
         drafting = (drafts - in_place) * step.row_s + self._overhead.per_s(now_s)
         stepping, decoding = steps * max(step.step_s, step.row_s), (tokens + in_place) * step.row_s
+        # Jitter looks like a queue. So drafts get only the share of it for which they hold the slowest link.
+        link_share = (drafts - in_place) * budget.link_row_s + self._link_load.per_s(now_s)
+        self._links_added_s = min(link_share, 1) * self._links_s
         if not (drafting and steps):
             self._share = self._most_s = 0
             return

@@ -159,6 +159,8 @@ class FirstStage:
         serial, is_long = scheduler.budget.on_send(began_s), began_s is None
         if is_long:
             scheduler.long.on_send(serial)
+            # Under a modelled cost it has yet to leave. If a tick's batch passed it, it would seem lost.
+            self._tick_s = max(self._tick_s, now_s)
         elif now_s - self._listed_s >= LIVE_SEQUENCES_S:
             live_sequences, self._listed_s = scheduler.live_sequences, now_s
         self._sent_s = self._sent_s if is_long else now_s

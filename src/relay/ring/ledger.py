@@ -136,8 +136,7 @@ class Ledger:
         if drafter := self.drafter:
             passes = (drafter.note_share, noted_rows), (drafter.draft_share, drafter_rows)
             due_s = sum(share * self._layer_cost.of(rows) for share, rows in passes if rows)
-        if tap_s := self._tap_s:
-            due_s += tap_s * sum([len(window.tapped_slots) for window in windows])
+        due_s += self.taps_s(windows)
         took_s = min(
             self.timer.take_s(), 3 * due_s + budget.longest_step_s
         )  # More is a pause of the process.
@@ -146,6 +145,10 @@ class Ledger:
         self._cost_s, self._funds_s = self._cost_s + cost_s, self._funds_s - cost_s
         if not self.is_resting:
             self._worked_s = now_s
+
+    def taps_s(self, windows: tuple[Window, ...]) -> float:
+        tap_s = self._tap_s
+        return tap_s and tap_s * sum([len(window.tapped_slots) for window in windows])
 
     def draft_room(self, room: int, now_s: float) -> int:
         """How much of a step's `room` for drafts can be paid for."""

@@ -9,8 +9,7 @@ so a greater *jump* is not ours: if it lasts, it becomes part of the least.
 import math
 from dataclasses import dataclass, field
 
-from relay.ring.cost_meter import CostMeter, RecentRows
-from relay.ring.messages import Cost
+from relay.ring.cost_meter import LinkCostMeter, RecentRows
 
 _CLOCK_DRIFT = 1e-3
 _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
@@ -49,7 +48,7 @@ class _Backlog:
 class LinkMeter:
     def __init__(self) -> None:
         self.queue_s = 0.0
-        self._service = CostMeter(Cost(0, 0))
+        self._service = LinkCostMeter()
         self._recent = RecentRows()
         self._backlog: _Backlog | None = None
         self._least_s = self._transit_s = math.inf
@@ -107,7 +106,7 @@ class LinkMeter:
             self._plateau = began_s, low_s, high_s
         else:
             self._least_s, self._plateau = low_s, None
-            self._service, self._recent = CostMeter(Cost(0, 0)), RecentRows()
+            self._service, self._recent = LinkCostMeter(), RecentRows()
 
     def _follow_jump(self, transit_s: float, wire_s: float, now_s: float) -> None:
         rise_s = transit_s - self._transit_s

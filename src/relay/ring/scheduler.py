@@ -174,7 +174,7 @@ class Scheduler:
         sequence.rebuild(self._cache.load(sequence.number, sequence.keys()))
         self.budget.resumed.add(sequence.has_begun, now_s)
         self.tally.prompt_rows += len(sequence.text)
-        if sequence.number in self._cache.loading:
+        if sequence.number in self._cache.loading or self._must_fetch_first(sequence):
             self.fetching[sequence] = math.inf
         else:
             self.queue.add(sequence, now_s)
@@ -185,6 +185,15 @@ class Scheduler:
         if self.policy and sequence.job.speculate:
             self._forest.add(sequence.number, _info(sequence, self._history))
         self._grow(sequence, now_s)
+
+    def _must_fetch_first(self, sequence: Sequence) -> bool:
+        """Whether to spend a trip on having every stage load its pages, before any row is sent.
+
+        A stage that is loading turns rows away. Recurrent layers before it could not recall them, and would
+        run all since their last snapshot twice.
+        """
+        is_dear = self._cache.layers.is_recurrent and sequence.slots > 0 and sequence.unsent > PAGE_SLOTS
+        return is_dear and sequence.has_begun and self.budget.stages > 1
 
     def _grow(self, sequence: Sequence, now_s: float) -> None:
         """Keep the sequence's grant of KV cache ahead of its text.
@@ -275,7 +284,7 @@ class Scheduler:
         chunked_rows = sum(count for number, count in rows.items() if number not in roots)
         drafting = self._plan_drafts(
             roots,
-            budget.draft_room(room, int(left)),
+            0 if budget.are_links_behind(now_s) else budget.draft_room(room, int(left)),
             self.queue.rows + self.long.unfinished_rows - chunked_rows,
             max(rows.values(), default=0) > 1,
             now_s,
@@ -287,8 +296,10 @@ class Scheduler:
         budget.needed_rows.add(sum(rows.values()) * budget.last_row_weight, now_s)
         if self._is_counting:
             needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
-            carried = Carried(len(rows), needed - len(rows), sent - needed, drafting.queries is not None)
+            is_queried, taps_s = drafting.queries is not None, self.ledger.taps_s(windows)
+            carried = Carried(len(rows), needed - len(rows), sent - needed, is_queried, taps_s)
             self._floor.delay.on_step(carried, now_s)
+            budget.on_batch(sent, taps_s, now_s)
         if not self.policy or self.ledger.is_resting:
             return StepPlan(windows, noted, None)
         draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in drafting.drafts.values()])

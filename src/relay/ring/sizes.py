@@ -11,6 +11,7 @@ from relay.store.copies import Pages
 # The limit on a step's committed rows. Drafts may add 60%, taps as much again, and a header a few megabytes.
 # The sum must fit in a frame of 32 MiB.
 MAX_STEP_BYTES = 8 * 2**20
+BATCH_BYTES = 768  # With no rows, on its last hop: mostly the stages' loads.
 
 _TOKEN_BYTES, _KEY_BYTES, _BIAS_BYTES = 5, 18, 15
 _BOXED_TOKEN_BYTES = 40  # In a Python tuple.

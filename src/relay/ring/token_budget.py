@@ -15,7 +15,7 @@ from statistics import median_low
 
 from relay.ring.cost_meter import Rate
 from relay.ring.messages import Cost, Load
-from relay.ring.sizes import MAX_STEP_BYTES
+from relay.ring.sizes import BATCH_BYTES, MAX_STEP_BYTES
 from relay.speculation.row_weight import row_weight
 
 # The size of a step. See journal/step-timing.md.
@@ -39,6 +39,7 @@ _FETCH_SHARE = 1 / 8  # Fetching a stage's weights costs at least this share of 
 _MIN_TIMEOUT_S, _TIMEOUT_TRIPS = 1.0, 3  # The ring is down after the longer of these with no answer.
 _MIN_OVERDUE_S = 0.5  # No batch is overdue sooner than this.
 _QUEUE_ALLOWANCE_S = 0.03  # Queueing up to this is put down to jitter, and to steps that are out of phase.
+_MAX_LINK_DEBT_S = 1.0  # Or small errors would add up over a long flood, and hold drafts back long after it.
 
 # The price of a draft. See journal/draft-budget.md.
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
@@ -68,6 +69,7 @@ class TokenBudget:
         self._efficient_rows = efficient_rows
         self._max_step_rows = min(MAX_STEP_ROWS, MAX_STEP_BYTES // row_bytes)
         self._max_chunk_rows = min(MAX_STEP_ROWS, -(-_MAX_CHUNK_BYTES // row_bytes))
+        self._batch_rows = BATCH_BYTES / row_bytes  # What a batch weighs on a link, besides its rows.
         self.stages = len(costs)
         self.serial = self.answered = 0  # The latest batch to have left, and the latest to have come back.
         self.trip_s = 0.0  # Round the ring: a moving mean.
@@ -84,6 +86,7 @@ class TokenBudget:
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)  # Serials, and when they left.
         self._answered_s = now_s
         self._drained_s = now_s  # When the bottleneck should have got through all that has been sent.
+        self._carried_s = now_s  # When the slowest link should have, with all that goes beside the rows.
         self._queue_s = 0.0  # The time that a batch spends queueing after the first stage.
         # The first stage's time beyond its steps' fixed cost. Unlike `row_s`, it counts the drafter too.
         self._own_load = Rate(_RATE_SPAN_S)
@@ -127,6 +130,10 @@ class TokenBudget:
     @property
     def link_row_s(self) -> float:
         return max([load.link_row_s for load in self.loads], default=0)
+
+    @property
+    def link_step_s(self) -> float:
+        return self._batch_rows * self.link_row_s
 
     @property
     def links_are_slowest(self) -> bool:
@@ -176,6 +183,10 @@ class TokenBudget:
         if self._carrying_from_s == math.inf:
             return 0  # Nothing is known of the links yet, and drafts would flood a thin one.
         return max(left, int(_EXTRA_DRAFT_SHARE * room)) if self.first_is_bottleneck else left
+
+    def are_links_behind(self, now_s: float) -> bool:
+        """By over half a step. `room` counts only rows, but taps and small batches can fill a link too."""
+        return self._carried_s - now_s > self.step_rows(0) * self.row_s / 2
 
     def even_share(self, streams: int) -> int:
         """How many streams' newest tokens one step may carry, to keep them spread round the ring.
@@ -245,8 +256,8 @@ class TokenBudget:
         return rows_s + own_s * max(felt, met) + is_extra_step * self.step_s * max(felt / 2, met)
 
     def _delay_when_idle_s(self, now_s: float) -> float:
-        """On a nearly idle ring, a row still holds up its own batch at every stage."""
-        row_s = sum(max(load.cost.row_s, load.draft_row_s) for load in self.loads)
+        """On a nearly idle ring, a row still holds up its own batch at every stage and link."""
+        row_s = sum(max(load.cost.row_s, load.draft_row_s) + load.link_row_s for load in self.loads)
         return row_s / max(self._steps.per_s(now_s) * self.trip_s, 1)
 
     def on_idle(self) -> None:
@@ -266,6 +277,11 @@ class TokenBudget:
             self._own_load.add(min(max(now_s - self._began_s - self.step_s, 0), self.longest_step_s), now_s)
         self._began_s = now_s
         self._last_rows = rows
+
+    def on_batch(self, rows: int, taps_s: float, now_s: float) -> None:
+        """`taps_s` is how long its taps hold the slowest link."""
+        behind_s = min(max(self._carried_s - now_s, 0), _MAX_LINK_DEBT_S)
+        self._carried_s = now_s + behind_s + self.link_step_s + rows * self.link_row_s + taps_s
 
     def on_chunk(self, rows: int, weight: float, now_s: float) -> None:
         self.last_row_weight = weight

@@ -35,7 +35,7 @@ from relay.model.draft_model import usable_draft_model
 from relay.options import ServingOptions
 from relay.placement.stragglers import TYPICAL_STEP_ROWS
 from relay.placement.timing import HEARTBEAT_S
-from relay.ring.ledger import timeless
+from relay.ring.ledger import Stopwatch, timeless
 from relay.ring.messages import Cost
 from relay.speculation.config import SpeculationConfig
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
@@ -76,6 +76,11 @@ class WorkerSettings:
     kv_cache: Path  # The folder for stored pages.
 
 
+def stopwatch_for(floor: ModelledCost) -> Stopwatch:
+    """A modelled step stands for an accelerator's, which the host's own work overlaps."""
+    return timeless if floor.layer.step_s else time.perf_counter
+
+
 async def serve(host: RealHost, settings: WorkerSettings) -> None:
     """Run a worker until it has been told to stop, and has drained."""
     credentials, serving = host.credentials, settings.serving
@@ -107,8 +112,7 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
         return load(checkpoint, watch.file, layers, capacity_pages, serving, has_room=has_room)
 
     disk_bytes, scope = int(serving.kv_disk_gb * 1e9), f"{member.fingerprint} {_backend_digest()}"
-    # A modelled step stands for an accelerator's, which the host's own work overlaps.
-    stopwatch = timeless if settings.floor.layer.step_s else time.perf_counter
+    stopwatch = stopwatch_for(settings.floor)
     runner = StageRunner(load_layers, speculation, settings.floor, constraints, disk_bytes, scope, stopwatch)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_YOUNG_OBJECTS)

@@ -25,7 +25,9 @@ _TIMER_S = 0.002  # Pacing cannot be finer than the shell's timer.
 _PROBING_GAIN, _FULL_QUEUE_S = 1.2, 0.025
 _MIN_ROUND_S = 0.025
 _MIN_PACING_ROUND_S = 0.005
-_BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.25
+# A first overflow often understates the capacity. After a deeper cut, the first stage would learn that low
+# rate, and never offer the link enough to correct it.
+_BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.5
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
 _MAX_RANDOM_LOSS = 0.25
