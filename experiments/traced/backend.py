@@ -41,6 +41,9 @@ class Played:
     def refresh(self, keys):
         return list(keys)
 
+    def attached(self, keys):
+        return []
+
     def reachable(self, keys, is_stored):
         return 0
 

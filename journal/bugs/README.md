@@ -89,6 +89,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H29](h29-refused-job-keeps-its-case.md) | A job that was refused for its tenant's bar could keep every suspect waiting | mended |  |
 | [H30](h30-spare-without-grammars.md) | A failover could give a ring's end to a machine with no memory for grammars | mended |  |
 | [H31](h31-schemas-overfill-a-helper.md) | Ordinary JSON streams overfilled a small worker's grammar helper, again and again | **partly mended** | yes |
+| [H32](h32-two-clusters-one-etcd.md) | A second cluster on the same `--etcd` took the serving one down | mended |  |
+| [H33](h33-leaderless-member.md) | A gateway never left a member of the operator's etcd that had no leader | mended |  |
+| [H34](h34-plans-outlive-settings.md) | With `--etcd`, a change of `--stages` was ignored | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -121,6 +124,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T10](t10-accepted-and-then-full.md) | In a flood, requests got a 200, waited 12 s and ended with `full` | **partly mended** |  |
 | [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **open** |  |
 | [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended |  |
+| [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,7 +1,6 @@
 """With three gateways, any one machine may lose its disk, get an old one back, or be destroyed."""
 
 import shutil
-from base64 import b64encode
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -16,6 +15,7 @@ from relay.control.joining.arrivals import VERSION
 from relay.control.joining.roster import GATEWAY_SUFFIX
 from relay.transport.tls import Credentials
 from tests.agent.test_keys_file import without
+from tests.agent.test_operators_etcd import is_in
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
 
@@ -152,9 +152,8 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
 
 
 def is_registered(machine: Machine, etcd: Etcd) -> bool:
-    query = {"key": b64encode(keys.member_key(machine.name + GATEWAY_SUFFIX)).decode()}
     try:
-        return "kvs" in etcd.ask(etcd.members[0], "kv/range", query)
+        return is_in(etcd, machine, keys.member_key(machine.name + GATEWAY_SUFFIX))
     except httpx.HTTPError:
         return False
 

@@ -6,7 +6,6 @@ import re
 import shutil
 import subprocess
 import threading
-from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -21,6 +20,7 @@ from relay.control import keys
 from relay.model.checkpoint import TOY
 from relay.processes import LOOPBACK, RELAY
 from relay.transport.tls import Credentials, trusting
+from tests.agent.test_operators_etcd import is_in
 from tests.gateway.readings import TIMEOUT_S, Reading, connect, reference, request
 from tools.certificates import issue
 from tools.machines import Machines
@@ -144,7 +144,7 @@ def test_an_etcd_of_the_operators_own_can_be_used(tmp_path: Path, credentials: C
         machine = machines.serve("toy", *outside)
 
         machines.wait_until(machine.is_serving)
-        assert "kvs" in etcd.ask(etcd.members[1], "kv/range", {"key": b64encode(keys.plan_key(0)).decode()})
+        assert is_in(etcd, machine, keys.plan_key(0), member=1)
         assert not machine.folder.etcd.exists()
 
 

@@ -368,6 +368,20 @@ def test_a_store_with_too_little_room_keeps_the_newest_text(bound):
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+@pytest.mark.parametrize("kinds", KINDS)
+def test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states(kinds):
+    one_text = max(disk.capacity_bytes - disk.room_bytes() for disk in after_a_turn(kinds).disks.values())
+    sim = after_a_turn(kinds, disk_bytes=int(2.5 * one_text))
+    for first in range(4):
+        for prompt in (first, *PROMPT), PROMPT:
+            sim.submit(prompt, 5)
+            sim.finish()
+            sim.run_for(10)
+    restart(sim)
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
 def test_pages_expire():
     sim = after_a_turn()
     for disk in sim.disks.values():

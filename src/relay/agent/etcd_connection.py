@@ -1,47 +1,79 @@
 """A registrar's connections to etcd: to its own machine's member, or to the operator's own etcd."""
 
+import re
 import ssl
-from collections.abc import Sequence
+from base64 import b64encode
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from typing import Any
 
 import aiohttp
 import msgspec
 
 from relay.control.etcd.bodies import EtcdError
+from relay.control.keys import ROOT
 
 CALL_TIMEOUT_S = 3.0
 CONNECT_TIMEOUT_S = 1.0
 
+_BEFORE_A_KEY = re.compile(rb'"(?:key|range_end)":"')
+_LATE_ERROR = re.compile(rb'^\{\s*"error"', re.MULTILINE)  # Watches and renewals fail after their 200.
+
+
+def prefix_of(pin: bytes) -> bytes:
+    """What stands before a cluster's keys in an etcd that others may use too."""
+    return ROOT + pin.hex()[:14].encode() + b"/"
+
 
 class EtcdConnection:
-    def __init__(self, urls: Sequence[str], context: ssl.SSLContext) -> None:
-        self._urls = [url.rstrip("/") for url in urls]
+    """After any failure the next call goes to the next URL, since a member with no leader still answers."""
+
+    def __init__(self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"") -> None:
+        """Callers see nothing of the prefix."""
+        assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
+        self._urls, self._prefix = [url.rstrip("/") for url in urls], b64encode(prefix)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0),  # Each node's watch holds a connection.
             headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
         )
 
-    async def open(self, path: str, body: bytes, timeout_s: float | None) -> aiohttp.ClientResponse:
-        """Raises EtcdError. The next call then goes to the next URL."""
+    async def call(self, path: str, body: bytes) -> bytes:
+        """Raises EtcdError."""
+        async with self._posted(path, body, CALL_TIMEOUT_S) as response:
+            return self._taken(await response.read())
+
+    async def watch(self, body: bytes) -> AsyncGenerator[bytes, None]:
+        """Whole lines. Raises EtcdError."""
+        async with self._posted("watch", body, timeout_s=None) as response:
+            unfinished = b""
+            async for chunk in response.content.iter_any():
+                lines, end, unfinished = (unfinished + chunk).rpartition(b"\n")
+                if end:
+                    yield self._taken(lines + end)
+
+    @asynccontextmanager
+    async def _posted(
+        self, path: str, body: bytes, timeout_s: float | None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
         if self._session.closed:
             raise EtcdError("the cluster has moved to another etcd")
         url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S)
+        body = _BEFORE_A_KEY.sub(lambda found: found[0] + self._prefix, body)
         try:
-            return await self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout)
-        except (aiohttp.ClientError, OSError) as error:
+            async with self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout) as response:
+                if not response.ok:
+                    raise EtcdError(await response.text(errors="replace"))
+                yield response
+        except (aiohttp.ClientError, OSError, EtcdError) as error:
             self._urls.sort(key=lambda each: each == url)
+            if isinstance(error, EtcdError):
+                raise
             raise EtcdError(f"etcd does not answer ({str(error) or type(error).__name__})") from None
 
-    async def call(self, path: str, body: bytes) -> bytes:
-        """Raises EtcdError."""
-        async with await self.open(path, body, CALL_TIMEOUT_S) as response:
-            try:
-                content = await response.read()
-            except (aiohttp.ClientError, OSError) as error:
-                raise EtcdError(f"etcd broke off ({type(error).__name__})") from None
-        if not response.ok:
-            raise EtcdError(content.decode(errors="replace"))
-        return content
+    def _taken(self, reply: bytes) -> bytes:
+        if _LATE_ERROR.search(reply):
+            raise EtcdError(reply.decode(errors="replace"))
+        return reply.replace(b'"' + self._prefix, b'"')
 
     async def ask(self, path: str, **request: object) -> Any:
         return msgspec.json.decode(await self.call(path, msgspec.json.encode(request)))

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from relay.agent.etcd_connection import EtcdConnection
+from relay.agent.etcd_connection import EtcdConnection, prefix_of
 from relay.agent.etcd_member import TICK_S, EtcdMember
 from relay.agent.gossip import Gossiper
 from relay.agent.state_folder import StateFolder
@@ -37,9 +37,11 @@ def choice_on_disk(folder: StateFolder, stamp: int, urls: tuple[str, ...]) -> Et
 
 
 class EtcdInUse:
-    def __init__(self, folder: StateFolder, gossiper: Gossiper, urls: tuple[str, ...], own_url: str) -> None:
+    def __init__(
+        self, folder: StateFolder, gossiper: Gossiper, pin: bytes, urls: tuple[str, ...], own_url: str
+    ) -> None:
         """`urls` are the cluster spec's, which hold for as long as the roster is one of Relay 0.3."""
-        self._folder, self._gossiper, self._own_url = folder, gossiper, own_url
+        self._folder, self._gossiper, self._pin, self._own_url = folder, gossiper, pin, own_url
         self._first = choice_on_disk(folder, 0, urls)
         self._opened: Opened | None = None
 
@@ -64,7 +66,8 @@ class EtcdInUse:
         while True:
             choice = self.choice
             async with AsyncExitStack() as stack:
-                connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice))
+                prefix = prefix_of(self._pin) if choice.urls else b""
+                connection = EtcdConnection(choice.urls or [self._own_url], self._context(choice), prefix)
                 stack.push_async_callback(connection.close)
                 member = None if choice.urls else await stack.enter_async_context(open_member(connection))
                 await self._keep(Opened(choice, connection, member), persist)

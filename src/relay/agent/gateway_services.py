@@ -71,7 +71,9 @@ class GatewayServices:
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         outside_etcd = model_files.replica.spec.layout.etcd
-        self._etcd_in_use = EtcdInUse(self._folder, self.gossiper, outside_etcd, self.etcd_url)
+        self._etcd_in_use = EtcdInUse(
+            self._folder, self.gossiper, machine.identity.pin, outside_etcd, self.etcd_url
+        )
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
         )

@@ -9,7 +9,7 @@ import hashlib
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import aclosing, asynccontextmanager, closing, suppress
 from typing import Protocol, cast
 
 import aiohttp
@@ -199,12 +199,12 @@ class Registrar:
         if call != "watch":
             return web.Response(body=await connection.call(call, body))
         response = web.StreamResponse()
-        async with await connection.open(call, body, timeout_s=None) as events:
-            with suppress(aiohttp.ClientError, OSError, UserError, NotYetError):
+        async with aclosing(connection.watch(body)) as events:
+            with suppress(aiohttp.ClientError, OSError, EtcdError, UserError, NotYetError):
                 await response.prepare(request)
-                async for chunk in events.content.iter_any():
+                async for lines in events:
                     self._caller(request)  # It may have been removed since.
-                    await response.write(chunk)
+                    await response.write(lines)
         return response
 
     async def _gossip(self, request: web.Request) -> web.Response:

@@ -163,6 +163,10 @@ class PagedCache:
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return list(keys[self.pool.refresh(keys) :])
 
+    def attached(self, keys: Sequence[bytes]) -> list[bytes]:
+        held = self.attachments
+        return [piece for key in keys if key in held for piece in held.piece_keys(key)] if held else []
+
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         def is_attached(key: bytes) -> bool:
             assert self.attachments

@@ -199,6 +199,9 @@ class LayerRange:
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:
         return self.cache.refresh(keys)
 
+    def attached(self, keys: Sequence[bytes]) -> list[bytes]:
+        return self.cache.attached(keys)
+
     def reachable(self, keys: Sequence[bytes], is_stored: Callable[[bytes], bool]) -> int:
         return self.cache.reachable(keys, is_stored)
 

@@ -91,6 +91,7 @@ class Plan(Struct, frozen=True, tag=True):
     capacity_pages: Count  # Every stage's KV cache has this many.
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
     earlier_pages: Count = 0  # The largest capacity of its earlier generations.
+    purpose: Count = 0  # See `Settings`. Relay 0.3 wrote none.
 
     @property
     def most_pages(self) -> int:

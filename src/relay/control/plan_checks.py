@@ -25,10 +25,10 @@ def flaw(plan: Plan, layers: int | None = None) -> str | None:
 
 
 class PlanAudit:
-    """Shows a planner each flawed plan as a dissolved ring, so that it writes a sound one over it."""
+    """Shows a planner each plan that is flawed, or for other settings, as a dissolved ring to write over."""
 
-    def __init__(self, layers: int) -> None:
-        self._layers = layers
+    def __init__(self, layers: int, purpose: int) -> None:
+        self._layers, self._purpose = layers, purpose
         self._latest_version = 0  # Nodes may hold the plan that the flawed one replaced.
 
     def vet(self, view: View) -> View:
@@ -38,7 +38,8 @@ class PlanAudit:
         flawed = {}
         for ring, plan in sorted(view.plans.items()):
             workers = {spec.worker for spec in plan.stages}
-            if flaw(plan, self._layers) or workers & placed:
+            is_outdated = bool(workers) and plan.purpose not in (0, self._purpose)
+            if flaw(plan, self._layers) or workers & placed or is_outdated:
                 flawed[ring] = Plan(ring, latest, latest, stages=(), capacity_pages=0)
             else:
                 placed |= workers

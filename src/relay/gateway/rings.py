@@ -4,6 +4,7 @@ import asyncio
 import os
 import secrets
 import time
+import zlib
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Container, Mapping, Sequence
 from contextlib import asynccontextmanager
@@ -297,9 +298,18 @@ def _planner_settings(settings: GatewaySettings, checkpoint: Checkpoint, fingerp
     speculating = serving.speculation != "off"
     draft = None if serving.drafter else usable_draft_model(serving.draft_model, checkpoint, log.warning)
     fitted = fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None
+    asked = (
+        fingerprint,
+        settings.stages,
+        settings.sites,
+        serving.standby,
+        speculating,
+        not serving.draft_model,
+    )
     return Settings(
         layers=config.layers,
         fingerprint=fingerprint,
+        purpose=zlib.crc32(repr(asked).encode()) >> 1,
         stages=settings.stages,
         rings=settings.rings,
         standby=serving.standby,

@@ -80,7 +80,7 @@ class PageStore:
 
     def _on_used(self, keys: Sequence[bytes]) -> None:
         if self._keeps(len(keys)):
-            self._used.append(keys)
+            self._used.append([*keys, *self._layers.attached(keys)])
 
     def on_ended(self, keys: Sequence[bytes]) -> None:
         self._on_used(keys)

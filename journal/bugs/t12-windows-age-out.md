@@ -1,0 +1,23 @@
+# T12: With a windowed or hybrid model, the most used conversations were lost from a full store
+
+State: mended
+
+## How it showed
+
+Found by a tester of the core. On Gemma 3 with a full store, a conversation that had had every second turn found none of its 1,600 tokens after a restart (P61, P62).
+
+## Cause
+
+Using a text renewed its pages on the disk, but not the windows and states without which they are no hit.
+
+## Fix
+
+Those that the cache holds for the text are renewed with it, or written again (`Layers.attached`).
+
+## Test
+
+`test_a_text_that_is_in_use_stays_on_a_full_disk_with_its_windows_and_states`, in `tests/simulator/test_store.py`.
+
+## Cost
+
+More files are touched as a text ends.

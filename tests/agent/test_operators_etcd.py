@@ -1,0 +1,97 @@
+"""An etcd of the operator's outlives a cluster's settings, may be shared, and may have a member cut off."""
+
+import asyncio
+import ssl
+from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import aclosing, closing
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from experiments.own_etcd import Etcd, running_etcd
+from relay.agent.etcd_connection import EtcdConnection, prefix_of
+from relay.control import keys
+from relay.control.etcd.bodies import EtcdError
+from relay.transport.tls import Credentials
+from tests.gateway.readings import Reading, connect, reference
+from tools.machines import Machine, Machines
+
+NO_LEADER = '{"error":{"grpc_code":14,"message":"etcdserver: no leader"}}\n'
+
+
+@pytest.fixture
+def etcd(tmp_path: Path, credentials: Credentials) -> Iterator[Etcd]:
+    with running_etcd(tmp_path, credentials) as etcd:
+        yield etcd
+
+
+@pytest.fixture
+def outside(etcd: Etcd, credentials: Credentials) -> list[str]:
+    return [f"--etcd={','.join(etcd.endpoints)}", f"--etcd-tls-dir={credentials.directory}"]
+
+
+def is_in(etcd: Etcd, machine: Machine, key: bytes, member: int = 0) -> bool:
+    assert machine.folder.identity
+    query = {"key": b64encode(prefix_of(machine.folder.identity.pin) + key).decode()}
+    return "kvs" in etcd.ask(etcd.members[member], "kv/range", query)
+
+
+def stages(machine: Machine) -> int:
+    return sum(node.role == "stage" for node in machine.nodes().values())
+
+
+@pytest.mark.long
+def test_two_clusters_can_share_one(tmp_path: Path, etcd: Etcd, outside: list[str]) -> None:
+    (tmp_path / "next").mkdir()
+    with closing(Machines(tmp_path)) as old, closing(Machines(tmp_path / "next")) as new:
+        first = old.serve("toy", *outside)
+        old.wait_until(first.is_serving)
+
+        second = new.serve("toy", *outside)
+
+        new.wait_until(lambda: second.nodes() and len(second.nodes()) > 1)
+        assert not first.nodes().keys() & second.nodes().keys()
+        new.wait_until(second.is_serving)
+        for machine in first, second:
+            assert is_in(etcd, machine, keys.plan_key(0))
+            with connect(machine.url) as http:
+                assert Reading(http, max_tokens=20).until().tokens == reference(20)
+
+
+@pytest.mark.long
+def test_its_plans_give_way_to_other_settings(tmp_path: Path, outside: list[str]) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--rings=1", *outside)
+        second = machines.join("second", first.token())
+        machines.wait_until(lambda: first.is_serving() and len(first.nodes()) == 3)
+
+        first.command.append("--stages=2")
+        machines.reboot(first)
+
+        machines.wait_until(lambda: first.is_serving() and second.name in first.nodes())
+        assert stages(first) == 2
+
+
+@pytest.mark.parametrize(("path", "status"), [("kv/range", 503), ("lease/keepalive", 200), ("watch", 200)])
+def test_a_member_with_no_leader_is_left(path: str, status: int) -> None:
+    async def refuse(_: web.BaseRequest) -> web.Response:
+        return web.Response(status=status, text=NO_LEADER)
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.Response(text="{}")
+
+    async def ask_twice() -> bytes:
+        async with RawTestServer(refuse) as cut_off, RawTestServer(answer) as sound:
+            urls = [str(each.make_url("/")) for each in (cut_off, sound)]
+            connection = EtcdConnection(urls, ssl.create_default_context())
+            with pytest.raises(EtcdError, match="no leader"):
+                async with aclosing(connection.watch(b"{}")) as events:
+                    await (anext(events) if path == "watch" else connection.call(path, b"{}"))
+            reply = await connection.call("kv/range", b"{}")
+            await connection.close()
+            return reply
+
+    assert asyncio.run(ask_twice()) == b"{}"
