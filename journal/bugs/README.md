@@ -92,6 +92,11 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H32](h32-two-clusters-one-etcd.md) | A second cluster on the same `--etcd` took the serving one down | mended |  |
 | [H33](h33-leaderless-member.md) | A gateway never left a member of the operator's etcd that had no leader | mended |  |
 | [H34](h34-plans-outlive-settings.md) | With `--etcd`, a change of `--stages` was ignored | mended |  |
+| [H35](h35-watches-on-a-dead-member.md) | Losing one member of the operator's etcd left every node blind for two minutes | mended |  |
+| [H36](h36-fetch-of-a-withdrawn-model.md) | Correcting a change of model took the cluster down for ten minutes | mended |  |
+| [H37](h37-workers-ahead-of-gateways.md) | If `serve`'s machine was lost while the other gateways fetched a new model, neither model was served again | mended |  |
+| [H38](h38-deleted-files-not-fetched.md) | Fetched files that were deleted under a joiner were never fetched again | mended |  |
+| [H39](h39-stalled-output.md) | A stalled reader of `relay serve`'s output stopped all repairs | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -7,6 +7,7 @@ A line that cannot be written is lost: logging never raises.
 import io
 import logging
 import os
+import queue
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,7 @@ _CHATTY_LIBRARIES = ("httpx", "httpcore", "uvicorn", "numba")
 WATCHED, PULSE = "RELAY_WATCHED", b"next pulse within "
 MAX_LOG_BYTES = 16 * 2**20  # A longer log is set aside, in place of the one before it.
 MAX_WAITING_WRITES = 256
+WRITE_PATIENCE_S = 0.25
 
 
 class _Lossy(io.FileIO):
@@ -32,9 +34,37 @@ class _Lossy(io.FileIO):
         return len(data)
 
 
+class _Impatient(_Lossy):
+    """Writes in a thread. It waits for that only briefly, and not at all while an earlier write is stuck."""
+
+    def __init__(self, descriptor: int) -> None:
+        super().__init__(descriptor, "w", closefd=False)
+        self._waiting = queue.Queue[tuple[bytes, threading.Event]](MAX_WAITING_WRITES)
+        self._is_stuck = False
+        threading.Thread(target=self._keep_writing, name="output", daemon=True).start()
+
+    def write(self, data: Any) -> int:
+        with suppress(queue.Full):
+            self._waiting.put_nowait((bytes(data), written := threading.Event()))
+            self._is_stuck = self._is_stuck or not written.wait(WRITE_PATIENCE_S)
+        return len(data)
+
+    def _keep_writing(self) -> None:
+        while True:
+            data, written = self._waiting.get()
+            super().write(data)
+            self._is_stuck = self._is_stuck and not self._waiting.empty()
+            written.set()
+
+
 def lossy(descriptor: int) -> TextIO:
     """A stream that drops what a full disk, or a full or closed pipe, will not take."""
     return io.TextIOWrapper(_Lossy(descriptor, "w", closefd=False), errors="replace", write_through=True)
+
+
+def impatient(descriptor: int) -> TextIO:
+    """Likewise, for a descriptor that may block. It has a thread, so it is not for a process that forks."""
+    return io.TextIOWrapper(_Impatient(descriptor), errors="replace", write_through=True)
 
 
 def pulse(next_within_s: float) -> None:

@@ -18,7 +18,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from relay.logs import lossy
+from relay.logs import impatient
 
 STANDARD_OUTPUT = 1
 TICK_S = 0.1
@@ -45,7 +45,7 @@ class Terminal:
     """Any thread may call any method."""
 
     def __init__(self) -> None:
-        self.console = Console(file=lossy(STANDARD_OUTPUT), highlight=False)
+        self.console = Console(file=impatient(STANDARD_OUTPUT), highlight=False)
         self._began_s = self._said_s = time.monotonic()
         self._wait: _Wait | None = None
         self._live = Live(console=self.console, auto_refresh=False, transient=True)

@@ -155,6 +155,14 @@ def test_a_node_whose_output_cannot_be_written_goes_on() -> None:
         assert subprocess.call([sys.executable, "-c", script], stdout=full, stderr=full) == 0
 
 
+def test_an_agent_whose_output_nobody_reads_goes_on() -> None:
+    script = (
+        "import relay.terminal as t; terminal = t.Terminal(); [terminal.say('x' * 1000) for _ in range(999)]"
+    )
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as process:
+        assert process.wait(WAIT_S) == 0
+
+
 def test_a_gateway_that_cannot_write_its_roster_serves_and_saves_it_later(pair: Cluster) -> None:
     agent, (_, hard) = psutil.Process(pair.first.process.pid), resource.getrlimit(resource.RLIMIT_FSIZE)
     said_bytes = pair.first.log.stat().st_size  # It may write a little more than it has said, but no roster.

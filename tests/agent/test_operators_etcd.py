@@ -95,3 +95,27 @@ def test_a_member_with_no_leader_is_left(path: str, status: int) -> None:
             return reply
 
     assert asyncio.run(ask_twice()) == b"{}"
+
+
+def test_watches_end_when_their_member_is_left() -> None:
+    async def fall_silent(request: web.BaseRequest) -> web.StreamResponse:
+        if request.path == "/v3/watch":
+            await (response := web.StreamResponse()).prepare(request)
+            await response.write(b"{}\n")
+        await asyncio.Event().wait()
+        raise AssertionError
+
+    async def watch_and_call() -> None:
+        async with asyncio.timeout(120), RawTestServer(fall_silent) as member:
+            connection = EtcdConnection(
+                [str(member.make_url("/")), "http://next"], ssl.create_default_context()
+            )
+            async with aclosing(connection.watch(b"{}")) as events:
+                assert await anext(events) == b"{}\n"
+                with pytest.raises(EtcdError):
+                    await connection.call("kv/range", b"{}")
+                with pytest.raises(EtcdError):
+                    await anext(events)
+            await connection.close()
+
+    asyncio.run(watch_and_call())

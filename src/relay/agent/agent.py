@@ -12,11 +12,12 @@ import uvloop
 
 from relay.agent.child import Child
 from relay.agent.etcd_in_use import Chore
+from relay.agent.following import RETRY_S, Follower
 from relay.agent.gateway_services import GatewayServices
 from relay.agent.machine import Machine
 from relay.agent.model_files import ModelFiles
 from relay.agent.network import own_host
-from relay.agent.polling import RETRY_S, NewsPoller
+from relay.agent.polling import NewsPoller
 from relay.agent.status_printer import StatusPrinter
 from relay.agent.witness import Witness
 from relay.errors import UserError, first_of
@@ -77,7 +78,11 @@ class Agent:
     ) -> None:
         self.machine, self._model_files, self._terminal = machine, model_files, terminal
         self._printer = StatusPrinter(terminal, _announcement(machine))
-        self._poller = NewsPoller(machine, model_files, self._printer, terminal)
+        is_gateway = machine.identity.is_gateway
+        self._follower = Follower(
+            model_files, machine.folder.worker, terminal, self._printer, is_gateway=is_gateway
+        )
+        self._poller = NewsPoller(machine, self._follower, self._printer)
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self.services = (
@@ -112,7 +117,7 @@ class Agent:
                 chores = [Witness(self.machine.folder).run]
             self._invite()
             on_listening()
-            chores += [self._poller.run, self._keep_nodes, self._drain_when_asked]
+            chores += [self._poller.run, self._follower.run, self._keep_nodes, self._drain_when_asked]
             chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
@@ -135,7 +140,7 @@ class Agent:
             kept = []
             if machine.compute:
                 command = machine.worker_command(replica, machine.compute)
-                kept.append(self._worker.keep(command, printer.on_worker_event))
+                kept.append(self._worker.keep(command, printer.on_worker_event, self._follower.on_failure))
             if machine.api and self.services:
                 kept.append(self._keep_gateway(self.services, machine.gateway_command(replica, machine.api)))
             async with asyncio.TaskGroup() as group:
@@ -146,7 +151,8 @@ class Agent:
 
     async def _keep_gateway(self, services: GatewayServices, command: list[str]) -> None:
         await services.catch_up_on_keys()
-        await self._gateway.keep([*command, *services.gateway_flags], self._printer.on_gateway_event)
+        command = [*command, *services.gateway_flags]
+        await self._gateway.keep(command, self._printer.on_gateway_event, self._follower.on_failure)
 
     async def _drain_when_asked(self) -> None:
         await self._drain.wait()

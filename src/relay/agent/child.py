@@ -85,7 +85,12 @@ class Child:
         while self.is_held:  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
 
-    async def keep(self, command: Sequence[str], on_event: Callable[[Event], None]) -> None:
+    async def keep(
+        self,
+        command: Sequence[str],
+        on_event: Callable[[Event], None],
+        on_failure: Callable[[], None] = lambda: None,
+    ) -> None:
         """Start it again whenever it ends, until it is drained. Each start and end is an event too."""
         backoff = Backoff(FIRST_PAUSE_S, LONGEST_PAUSE_S)
         while self._is_wanted:
@@ -95,6 +100,8 @@ class Child:
             if self._is_wanted:
                 on_event({"event": "ended", "reason": self.failure})
             was_told_to_end = self.process and self.process.returncode in (0, -signal.SIGKILL)
+            if not was_told_to_end:
+                on_failure()
             if was_told_to_end or time.monotonic() - began_s > STEADY_AFTER_S:
                 backoff.reset()
             await backoff.wait()

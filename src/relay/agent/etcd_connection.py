@@ -1,11 +1,13 @@
 """A registrar's connections to etcd: to its own machine's member, or to the operator's own etcd."""
 
+import asyncio
 import re
 import ssl
 from base64 import b64encode
 from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from typing import Any
+from weakref import WeakSet
 
 import aiohttp
 import msgspec
@@ -25,13 +27,18 @@ def prefix_of(pin: bytes) -> bytes:
     return ROOT + pin.hex()[:14].encode() + b"/"
 
 
+class _MemberError(Exception):
+    """It is not the request's fault."""
+
+
 class EtcdConnection:
     """After any failure the next call goes to the next URL, since a member with no leader still answers."""
 
     def __init__(self, urls: Sequence[str], context: ssl.SSLContext, prefix: bytes = b"") -> None:
         """Callers see nothing of the prefix."""
         assert len(prefix) % 3 == 0, "so that it can be joined to a key in base64"
-        self._urls, self._prefix = [url.rstrip("/") for url in urls], b64encode(prefix)
+        self._urls, self._prefix = list(dict.fromkeys(url.rstrip("/") for url in urls)), b64encode(prefix)
+        self._watches = WeakSet[aiohttp.ClientResponse]()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context, limit=0),  # Each node's watch holds a connection.
             headers={"Grpc-Metadata-hasleader": "true"},  # Without a leader, refuse rather than wait.
@@ -45,6 +52,7 @@ class EtcdConnection:
     async def watch(self, body: bytes) -> AsyncGenerator[bytes, None]:
         """Whole lines. Raises EtcdError."""
         async with self._posted("watch", body, timeout_s=None) as response:
+            self._watches.add(response)
             unfinished = b""
             async for chunk in response.content.iter_any():
                 lines, end, unfinished = (unfinished + chunk).rpartition(b"\n")
@@ -60,19 +68,29 @@ class EtcdConnection:
         url, timeout = self._urls[0], aiohttp.ClientTimeout(timeout_s, sock_connect=CONNECT_TIMEOUT_S)
         body = _BEFORE_A_KEY.sub(lambda found: found[0] + self._prefix, body)
         try:
-            async with self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout) as response:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                response = await self._session.post(f"{url}/v3/{path}", data=body, timeout=timeout)
+            async with response:
                 if not response.ok:
-                    raise EtcdError(await response.text(errors="replace"))
+                    kind = _MemberError if response.status >= 500 else EtcdError
+                    raise kind(await response.text(errors="replace"))
+                if timeout_s is None and url != self._urls[0]:
+                    raise EtcdError("this member has just been left")
                 yield response
-        except (aiohttp.ClientError, OSError, EtcdError) as error:
-            self._urls.sort(key=lambda each: each == url)
-            if isinstance(error, EtcdError):
-                raise
+        except (aiohttp.ClientError, OSError, _MemberError) as error:
+            self._leave(url)
             raise EtcdError(f"etcd does not answer ({str(error) or type(error).__name__})") from None
+
+    def _leave(self, url: str) -> None:
+        """A watch on a dead member looks like an idle one, so watches go where the calls go."""
+        if url == self._urls[0] != self._urls[-1]:
+            self._urls.append(self._urls.pop(0))
+            for response in list(self._watches):
+                response.close()
 
     def _taken(self, reply: bytes) -> bytes:
         if _LATE_ERROR.search(reply):
-            raise EtcdError(reply.decode(errors="replace"))
+            raise _MemberError(reply.decode(errors="replace"))
         return reply.replace(b'"' + self._prefix, b'"')
 
     async def ask(self, path: str, **request: object) -> Any:

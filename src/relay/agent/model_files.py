@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from relay.agent.cluster_spec import with_new_drafter
 from relay.agent.state_folder import StateFolder
-from relay.control.joining.client import Registrars
+from relay.control.joining.client import NoAnswerError, Registrars
 from relay.control.joining.manifest import File
 from relay.control.joining.messages import ClusterSpec
 from relay.control.joining.replica import Fetcher, Replica
@@ -24,6 +24,8 @@ from relay.disk import inside, remove_digests, write_whole
 from relay.errors import UserError
 from relay.options import ServingOptions
 from relay.terminal import Terminal
+
+ASK_AGAIN_S = 2.0
 
 
 class ModelFiles:
@@ -40,6 +42,10 @@ class ModelFiles:
         self._drafter_written_ns: int | None = 0
         self.changed = asyncio.Event()  # Set when the worker and the gateway must be restarted.
         self._use(replica)
+
+    @property
+    def are_fetched(self) -> bool:
+        return not self._is_origin and not isinstance(self._own_copy, Replica)
 
     async def adopt(self, spec: ClusterSpec, terminal: Terminal) -> None:
         """Raises UserError, and then the last cluster spec still holds."""
@@ -83,11 +89,34 @@ async def copy_files(
     )
     with closing(Registrars(folder.worker)) as registrars:
         fetcher = Fetcher(replica, registrars, folder.worker.gateways)
+        fetching = asyncio.get_running_loop().run_in_executor(
+            None, fetcher.lay_out, partial(terminal.wait, what)
+        )
         try:
-            await asyncio.to_thread(fetcher.lay_out, partial(terminal.wait, what))
+            await asyncio.shield(fetching)
         finally:
             fetcher.cancelled = True
+            await asyncio.gather(fetching, return_exceptions=True)  # Or it would write among the next files.
     return replica
+
+
+async def copy_latest(
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
+) -> Replica:
+    """As a machine starts. If the spec is replaced meanwhile, no gateway may have the rest of its files."""
+    with closing(Registrars(folder.worker)) as registrars:
+        copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
+        while not (await asyncio.wait([copying], timeout=ASK_AGAIN_S))[0]:
+            with suppress(NoAnswerError):
+                latest = await asyncio.to_thread(
+                    registrars.ask_any, folder.worker.gateways(), "spec", ClusterSpec
+                )
+                if latest.stamp > spec.stamp and latest.files != spec.files:
+                    copying.cancel()
+                    await asyncio.gather(copying, return_exceptions=True)
+                    spec = latest
+                    copying = asyncio.create_task(copy_files(folder, spec, own_copy, terminal))
+        return copying.result()
 
 
 def _check_options(spec: ClusterSpec) -> None:

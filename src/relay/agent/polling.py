@@ -10,33 +10,23 @@ import time
 from contextlib import closing, suppress
 
 from relay.agent import enrolment
+from relay.agent.following import Follower
 from relay.agent.join_handler import certificate_life
 from relay.agent.machine import Machine
-from relay.agent.model_files import ModelFiles
 from relay.agent.status_printer import StatusPrinter
-from relay.control.joining.client import NoAnswerError, RefusedError, Registrars
-from relay.control.joining.messages import ClusterSpec, News
-from relay.errors import UserError
-from relay.terminal import Terminal
+from relay.control.joining.client import NoAnswerError, Registrars
+from relay.control.joining.messages import News
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
 TIMEOUT_S = 3.0
-RETRY_S = 5.0  # After the news has come, but could not be acted on.
 # Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
 LEAST_SHARE_BETWEEN_RENEWALS = 0.01
 
 
 class NewsPoller:
-    def __init__(
-        self, machine: Machine, model_files: ModelFiles, printer: StatusPrinter, terminal: Terminal
-    ) -> None:
-        self._machine, self._model_files, self._printer, self._terminal = (
-            machine,
-            model_files,
-            printer,
-            terminal,
-        )
+    def __init__(self, machine: Machine, follower: Follower, printer: StatusPrinter) -> None:
+        self._machine, self._follower, self._printer = machine, follower, printer
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
         self._renewed_s = -math.inf
 
@@ -46,14 +36,9 @@ class NewsPoller:
         with closing(self._registrars):
             while True:
                 try:
-                    await self._take(await asyncio.to_thread(self._ask))
+                    self._take(await asyncio.to_thread(self._ask))
                 except NoAnswerError as error:
                     self._printer.on_news(f"no gateway answers this machine ({error})")
-                except RefusedError:
-                    raise
-                except UserError as error:
-                    self._terminal.say(f"This machine goes on as it was, and will try again: {error}")
-                    await asyncio.sleep(RETRY_S)
                 await asyncio.sleep(EVERY_S)
 
     def _ask(self) -> News:
@@ -72,14 +57,10 @@ class NewsPoller:
                 enrolment.renew(self._credentials)
                 self._renewed_s = time.monotonic()
 
-    async def _take(self, news: News) -> None:
+    def _take(self, news: News) -> None:
         self._printer.on_news(news.problem)
+        self._follower.on_news(news)
         for credentials in self._machine.nodes_credentials:
             credentials.removed.add(news.removed)  # So a gateway that is behind cannot let a node back in.
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, news.gateways)
-        if news.spec_stamp > self._model_files.replica.spec.stamp:
-            spec = await asyncio.to_thread(self._registrars.ask, news.spec_at, "spec", ClusterSpec)
-            await self._model_files.adopt(spec, self._terminal)
-        else:
-            await self._model_files.look_for_new_drafter()

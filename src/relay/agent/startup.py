@@ -17,7 +17,7 @@ from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.etcd_in_use import choice_on_disk
 from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles, copy_files
+from relay.agent.model_files import ModelFiles, copy_latest
 from relay.agent.network import Listeners, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.agent.witness import Witness
@@ -110,7 +110,7 @@ def join(
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal)
         _introduce(identity, listeners, folder, terminal)
-        replica = asyncio.run(copy_files(folder, spec, own_copy, terminal))
+        replica = asyncio.run(copy_latest(folder, spec, own_copy, terminal))
         own_api = None
         if identity.is_gateway:
             port = port or listeners.claim(spec.layout.port, api.host)

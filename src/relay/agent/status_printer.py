@@ -10,6 +10,7 @@ class StatusPrinter:
     def __init__(self, terminal: Terminal, when_serving: str) -> None:
         self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
         self._terminal, self._when_serving = terminal, when_serving
+        self.is_fetching = False  # The terminal then shows how far that is.
         self._place = ""
         self._own_wait: tuple[str, int, int] | None = None  # Shown before `problem`, as it may be the cause.
 
@@ -44,6 +45,7 @@ class StatusPrinter:
             self._terminal.say(_sentence(event["reason"]))
 
     def on_leaving(self) -> None:
+        self.is_fetching = False
         self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0
         self._show()
 
@@ -53,6 +55,8 @@ class StatusPrinter:
             self._terminal.say(f"This machine is {place}")
 
     def _show(self) -> None:
+        if self.is_fetching:
+            return
         if self._own_wait:
             self._terminal.wait(*self._own_wait)
         else:

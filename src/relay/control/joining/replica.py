@@ -33,6 +33,7 @@ MAX_BAD_COPIES = 3  # Of one piece, besides one for each gateway.
 RETRY_S = 1.0
 GIVE_UP_S = 300.0  # Without any gateway answering.
 LOG_EVERY_S = 0.25
+INTERRUPTED = "the transfer was interrupted"
 
 log = structlog.get_logger()
 
@@ -118,6 +119,8 @@ class Fetcher:
     def _ensure(self, path_of: Callable[[str], Path], named: Named) -> int:
         name, piece = named
         path = path_of(name)
+        if self.cancelled:
+            raise UserError(INTERRUPTED)
         if not piece.is_in(path):
             if path.is_symlink():
                 raise UserError(f"{path.resolve()} differs from the cluster's {name}; leave out --model")
@@ -145,7 +148,7 @@ class Fetcher:
                         "checksum, and were not kept. Restore the file on that machine"
                     )
             self._turn = turn + 1
-        raise UserError("the transfer was interrupted")
+        raise UserError(INTERRUPTED)
 
 
 def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:

@@ -1,0 +1,131 @@
+"""A joiner ends up with the files of the spec that its gateways serve, whatever came between."""
+
+import asyncio
+import shutil
+from collections.abc import Awaitable, Callable
+from contextlib import closing
+from pathlib import Path
+
+import psutil
+import pytest
+
+from relay.agent import following, model_files
+from relay.agent.following import Follower
+from relay.agent.model_files import ModelFiles, copy_latest
+from relay.agent.state_folder import StateFolder
+from relay.agent.status_printer import StatusPrinter
+from relay.control.joining.client import NoAnswerError
+from relay.control.joining.messages import ClusterSpec, News
+from relay.terminal import Terminal
+from tests.agent.test_model_files import Gateway, contents, join
+from tests.agent.test_model_files import folder as folder
+from tools.machines import Machines
+from tools.random_model import write_random_checkpoint
+
+LIMIT_S = 120  # A piece that nobody has is asked for for longer.
+
+
+class FickleGateway(Gateway):
+    def __init__(self) -> None:
+        super().__init__()
+        self.withholds, self.has_withheld = False, False
+
+    def ask(self, *_: object) -> ClusterSpec:
+        return self.replica.spec
+
+    ask_any = ask
+
+    def send(self, address: str, route: str, headers: dict[str, str]) -> bytes:
+        if self.withholds or route.removeprefix("files/") not in self.replica.paths:
+            self.has_withheld = True
+            raise NoAnswerError("the cluster has no such file")
+        return super().send(address, route, headers)
+
+    def serve_next(self, folder: Path, name: str) -> ClusterSpec:
+        return self.serve(write_random_checkpoint(folder / name, layers=len(name)))
+
+
+@pytest.fixture
+def gateway(monkeypatch: pytest.MonkeyPatch) -> FickleGateway:
+    gateway = FickleGateway()
+    for module in model_files, following:
+        monkeypatch.setattr(module, "Registrars", lambda _: gateway)
+    return gateway
+
+
+Until = Callable[[Callable[[], object]], Awaitable[None]]
+
+
+def follow(
+    gateway: Gateway, folder: StateFolder, files: ModelFiles, story: Callable[[Until], Awaitable[None]]
+) -> None:
+    terminal, is_gateway = Terminal(), folder.node_authority.exists()
+    follower = Follower(files, folder.worker, terminal, StatusPrinter(terminal, ""), is_gateway=is_gateway)
+
+    async def until(condition: Callable[[], object]) -> None:
+        while not condition():
+            follower.on_news(News([], [], gateway.replica.spec.stamp, "gateway:1", None))
+            await asyncio.sleep(0.05)
+
+    async def run() -> None:
+        async with asyncio.timeout(LIMIT_S), asyncio.TaskGroup() as group:
+            running = group.create_task(follower.run())
+            await story(until)
+            running.cancel()
+
+    asyncio.run(run())
+
+
+def test_a_fetch_gives_way_to_a_later_spec(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    files = join(folder, gateway.serve_next(tmp_path, "first"))
+
+    async def story(until: Until) -> None:
+        gateway.withholds = True
+        gateway.serve_next(tmp_path, "mistake")
+        await until(lambda: gateway.has_withheld)
+        right = gateway.serve_next(tmp_path, "next")
+        gateway.withholds = False
+        await until(lambda: files.replica.spec == right)
+
+    follow(gateway, folder, files, story)
+
+    assert contents(folder.files) == contents(tmp_path / "next")
+
+
+def test_so_does_that_of_a_machine_that_is_joining(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    wrong = gateway.serve_next(tmp_path, "mistake")
+    right = gateway.serve_next(tmp_path, "next")
+
+    assert asyncio.run(copy_latest(folder, wrong, None, Terminal())).spec == right
+
+
+def test_a_worker_goes_back_to_the_last_spec_once_no_gateway_has_the_next(
+    gateway: FickleGateway, folder: StateFolder, tmp_path: Path
+) -> None:
+    folder.node_authority.rmdir()
+    last, last_replica = gateway.serve_next(tmp_path, "last"), gateway.replica
+    files = join(folder, gateway.serve_next(tmp_path, "later"))
+
+    gateway.replica = last_replica
+
+    follow(gateway, folder, files, lambda until: until(lambda: files.replica.spec == last))
+    assert files.changed.is_set()
+
+
+@pytest.mark.long
+def test_files_that_are_deleted_under_a_worker_are_fetched_again(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", "--stages=1", "--no-worker")
+        second = machines.join("second", first.token())
+        machines.wait_until(first.is_serving)
+        pid = first.nodes()[second.name].pid
+
+        shutil.rmtree(second.folder.files)
+        psutil.Process(pid).kill()
+
+        machines.wait_until(lambda: (node := first.nodes().get(second.name)) and node.pid != pid)
+        machines.wait_until(first.is_serving)
