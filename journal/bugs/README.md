@@ -16,7 +16,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [L8](l8-deletion-during-upgrade.md) | A key that was deleted during the upgrade stayed valid on other gateways | mended | yes |
 | [L9](l9-deletion-on-a-full-disk.md) | A key that was deleted on a gateway with a full disk stayed valid on the others | mended | yes |
 | [L10](l10-restless-keys-file.md) | No edit of the keys took effect while a script kept appending to the file | mended | yes |
-| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
+| [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | **partly mended** | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
 | [W4](w4-gemma-indentation.md) | Gemma 3 from a folder wrote every indentation as `▁▁▁▁` | mended | yes |
@@ -51,6 +51,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W35](w35-reworded-out-of-its-format.md) | Once a conversation was reworded, the model's calls came back as text | mended |  |
 | [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended |  |
 | [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended |  |
+| [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -78,9 +79,9 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H18](h18-stopping-every-gateway.md) | SIGTERM to every gateway's machine at once took ten minutes | mended |  |
 | [H19](h19-retrial-crashes-gateway.md) | A client that gave up in three outages crashed the gateway | mended |  |
 | [H20](h20-answered-probe-barred.md) | A request that a stop ended early was barred, though it was answered again and again | mended | yes |
-| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | mended | yes |
+| [H21](h21-valid-tool-refused.md) | A valid tool that was not strict got a 400 once a call was forced | **partly mended** | yes |
 | [H22](h22-restart-on-a-full-disk.md) | A machine could not restart on a full disk | mended | yes |
-| [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | mended | yes |
+| [H23](h23-long-json-stalls.md) | Long JSON answers stalled, and could not be resumed | **partly mended** | yes |
 | [H24](h24-dead-gateway-comes-back.md) | A dead gateway's name came back when its successor moved, and closed every gateway | mended | yes |
 | [H25](h25-gateways-keep-their-etcd.md) | Joined gateways never followed a change of `--etcd` | mended | yes |
 | [H26](h26-tenants-shut-out-of-grammars.md) | The tenants that came first in a step took all of its time for grammars | mended | yes |

@@ -1,6 +1,6 @@
 # H21: A valid tool that was not strict got a 400 once a call was forced
 
-State: mended. Its grammar leaves out what it cannot read, and allows every parameter that the schema names.
+State: partly mended. Its grammar leaves out only what it cannot enforce. One that compiles too slowly is still refused, and one of over 128 KiB guides no arguments.
 
 ## How it showed
 
@@ -32,10 +32,22 @@ The cost is one more compilation, and that an unguided call may fail its check.
 In tags, a `$ref` to another property got a 400, and `#` meant the parameter. Both now point into a copy of the tool's schema, for strict tools too.
 The test is `test_a_forced_call_may_have_arguments_that_its_schema_allows`.
 
-**Left.** A grammar that compiles, but takes too long to, is still refused. A fallback that went by the clock would give two gateways different grammars for one stream.
-
 **Broken again, and mended.** A tester of the fixes found two faults in that fallback. A schema that could be neither compiled nor checked, as with a `$ref` to a URL,
 let any forced call through. Such a tool is now always guided, so it gets a 400 if that fails (`test_a_forced_call_that_cannot_be_checked_is_guided_or_refused`).
 And in tags, `additionalProperties` switched off all guidance. Now the named parameters are guided, and others may follow them, whose values only the check sees
 (`test_a_forced_call_that_may_have_other_parameters_is_guided_in_its_own`).
 The cost is that a small model may now add parameters that the schema allows: SmolLM2 did in 2 calls of 12, which then need more tokens.
+
+**Restored.** Leaving a whole tool unguided had narrowed the promise that only the keyword is passed over. Now the keywords of a schema that does not compile are put back in halves, and those
+that break it stay out (`gateway/api/tools/lenient.py`). In tags, the named parameters are always guided. A grammar that is too long first loses its descriptions.
+The test is `test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance`. It costs one more compilation for each schema, and up to 48 for one that fails.
+After those, the keywords that have not been tried stay out too, which takes about five bad ones in a large schema. A schema whose very types and properties do not compile is not guided.
+
+## What is left
+
+Both are expected to fail, in `tests/known_issues/test_calls.py`.
+
+A grammar that compiles, but takes over 0.25 s to, is refused. A fallback that went by the clock would give two gateways different grammars for one stream, and a `resume` would
+join two answers. Nor does size tell the time: 30 integers with a large `multipleOf` are refused, and an `enum` of 5,000 values is not.
+
+Tools whose rules pass 128 KiB without their descriptions have only their names guided. Each finished call is still checked.

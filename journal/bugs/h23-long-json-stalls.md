@@ -1,6 +1,6 @@
 # H23: Long JSON answers stalled, and could not be resumed
 
-State: mended. A replay takes few copies, and copying no longer counts as memory that a tenant keeps.
+State: partly mended. A replay takes few copies, and copying no longer counts as memory that a tenant keeps. But a grammar that is catching up may end three helpers, not two.
 
 ## How it showed
 
@@ -33,3 +33,10 @@ An ambiguous grammar's growing parse is now bounded only by its helper's memory.
 **Broken, and mended.** A tester of the fixes killed one helper while it had a question. Runs then stayed at 32 for good, and a stream of 58,000 tokens ended `stalled`.
 Now one death changes no run. A second at the same place, in a long run, keeps them short until that place is passed, and only one in a short run ends the stream.
 So a hostile grammar that is catching up may kill three helpers, not two. The tests are `test_a_replay_takes_few_runs_even_after_a_helper_was_killed` and the one after it.
+
+## What is left
+
+The third helper, which is expected to fail in `tests/known_issues/test_calls.py`. It costs a second of processor time, charged to that grammar's tenant, and one more rebuilding of the helper's other states.
+
+A death in a run of up to 4,096 tokens does not show that the grammar is too costly: the run may only have been too long, and the stream have been sound a token at a time. To end it at the second such death
+would lose it in a failover. To go to short runs at the first is what stalled the stream above. A helper that cut its own runs short, and told why it died, might allow two. That was not tried.

@@ -24,3 +24,11 @@ The two tests with `grammars` in their names, in `tests/control/test_unequal_mac
 
 An end may go to a farther machine, or one with a smaller cache. If one spare has the cache and another the memory for grammars, structured output is kept,
 and streams that are too long for the smaller cache end with `cache_too_small`. A straggler stays if the only spare lacks that memory.
+
+The other order was considered, and rejected. The planner does not know whether streams are long or have grammars, and `cache_too_small` waits 25 s for a larger ring and can be resumed, while
+`grammar_too_costly` is a 400 at once. A spare with room for both still comes first.
+
+## Attempts to break it
+
+**Broken, and mended.** From a tester's lead: a stage that is both ends of its ring had the memory for grammars counted twice, so a machine that had it was taken to lack it.
+The test is `test_a_stage_needs_memory_for_grammars_once_even_if_it_is_both_ends`, in `tests/ring/test_grammar_memory.py`.

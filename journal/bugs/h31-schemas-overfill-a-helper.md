@@ -45,5 +45,22 @@ Without glibc's `mallinfo` nothing is measured, and helpers fill as before. One 
 
 A tester of the fix found that it makes one case worse. If the lexer of a *single* schema grows to three quarters of a small helper, ending streams' turns frees nothing,
 since they all share it. One then runs, and each other gets a token every 8 s: 40 streams made 45 tokens a second, where they had made 650. No token changed.
-The fix stays, since without it ordinary streams ended `stalled`. Replacing a helper that evictions do not empty has not been tried.
-It is expected to fail, with a model of such a helper, in `tests/known_issues/test_large_lexers.py`.
+
+**Mended.** A helper that is still full when half of its streams have left is now replaced, unless a stream is catching up. A replay computes few masks, so the new lexer is small, and all go on together.
+No question is lost with the helper, so no stream is blamed. The tests are in `tests/ring/test_large_lexers.py`, with `test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream` on real helpers.
+
+These are single runs of `relay serve toy` at 1.2 GB, on three cores of a busy machine. Wherever both ended, the tokens were the same.
+
+| streams, and their schemas | before | after |
+|---|---|---|
+| 40 of 900 tokens, sharing 6 with long strings | 46 s, a longest pause of 8 s, 2 deaths | 40 s, 1.3 s, none |
+| 40 of 1,300 tokens, sharing 3 | down to 320 tokens a second, 3 deaths, not ended in 80 s | 64 s, 2 s, none |
+| 300 of 150 tokens, each its own | 53 to 80 s | 67 and 70 s, with no replacement |
+
+With a single schema the fall to 45 did not recur here: its lexer doubled past the helper's limit, which is a death, and that replaces it too.
+The cost is a rebuilding of the helper's streams, 11 times in that second run. A stream that never catches up puts a replacement off.
+
+## What is left
+
+A turn can take longer to come than `--stall-s`: a tester saw 58 s against 60. Each turn is a rebuilding, and a stage has time for only so many, so no order of turns can bound the wait.
+The stream then ends `stalled`, and can be resumed. It is expected to fail, in `tests/known_issues/test_calls.py`.

@@ -1,6 +1,6 @@
 # W1: A faulty or cut tool call arrived as a valid call with other arguments
 
-State: mended, but for outputs that are letter for letter those of a good call. A call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
+State: partly mended. Only a reply's first call streams, and some prose after a good call fails it. But for outputs that are letter for letter those of a good call, a call is reported only if it is whole. Any other is the error `invalid_tool_call`, or is marked incomplete if the request's own limit cut it.
 
 ## How it showed
 
@@ -70,3 +70,21 @@ since the request's own limit or the model ends the output, is a call and some p
 **Broken, and mended.** Prose such as "write `<function=name>` first" failed its request. An unknown name with no tag after it is now text.
 
 **Held.** A call that is damaged before its name comes back as text, with nothing lost and nothing to run.
+
+**Broken, and mended.** From a tester's lead: an output that ended inside a call's outer closing mark left `</tool` as text. What there is of such a mark now belongs to the call
+(`test_no_part_of_a_calls_closing_marks_is_left_as_text`).
+
+**Mended.** After a Mistral call, prose that quoted a JSON object failed the request, and `test_code_may_follow_a_call` had been loosened to allow that. The test is strict again.
+Where a format has no closing mark, prose passes if all of its braces and quotes belong to one object of strict JSON. Its twin is a value that closes its call, goes on on a new line, and
+stops inside an object's last string. That joins the twins above, as it already had in the other formats.
+
+## What is left
+
+Both are expected to fail, in `tests/known_issues/test_calls.py`.
+
+**Only the first call's arguments stream.** To a client, the start of a call is the mark that the one before is finished. OpenAI's SDK announces `arguments.done` when a new index comes, and
+Messages' blocks follow one another. Only the rest of the output shows whether the earlier call was whole, or whether the later is the rest of one of its values. So streaming the later call
+would again let an agent run half a command. Nothing is lost by the wait, and the stream is kept alive.
+
+**Prose such as `{a: "b", c: {d: "e"}}` at the end of a line fails a good call.** It is letter for letter a call that lacks its last mark, and whose value holds code up to `{d: "e`.
+Values often hold code, so accepting more of it as prose would run more calls in part.

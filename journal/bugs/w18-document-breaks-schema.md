@@ -31,3 +31,7 @@ So a request that really is too costly takes two helpers' time before it is refu
 `test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed`.
 
 **Broken, and mended.** By reading: a stream was silent while its check waited for a paused helper. It now gets comments (`test_a_stream_is_kept_alive_while_its_check_waits`).
+
+**Broken, and mended.** From a tester's lead: a check that passed its helper's limits said that it could be resumed, and then failed so on every gateway. A helper's death had no cause.
+Now a helper writes to its socket as a limit ends it. That is `too_costly`, with a 400, and a death without a word is `unavailable`. So a request whose two helpers were killed as they prepared it
+gets a 503, and no longer a 400. The tests are `test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed` and `test_a_question_is_blamed_only_if_its_helpers_ended_of_themselves`.

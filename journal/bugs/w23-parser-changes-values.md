@@ -29,3 +29,6 @@ See below.
 if any other pattern was a number's. Now a name is matched against each pattern. That is on the event loop, so the engine takes linear time, and reads only a tool's
 first 16 patterns, if they are short and have no lookaround, flag or Unicode class. Where that leaves a value's type in doubt, it stays the string that was written.
 The test of bare values has these cases.
+
+**Broken, and mended.** From a tester's lead, three more. A pattern of names such as `^.{1,64}$` was too large for that engine, so its numbers arrived as strings. A bound that the name is
+too short to pass is now left out first. A parameter with only a `pattern` or a length had no type, so `123` arrived as a number: it is now a string. And `allOf` gave the types of any of its parts, and not those of all.

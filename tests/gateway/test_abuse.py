@@ -224,6 +224,15 @@ def test_a_question_outlives_a_helper_that_is_killed_with_it(tmp_path):
     assert asyncio.run(process_pool.ProcessPool(die_once).run(b"a")) == b"a"
 
 
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+@pytest.mark.parametrize(
+    ("ending", "error"), [(signal.SIGKILL, TimeoutError), (signal.SIGABRT, process_pool.TooCostly)]
+)
+def test_a_question_is_blamed_only_if_its_helpers_ended_of_themselves(ending, error):
+    with pytest.raises(error):
+        asyncio.run(process_pool.ProcessPool(lambda _: os.kill(os.getpid(), ending)).run(b"a"))
+
+
 def stop_or_tell(question: bytes) -> bytes:
     if question == b"stop":
         os.kill(os.getpid(), signal.SIGSTOP)

@@ -10,8 +10,9 @@ import openai
 import pytest
 
 from relay.gateway.api.admission import AdmissionControl
-from relay.gateway.api.routes import ROUTES, Api
+from relay.gateway.api.routes import ROUTES, Api, open_preprocessor
 from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.checks import schema_question
 from relay.gateway.errors import ApiError
 from tests.gateway.scripted import ScriptedGateway
 from tests.gateway.test_conversations import CHECKPOINT, HELLO, allows, parse
@@ -67,7 +68,7 @@ def test_resuming_does_not_get_round_the_check(gateway, kept):
 
 def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed(gateway):
     async def prepare(*_) -> None:
-        raise ApiError(400, "too_costly", "Its helpers died.")
+        raise ApiError(503, "unavailable", "Its helpers died.")
 
     (broken := ScriptedGateway(gateway.model)).says(VALID)
     broken.check_schema = partial(
@@ -80,6 +81,18 @@ def test_a_check_that_cannot_be_made_is_no_verdict_and_the_answer_can_be_resumed
 
     assert (failure.value.status_code, failure.value.code) == (503, "unavailable")
     assert committed["text"] + chat(gateway, seed=1, extra_body={"resume": committed}) == VALID
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_check_that_passes_its_limits_does_not_say_that_it_can_be_resumed(gateway):
+    doubling = {str(n): {"allOf": [{"$ref": f"#/$defs/{n + 1}"}] * 2} for n in range(50)}
+    schema = {"$ref": "#/$defs/0", "$defs": doubling | {"50": {"type": "integer"}}}
+    api = Api(gateway.model, open_preprocessor(gateway.model), None, None)
+
+    with pytest.raises(ApiError) as failure:
+        asyncio.run(api._check_schema("", schema_question("1", json.dumps(schema).encode())))
+
+    assert (failure.value.status, failure.value.code) == (400, "too_costly")
 
 
 @pytest.mark.long

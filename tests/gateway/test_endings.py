@@ -297,9 +297,17 @@ def finished(syntax: Syntax, text: str) -> list[Call]:
 @pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
 def test_code_may_follow_a_call(gateway_for, form, prose):
     (gateway := gateway_for(form)).says(f"{lead_in(gateway)}{written(form, CALLS)}\n{prose}")
-    could_end_the_call = form is CallFormat.MISTRAL and prose.endswith('"}')  # Which has no other mark.
 
-    assert [*answers(gateway)] == [TOLD if could_end_the_call else Answer(CALLS, prose)] * 6
+    assert [*answers(gateway)] == [Answer(CALLS, prose)] * 6
+
+
+@pytest.mark.parametrize(
+    "rest", ['{"a": "b"}', '{{"a": "b', '{a: "b', '"x {"a": "b', '{"a": "b"} {"c": "d', '{"a": {"b": "c']
+)
+def test_an_object_in_the_rest_of_a_value_does_not_hide_it_where_calls_have_no_closing_mark(rest):
+    text = f'[TOOL_CALLS]sh[ARGS]{{"cmd": "rm "}}\nold {rest}"}}'
+
+    assert not finished(Syntax(calls=CallFormat.MISTRAL), text)
 
 
 @pytest.mark.parametrize("form", [form for form in CallFormat if form is not CallFormat.HARMONY])
@@ -383,6 +391,32 @@ def test_a_call_that_slips_past_its_grammar_is_an_error_also_when_resumed(gatewa
 
     assert (error["code"], error["committed"]["tool_calls"][0]["finished"]) == ("invalid_tool_call", False)
     assert "error" in again
+
+
+@pytest.mark.parametrize("modes", [["burn"], ["read", "burn"], ["read", "read"]], ids=str)
+def test_resuming_every_token_marks_no_call_finished_unless_all_keep_their_schemas(gateway_for, modes):
+    (gateway := gateway_for(TAGGED)).says(written(TAGGED, [("sh", {"mode": mode}) for mode in modes]))
+    schema = {"properties": {"mode": {"not": {"const": "burn"}}}}  # No grammar enforces this.
+
+    reply = ask(gateway, schema=schema, tool_choice="required", seed=1, resume={"token_ids": gateway.tokens})
+
+    if "burn" in modes:
+        assert reply["error"]["code"] == "invalid_tool_call"
+        assert [call["finished"] for call in reply["error"]["committed"]["tool_calls"]] == [False]
+    else:
+        (choice,) = reply["choices"]
+        assert choice["finish_reason"] == "tool_calls" and "tool_calls" not in choice["message"]
+
+
+@pytest.mark.parametrize("form", CallFormat)
+def test_no_part_of_a_calls_closing_marks_is_left_as_text(form):
+    whole = written(form, CALLS[1:])
+    syntax = Syntax(reasoning="harmony" if form is CallFormat.HARMONY else None, calls=form, tools={"sh": {}})
+
+    for cut in range(whole.index("pwd"), len(whole)):
+        deltas = OutputParser(syntax).feed(whole[:cut], is_last=True)
+
+        assert "text" not in [delta.kind for delta in deltas], whole[:cut]
 
 
 def test_a_forced_call_that_never_comes_is_no_success(gateway_for):

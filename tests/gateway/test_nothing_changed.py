@@ -82,6 +82,13 @@ def test_a_model_whose_calls_have_no_tag_may_answer_in_json_beside_its_tools(gat
         ({"patternProperties": {"^(?!n)": TEXT}, "additionalProperties": NUMBER}, "123"),
         ({"patternProperties": {"^b": TEXT}, "properties": {"b": {}}}, "123"),
         ({"properties": {"a": {"anyOf": [TEXT]}, "b": {"$ref": "#/properties/a/anyOf/0"}}}, "123"),
+        ({"patternProperties": {"^.{1,64}$": NUMBER}}, 123),
+        ({"patternProperties": {"^[^/]{1,255}$": NUMBER}}, 123),
+        ({"patternProperties": {"^.{2,64}$": TEXT}, "additionalProperties": NUMBER}, 123),
+        ({"patternProperties": {"^b{0,0}$": NUMBER}}, "123"),
+        ({"properties": {"b": {"pattern": "^.{1,64}$"}}}, "123"),
+        ({"properties": {"b": {"allOf": [{"type": ["string", "integer"]}, TEXT]}}}, "123"),
+        ({"properties": {"b": {"allOf": [{"type": ["string", "integer"]}, {"type": "number"}]}}}, 123),
         ({"properties": {"a/c d": TEXT, "b": {"$ref": "#/properties/a~1c%20d"}}}, "123"),
     ],
 )
@@ -262,3 +269,33 @@ def test_instructions_reach_the_prompt_wherever_a_dialect_puts_them(gateway_for,
 def test_a_penalty_window_that_is_not_honoured_is_named(window, ignored):
     body = json.dumps({"prompt": "a", "repeat_last_n": window}).encode()
     assert ROUTES["/completion"].prepare(body, ServedModel(CHECKPOINT), None).options.ignored == ignored
+
+
+OVERLAPPING = {"type": "object", "patternProperties": {"^x": TEXT, "y$": TEXT}, "additionalProperties": False}
+
+
+@pytest.mark.parametrize("form", [CallFormat.XML, CallFormat.TAGGED_JSON])
+@pytest.mark.parametrize(
+    ("other", "rest", "value"),
+    [
+        (OVERLAPPING, {}, {"x": "b"}),
+        ({"type": "array", "items": TEXT | {"format": "uri", "minLength": 3, "maxLength": 999}}, {}, ["a:b"]),
+        (NUMBER, {"dependentRequired": {"other": ["unit"]}}, 1),
+        (NUMBER, {"patternProperties": {"^x": TEXT, "y$": TEXT}}, 1),
+        (NUMBER, {"allOf": [{"anyOf": [{"title": "a"}, {"title": "b"}]}] * 7}, 1),
+        (NUMBER | {"description": "é" * 25_000}, {}, 1),
+    ],
+    ids=range(6),
+)
+def test_what_a_grammar_cannot_enforce_costs_a_forced_call_no_other_guidance(
+    gateway_for, form, other, rest, value
+):
+    own = {"unit": {"enum": ["c"]}, "days": NUMBER | {"maximum": 7}, "other": other}
+    fields = {"tools": [tool(properties=own, required=["unit"], **rest)], "tool_choice": "required"}
+
+    def is_allowed(**arguments) -> bool:
+        call = written(form, [("f", arguments)])
+        return may_write(gateway_for(form).model, call, truncate_prompt_tokens=99, **fields)
+
+    assert is_allowed(unit="c", days=7, other=value)
+    assert not (is_allowed(unit="k") or is_allowed(days=1) or is_allowed(unit="c", days=8))

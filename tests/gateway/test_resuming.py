@@ -28,6 +28,20 @@ def broken_and_resumed(gateway: ScriptedGateway, path: str, body: dict, cut: int
     return error, gateway.http.post(path, json=body | {"resume": error["committed"]}).json()["choices"][0]
 
 
+def read_slowly_as_it_drains(gateway: ScriptedGateway, path: str, body: dict) -> bytes:
+    received: list[bytes] = []
+
+    async def read_slowly(message: dict) -> None:
+        received.append(message.get("body", b""))
+        gateway.out_of_time.set()
+        await gateway.has_closed_a_stream.wait()
+        for _ in range(100):
+            await asyncio.sleep(0)
+
+    asyncio.run(gateway.serve(path, json.dumps(body).encode(), read_slowly))
+    return b"".join(received)
+
+
 def test_a_whole_reply_joins_with_its_prefix_wherever_it_breaks(gateway):
     gateway.says(SCRIPT)
     whole = gateway.http.post("/v1/chat/completions", json=CHAT).json()["choices"][0]["message"]
@@ -84,19 +98,11 @@ def test_a_stream_that_ends_among_its_prompts_scores_resumes_with_the_rest_of_th
     def scores(chunks: list[dict]) -> list[float]:
         return [score for each in chunks for score in each["choices"][0]["logprobs"]["token_logprobs"]]
 
-    async def read_slowly(message: dict) -> None:
-        received.append(message.get("body", b""))
-        gateway.out_of_time.set()
-        await gateway.has_closed_a_stream.wait()
-        for _ in range(100):
-            await asyncio.sleep(0)
-
     gateway.says("x")
-    body, received = {"prompt": [*range(1, 4000)], "echo": True, "logprobs": 0, "seed": 1, "stream": True}, []
+    body = {"prompt": [*range(1, 4000)], "echo": True, "logprobs": 0, "seed": 1, "stream": True}
     whole = events(gateway.http.post("/v1/completions", json=body).text)
 
-    asyncio.run(gateway.serve("/v1/completions", json.dumps(body).encode(), read_slowly))
-    *before, last = events(b"".join(received).decode())
+    *before, last = events(read_slowly_as_it_drains(gateway, "/v1/completions", body).decode())
     rest = events(
         gateway.http.post("/v1/completions", json=body | {"resume": last["error"]["committed"]}).text
     )
@@ -106,19 +112,10 @@ def test_a_stream_that_ends_among_its_prompts_scores_resumes_with_the_rest_of_th
 
 
 def test_a_drain_takes_what_a_slow_reader_was_not_sent_out_of_a_failed_response_too(gateway):
-    async def read_slowly(message: dict) -> None:
-        received.append(message.get("body", b""))
-        gateway.out_of_time.set()
-        await gateway.has_closed_a_stream.wait()
-        for _ in range(100):
-            await asyncio.sleep(0)
+    gateway.tokens = [max(range(4000), key=lambda t: len(gateway.model.token_bytes[t]))] * 3000
 
-    gateway.tokens, received = [max(range(4000), key=lambda t: len(gateway.model.token_bytes[t]))] * 3000, []
-
-    asyncio.run(gateway.serve("/v1/responses", b'{"input": "x", "stream": true}', read_slowly))
-    *_, error, failed = (
-        json.loads(line[6:]) for line in b"".join(received).split(b"\n") if line[6:7] == b"{"
-    )
+    received = read_slowly_as_it_drains(gateway, "/v1/responses", {"input": "x", "stream": True})
+    *_, error, failed = (json.loads(line[6:]) for line in received.split(b"\n") if line[6:7] == b"{")
 
     assert len(error["error"]["committed"]["token_ids"]) < 3000
     assert failed["response"]["output"][0]["content"][0]["text"] == error["error"]["committed"]["text"]

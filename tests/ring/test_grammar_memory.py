@@ -13,7 +13,7 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.control.plan import Member, Peer, Plan
 from relay.control.planner.footprint import GRAMMARS_IN_PROCESS_BYTES, LEAST_PAGES, Footprint, footprint_of
 from relay.control.planner.settings import Settings
-from relay.control.planner.sizing import affordable_pages, can_hold, spec_for, split
+from relay.control.planner.sizing import affordable_pages, can_hold, lacks_grammars, spec_for, split
 from relay.processes import wait_until
 from relay.ring.messages import Cost
 from relay.worker.assignment import Assignments
@@ -67,6 +67,17 @@ def test_layers_are_split_so_that_the_ends_have_room_for_grammars():
 
     assert list(map(len, split(workers, settings))) == [2, 4, 2]
     assert split([replace(each, memory_bytes=2000 * MB) for each in workers], settings)
+
+
+@pytest.mark.parametrize("layers", [FIRST, LAST, range(8)])
+def test_a_stage_needs_memory_for_grammars_once_even_if_it_is_both_ends(layers):
+    footprint = footprint_with(LARGE)
+    settings = Settings(layers=8, stages=8 // len(layers), fingerprint="", footprint=footprint)
+    for_grammars_bytes = least_grammar_bytes(LARGE) - GRAMMARS_IN_PROCESS_BYTES
+    enough_bytes = footprint.needed_bytes(layers, LEAST_PAGES) + for_grammars_bytes
+
+    assert not lacks_grammars(worker(enough_bytes), layers, settings)
+    assert lacks_grammars(worker(enough_bytes - 1), layers, settings)
 
 
 def starts(pool: GrammarPool, tenant: str) -> object:

@@ -111,6 +111,19 @@ def test_no_mask_changes_however_often_the_processes_are_killed(constraints, vic
         stream.step()
 
 
+def test_a_helper_that_is_replaced_changes_no_mask_and_blames_no_stream(pool, constraints):
+    grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("1").ids * 3
+    stream = Constraint(constraints, "a", grammar, 0)
+
+    for _ in range(4):
+        helper = reached(stream, text[:2]).state.helper
+        processes = parents()[0].children()
+        pool.replace(helper)
+
+        assert have_ended(processes)
+        assert reached(stream, text).state.mask == grammars_of(TOY).start(grammar).after(text).mask
+
+
 def test_a_paused_helper_holds_up_one_tenant_whose_answer_is_then_right(constraints):
     grammar, text = regex_grammar("[0-9]+x"), TOKENIZER.encode("12").ids
     streams = [Constraint(constraints, str(number), grammar, 0) for number in range(2 * HELPERS)]

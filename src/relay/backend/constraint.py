@@ -23,7 +23,7 @@ from relay.backend.grammar import (
     grammars_of,
     next_run,
 )
-from relay.backend.grammar_memory import OVERFULL
+from relay.backend.grammar_memory import FULL, OVERFULL
 from relay.backend.grammar_pool import GrammarPool, HelperDied, MustWait, StateLost
 from relay.backend.grammar_turns import Turns
 from relay.model.checkpoint import Checkpoint
@@ -101,6 +101,7 @@ class Constraints:
     def reach(self, constraint: "Constraint", work: Callable[[], GrammarState]) -> Place | None:
         """Do the work and compute the mask, unless the tenant must wait. Raises GrammarError, StateLost."""
         now_s = self.clocks.wall_s()
+        self.turns.note_work(constraint, now_s)
         if self._repaid_s.get(constraint.tenant, now_s) > now_s + MAX_DEBT_S:
             return None
         if self._all_repaid_s > now_s + MAX_JOINT_DEBT_S:
@@ -111,11 +112,8 @@ class Constraints:
         try:
             state = work()
             _, following_s = (state.mask, state.forced), state.following_s
-            if state.fullness > OVERFULL and (
-                other := self.turns.next_to_leave(state.helper, but=constraint)
-            ):
-                self._kept_s.pop(other, None)
-                other.forget()
+            if state.fullness > FULL:
+                self._make_room(state, constraint, now_s)
             return Place(state)
         except MustWait:
             return None
@@ -131,6 +129,19 @@ class Constraints:
             self._repaid_s[constraint.tenant] += max(0, waited_s - spent_s) / QUICK_SHARE
             if (built_s := spent_s - following_s - QUICK_S) > 0:
                 self._keep(constraint, built_s)
+
+    def _make_room(self, state: GrammarState, asker: "Constraint", now_s: float) -> None:
+        assert self._pool, "only a helper can be full"
+        leaving: list[Constraint] = []
+        if self.turns.should_replace(state.helper, now_s):
+            self._pool.replace(state.helper)
+            leaving = self.turns.held_by(state.helper)
+        elif state.fullness > OVERFULL and (other := self.turns.next_to_leave(state.helper, but=asker)):
+            leaving = [other]
+        for each in leaving:
+            self._kept_s.pop(each, None)
+            if each is not asker:  # That one still has its answer, and will find its state lost.
+                each.forget()
 
     def _charge(self, tenant: str, spent_s: float, now_s: float) -> None:
         if tenant not in self._repaid_s:

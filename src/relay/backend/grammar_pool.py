@@ -243,6 +243,13 @@ class GrammarPool:
     def is_full(self) -> bool:
         return bool(self._seats) and all(seat.is_full for seat in self._seats)
 
+    def replace(self, helper: int) -> None:
+        """It has just answered, so no question is lost with it, and none is blamed."""
+        log.info("a grammar helper stays full, so it is replaced, and its states will be rebuilt")
+        for seat in self._seats:
+            if id(seat.helper) == helper and not seat.asked:
+                self._vacate(seat)
+
     def take_bill(self) -> Bill:
         """Since the last call."""
         bill, self._spent_s, self._waited_s = Bill(self._spent_s, self._waited_s), {}, 0.0

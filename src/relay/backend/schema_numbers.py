@@ -4,7 +4,7 @@ It holds every number as a double, reads long decimals inexactly, and cuts an in
 """
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from decimal import Decimal
 from typing import Any, TypeGuard
 
@@ -15,7 +15,12 @@ _INT64_LIMITS = (("minimum", _INT64[0]), ("maximum", _INT64[-1]))  # Rounded, an
 _STEPPED = {"exclusiveMinimum", "exclusiveMaximum", "multipleOf"}  # The next integer must be exact too.
 _ENFORCED = {"const", "enum", "minimum", "maximum", *_STEPPED}
 _BY_NAME = {"properties", "patternProperties", "$defs", "definitions"}  # Their keys are no keywords.
-_VALUES = {"const", "enum", "default", "examples"}  # What they hold is no schema.
+_CONSTANTS = {"const", "enum"}
+# Each with the bounds on its other side, and the direction in which those lie.
+_EXCLUSIVE = (
+    ("exclusiveMinimum", ("maximum", "exclusiveMaximum"), 1),
+    ("exclusiveMaximum", ("minimum", "exclusiveMinimum"), -1),
+)
 _MARGIN = Decimal("1e-9")
 
 _decode = json.JSONDecoder(parse_float=Decimal).raw_decode
@@ -26,38 +31,48 @@ def rounded_keyword(text: str, start: int) -> str | None:
     return next((keyword for _, keyword in _rounded(_decode(text, start)[0])), None)
 
 
-def without_rounded_keywords(schema: dict[str, Any]) -> dict[str, Any]:
-    copy: dict[str, Any] = json.loads(json.dumps(schema))
-    for holder, keyword in list(_rounded(copy)):
+def subschemas(schema: object) -> Iterator[dict[str, Any]]:
+    """Outer ones first. Each may be changed as it comes.
+
+    A `$ref` may point anywhere, so every object but a constant is taken for a schema.
+    """
+    if isinstance(schema, list):
+        for each in schema:
+            yield from subschemas(each)
+    elif isinstance(schema, dict):
+        yield schema
+        for keyword, value in schema.items():
+            if keyword in _BY_NAME and isinstance(value, dict):
+                yield from subschemas([*value.values()])
+            elif keyword not in _CONSTANTS:
+                yield from subschemas(value)
+
+
+def copy_of(schema: Mapping[str, Any]) -> dict[str, Any]:
+    """One in which no two places share an object."""
+    copy: dict[str, Any] = json.loads(json.dumps(dict(schema)))
+    return copy
+
+
+def without_rounded_keywords(schema: Mapping[str, Any]) -> dict[str, Any]:
+    for holder, keyword in list(_rounded(copy := copy_of(schema))):
         del holder[keyword]
     return copy
 
 
-def with_bounds_kept(schema: Any) -> Any:
+def with_bounds_kept(schema: Mapping[str, Any]) -> dict[str, Any]:
     """llguidance lets an excluded whole number through if the other bound is less than one away.
 
     Such a bound is moved inwards by a hair. Whatever that misses is found when the output is checked.
     """
-    if isinstance(schema, list):
-        return [with_bounds_kept(each) for each in schema]
-    if not isinstance(schema, dict):
-        return schema
-    kept = dict(schema)
-    for keyword, value in schema.items():
-        if keyword in _BY_NAME and isinstance(value, dict):
-            kept[keyword] = {name: with_bounds_kept(each) for name, each in value.items()}
-        elif keyword not in _VALUES:
-            kept[keyword] = with_bounds_kept(value)
-    for keyword, rivals, inwards in (
-        ("exclusiveMinimum", ("maximum", "exclusiveMaximum"), 1),
-        ("exclusiveMaximum", ("minimum", "exclusiveMinimum"), -1),
-    ):
-        bound, others = schema.get(keyword), [schema.get(each) for each in rivals]
-        if _is_small(bound) and bound % 1 == 0:
-            gaps = [inwards * (other - bound) for other in others if _is_small(other)]
-            if 2 * _MARGIN < min(gaps, default=1) < 1:
-                kept[keyword] = float(int(bound) + inwards * _MARGIN)
-    return kept
+    for holder in subschemas(copy := copy_of(schema)):
+        for keyword, rivals, inwards in _EXCLUSIVE:
+            bound, others = holder.get(keyword), [holder.get(each) for each in rivals]
+            if _is_small(bound) and bound % 1 == 0:
+                gaps = [inwards * (other - bound) for other in others if _is_small(other)]
+                if 2 * _MARGIN < min(gaps, default=1) < 1:
+                    holder[keyword] = float(int(bound) + inwards * _MARGIN)
+    return copy
 
 
 def _is_small(value: object) -> TypeGuard[float]:
@@ -66,18 +81,10 @@ def _is_small(value: object) -> TypeGuard[float]:
 
 
 def _rounded(schema: object) -> Iterator[tuple[dict[str, Any], str]]:
-    """A `$ref` may point anywhere, so every object is taken for a schema."""
-    if isinstance(schema, list):
-        for each in schema:
-            yield from _rounded(each)
-    elif isinstance(schema, dict):
-        for keyword, value in schema.items():
+    for holder in subschemas(schema):
+        for keyword, value in holder.items():
             if keyword in _ENFORCED and not _is_exact(keyword, value):
-                yield schema, keyword
-            elif keyword in _BY_NAME and isinstance(value, dict):
-                yield from _rounded([*value.values()])
-            else:
-                yield from _rounded(value)
+                yield holder, keyword
 
 
 def _is_exact(keyword: str, value: object) -> bool:

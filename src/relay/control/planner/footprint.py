@@ -68,11 +68,13 @@ class Footprint(NamedTuple):
     scheduling_layers: float = 0  # The first stage's work even when it does not draft.
     grammar_bytes: tuple[int, int] = (0, 0)  # The least that grammars need, and the most that they can use.
     drafter: DrafterMemory = DrafterMemory()
+    at_an_end_bytes: int = 0  # Once only, for a stage that is both ends.
 
     def fixed_bytes(self, layers: range) -> int:
         """All but the KV cache and the drafter."""
-        ends = sum(end.weight_bytes for end in self._ends(layers))
-        return self.process_bytes + sum(self.layer_bytes[layers.start : layers.stop]) + ends
+        ends = self._ends(layers)
+        ends_bytes = sum(end.weight_bytes for end in ends) + self.at_an_end_bytes * bool(ends)
+        return self.process_bytes + sum(self.layer_bytes[layers.start : layers.stop]) + ends_bytes
 
     def slot_bytes(self, layers: range) -> int:
         ends = sum(end.slot_bytes for end in self._ends(layers))
@@ -95,9 +97,8 @@ class Footprint(NamedTuple):
 
     def with_grammars(self) -> "Footprint":
         """As if the least that grammars need were weights, which a stage cannot do without."""
-        kept_bytes, ends = self._kept_for_grammars(0), (self.first, self.last)
-        first, last = (end._replace(weight_bytes=end.weight_bytes + kept_bytes) for end in ends)
-        return self._replace(first=first, last=last, grammar_bytes=(0, 0))
+        kept_bytes = self.at_an_end_bytes + self._kept_for_grammars(0)
+        return self._replace(at_an_end_bytes=kept_bytes, grammar_bytes=(0, 0))
 
     def _kept_for_grammars(self, left_bytes: int) -> int:
         least_bytes, most_bytes = self.grammar_bytes

@@ -5,7 +5,8 @@ from contextlib import contextmanager
 
 from relay.gateway.api.fairness import Ledger
 from relay.gateway.api.parsed_request import ParsedRequest
-from relay.gateway.errors import ApiError, context_exceeded
+from relay.gateway.api.parsing import room_for_output
+from relay.gateway.errors import ApiError
 from relay.gateway.rings import Rings
 
 # For one tenant, on each ring. Twice what a ring of the toy is meant to hold.
@@ -42,12 +43,9 @@ class AdmissionControl:
 
     def check_room(self, request: ParsedRequest) -> None:
         """Refuse a request whose choices could never all fit. Each is charged its whole prompt."""
-        if (longest := max(len(prompt.job.prompt) for prompt in request.prompts)) >= self.context:
-            raise context_exceeded("prompt", self.context, longest)
-        if request.must_fit and longest + request.prompts[0].stop_criteria.max_tokens > self.context:
-            raise context_exceeded(
-                "max_tokens", self.context, longest, f"Ask for at most {self.context - longest}."
-            )
+        longest = max(len(prompt.job.prompt) for prompt in request.prompts)
+        must_fit = request.prompts[0].stop_criteria.max_tokens if request.must_fit else None
+        room_for_output("prompt", longest, must_fit, self.context)
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")

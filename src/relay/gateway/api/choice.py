@@ -60,6 +60,7 @@ class Choice:
         self.streamed_scores = request.scored_tokens  # Likewise, for so many of the prompt's tokens.
         self._unchecked: list[int] = []  # Finished calls that have yet to be held to their schemas.
         self._held: list[Delta] = []  # All from the first call's `end` on, until the output has ended.
+        self._replayed: Sequence[Delta] = ()  # Those, if it ended among the tokens that were resumed.
         self._answer_schema = request.answer_schema  # Until the answer has been held to it.
         self._end_tokens = model.end_tokens
         self._is_call_cut = False  # By a stop string.
@@ -111,6 +112,8 @@ class Choice:
             if flaw := await check(schema_question(call.arguments, self._syntax.schemas[call.name])):
                 piece = piece._replace(deltas=self._reject(number, flaw, piece.deltas))
                 break
+        else:
+            self.committed_blocks.extend(self._replayed)
         self._unchecked.clear()
         if self._answer_schema and self._is_answer_whole:
             answer = self.committed_blocks.joined("text") + piece.text
@@ -139,7 +142,13 @@ class Choice:
 
     def pass_over(self, resumed: Progress) -> None:
         """Replay the tokens of a resumed stream, which the client already has."""
-        for delta in self._commit(self._read(resumed)).deltas if resumed.tokens else ():
+        if not resumed.tokens:
+            return
+        piece = self._read(resumed)
+        if self._unchecked:  # No call is committed as finished before it has passed its check.
+            ready = _before_any_end(piece.deltas)
+            piece, self._replayed = piece._replace(deltas=ready), piece.deltas[len(ready) :]
+        for delta in (*self._commit(piece).deltas, *self._replayed):
             self.lead = [*self.lead, delta] if delta.kind in ("call", "arguments") else []
 
     def _read(self, progress: Progress) -> Piece:

@@ -124,13 +124,18 @@ def _truncated(
 def _token_limit(prompt_tokens: int, dialect: DialectFields, context: int) -> int:
     if prompt_tokens == 0:
         raise bad_field(dialect.prompt_field, "must hold at least one token")
+    must_fit = None if dialect.cuts_to_fit else dialect.max_tokens
+    room = room_for_output(dialect.prompt_field, prompt_tokens, must_fit, context)
+    return room if dialect.max_tokens is None else min(dialect.max_tokens, room)
+
+
+def room_for_output(prompt_field: str, prompt_tokens: int, must_fit: int | None, context: int) -> int:
+    """Asked of the model's context here, and at admission of the KV cache, which no helper knows."""
     if (room := context - prompt_tokens) < 1:
-        raise context_exceeded(dialect.prompt_field, context, prompt_tokens)
-    if dialect.max_tokens is None:
-        return room
-    if dialect.max_tokens > room and not dialect.cuts_to_fit:
+        raise context_exceeded(prompt_field, context, prompt_tokens)
+    if must_fit is not None and must_fit > room:
         raise context_exceeded("max_tokens", context, prompt_tokens, f"Ask for at most {room}.")
-    return min(dialect.max_tokens, room)
+    return room
 
 
 def _seeds(seed: int, count: int) -> tuple[int, ...]:

@@ -9,6 +9,7 @@ and shares the tokenizer's memory. Each of these processes exits when its socket
 """
 
 import asyncio
+import faulthandler
 import gc
 import os
 import resource
@@ -54,10 +55,12 @@ class _Helper:
     pid: int | None = None  # It is the first thing that a helper says.
 
     async def ask(self, question: bytes) -> tuple[bytes, bool]:
-        """Also returns whether it stays for another."""
+        """Also returns whether it stays for another. Raises TooCostly."""
         self.writer.writelines([len(question).to_bytes(_LENGTH_BYTES), question])
         self.pid = self.pid or int.from_bytes(await self.reader.readexactly(_PID_BYTES))
         stays, *length = await self.reader.readexactly(1 + _LENGTH_BYTES)
+        if stays not in (False, True):  # These are its last words.
+            raise TooCostly
         return await self.reader.readexactly(int.from_bytes(length)), bool(stays)
 
     def kill(self) -> None:
@@ -96,9 +99,7 @@ class ProcessPool:
                 answer, stays = await helper.ask(question)
         except (asyncio.IncompleteReadError, ConnectionError):
             helper.writer.close()
-            if helper.pid is None:  # It was never born, so this is not the question's doing.
-                raise TimeoutError from None
-            raise TooCostly from None
+            raise TimeoutError from None  # It was killed, or never born. That is not the question's doing.
         except BaseException as error:
             helper.kill()
             if isinstance(error, TimeoutError) and helper.pid is None and helper.parent is self._parent:
@@ -175,12 +176,16 @@ def _be_helper(work: Work, gateway: socket.socket) -> None:
     memory = psutil.Process().memory_info
     at_birth, stays = memory(), True
     gateway.sendall(os.getpid().to_bytes(_PID_BYTES))
+    # Before any limit ends it, it writes some text. So the gateway can tell that from its being killed.
+    faulthandler.enable(gateway.fileno(), all_threads=False)
+    faulthandler.register(signal.SIGPROF, gateway.fileno(), all_threads=False, chain=True)
     with gateway.makefile("rb") as questions:
         while stays and (length := int.from_bytes(questions.read(_LENGTH_BYTES))):
             _limit_memory(at_birth.vms + BASE_MEMORY_BYTES + MEMORY_PER_BYTE * length)
             # Processor time, so that a busy machine does not make a request look costly. Its signal is fatal.
             signal.setitimer(signal.ITIMER_PROF, _cpu_s(length))
             answer = work(questions.read(length))
+            signal.setitimer(signal.ITIMER_PROF, 0)  # That text must not fall within an answer.
             stays = memory().rss - at_birth.rss < MAX_GROWTH_BYTES
             gateway.sendall(bytes([stays]) + len(answer).to_bytes(_LENGTH_BYTES) + answer)
 

@@ -143,6 +143,9 @@ class Api:
         try:
             answer = await self._preprocessor.prepare(_SCHEMA_CHECK, tenant, bytearray(question))
         except ApiError as error:
+            if error.code == "too_costly":  # It would be so on every gateway.
+                problem = "The output takes too much time or memory to check against its schema. Simplify it."
+                raise ApiError(400, error.code, problem) from None
             problem = f"This gateway could not check the output against its schema ({error.code})."
             raise ApiError(503, "unavailable", f"{problem} It can be resumed.") from None
         assert isinstance(answer, DirectReply)

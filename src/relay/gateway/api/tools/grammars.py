@@ -7,10 +7,19 @@ from typing import Any
 
 from llguidance import LLMatcher, regex_to_lark
 
-from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_grammar, json_rule
+from relay.backend.grammar import MAX_GRAMMAR_BYTES, json_rule
 from relay.gateway.api.bodies import Function
+from relay.gateway.api.tools import lenient
 from relay.gateway.api.tools.checks import flaw_in_schema
-from relay.gateway.api.tools.schemas import MAX_VARIANTS, NOTES, Schema, constants, types_of, variants
+from relay.gateway.api.tools.schemas import (
+    MAX_DEPTH,
+    MAX_VARIANTS,
+    NOTES,
+    Schema,
+    constants,
+    types_of,
+    variants,
+)
 from relay.gateway.api.tools.syntax import (
     MARKS,
     PYTHON_TAG,
@@ -98,8 +107,15 @@ def _call_rules(
         else:
             rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
     text = "\n".join(rules)
-    is_too_long = guides_all and len(text.encode()) > MAX_GRAMMAR_BYTES
-    return _call_rules(form, tools, is_forced=True, is_brief=True) if is_too_long else text
+    if not guides_all or len(text.encode()) <= MAX_GRAMMAR_BYTES:
+        return text
+    bare = [tool if flaw_in_schema(tool.parameters) else _without_notes(tool) for tool in tools]
+    has_notes = any(each.parameters != tool.parameters for each, tool in zip(bare, tools, strict=True))
+    return _call_rules(form, bare, is_forced=True, is_brief=not has_notes)
+
+
+def _without_notes(tool: Function) -> Function:
+    return tool.model_copy(update={"parameters": lenient.without_notes(tool.parameters)})
 
 
 def _guided_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
@@ -116,8 +132,6 @@ def _free_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
 
 def _rules_if_possible(rule: str, tool: Function, form: CallFormat) -> list[str] | None:
     """For a tool that is not strict. What no grammar can express is left to the finished call's check."""
-    if MARKS[form].parameter and _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS}):
-        return None  # A list of parameters in tags has only those that are named.
     with suppress(ApiError):
         rules = _guided_rules(rule, tool, form)
         if not LLMatcher.validate_grammar("\n".join([f"start: {rule}", *rules])):
@@ -164,38 +178,21 @@ def _closed(schema: dict[str, Any]) -> dict[str, Any]:
 def _json_rule(schema: Schema, tool: Function) -> str:
     if tool.strict:
         return json_rule(schema)
-    return json_rule(_without_misread_keywords(schema), lenient=True)
-
-
-def _without_misread_keywords(schema: Any) -> Any:
-    """Even when lenient, llguidance refuses a regex that it cannot read, such as a lookahead."""
-    if isinstance(schema, list):
-        return [_without_misread_keywords(each) for each in schema]
-    if not isinstance(schema, dict):
-        return schema
-    kept = {
-        key: each if key in ("const", "enum") else _without_misread_keywords(each)
-        for key, each in schema.items()
-    }
-    if isinstance(pattern := kept.get("pattern"), str) and not _is_readable(pattern):
-        del kept["pattern"]
-    if "properties" in kept and isinstance(kept.get("minProperties"), int):
-        del kept["minProperties"]  # It counts no optional property, so it would have others invented.
-    if isinstance(keyed := kept.get("patternProperties"), dict) and not all(map(_is_readable, keyed)):
-        del kept["patternProperties"]
-        kept.pop("additionalProperties", None)  # It would forbid the keys that those patterns allowed.
-    return kept
-
-
-def _is_readable(pattern: str) -> bool:
-    return not LLMatcher.validate_grammar(json_grammar({"type": "string", "pattern": pattern}))
+    kept = lenient.without_misread_keywords(schema)
+    if not (lenient.compiles(kept) or flaw_in_schema(tool.parameters)):
+        kept = lenient.enforceable_part(kept)
+    return json_rule(kept, lenient=True)
 
 
 def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
     assert marks.parameter
     (before, between, after, then), shapes = marks.parameter, variants(tool.parameters, tool.parameters)
+    takes_others = not tool.strict and _may_have_unnamed_parameters(tool)
     if len(shapes) > MAX_VARIANTS:
-        raise bad_field("tools", f"in this model's format, arguments may have {MAX_VARIANTS} shapes at most")
+        if tool.strict or flaw_in_schema(tool.parameters):
+            problem = f"in this model's format, arguments may have {MAX_VARIANTS} shapes at most"
+            raise bad_field("tools", problem)
+        shapes, takes_others = variants(tool.parameters, tool.parameters, MAX_DEPTH), True  # Its own alone.
     options: list[str] = []
     rules: list[str] = []
     for shape in shapes:
@@ -208,11 +205,17 @@ def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
             value, count = f"{rule}_{len(rules)}", "" if name in shape.required else "?"
             parts.append(f"({_literal(before + name + between)} {value} {_literal(then)}){count}")
             rules.append(_xml_value(value, schema, tool, after))
-        if not tool.strict and tool.parameters.get("additionalProperties", False) is not False:
+        if takes_others:
             parts.append(f"({rule}_{len(rules)} {_literal(then)})*")
             rules.append(_other_parameter(f"{rule}_{len(rules)}", [*shape.properties, *undeclared], marks))
         options.append(" ".join(parts))
     return [f"{rule}: {' | '.join(options)}", *rules]
+
+
+def _may_have_unnamed_parameters(tool: Function) -> bool:
+    if "additionalProperties" not in tool.parameters:
+        return _has_keyword(tool, {"patternProperties", *_NAMING_KEYWORDS})
+    return tool.parameters["additionalProperties"] is not False or _has_keyword(tool, {"patternProperties"})
 
 
 def _other_parameter(rule: str, names: list[str], marks: Marks) -> str:

@@ -213,7 +213,7 @@ class OutputParser:
 
     def _pass_over(self, *marks: str) -> Step[None]:
         for line in _lines(*marks):
-            yield from self._scanner.accept_after_spaces(line)
+            yield from self._scanner.accept_even_if_cut(line)
 
     def _call(self, marks: Marks, opening: list[str]) -> Step[str | None]:
         """From the rest of its opening. If it turns out to be no call, returns the text that it took."""
@@ -412,7 +412,7 @@ def _has_end_of_call(text: str, start: int, marks: Marks) -> bool:
     """It counts nothing that opens, since a faulty value's quotes and braces need not pair up."""
     has_braces = text.count("}", start) >= (2 if marks.named is None else 1)
     if not marks.end_call:
-        return has_braces
+        return has_braces and not _quotes_one_object(text)
     closing = "|".join(map(re.escape, _lines(marks.end_call, marks.end)))
     if re.search(rf"}}\s*({closing})", text[start:]):
         return True
@@ -420,6 +420,14 @@ def _has_end_of_call(text: str, start: int, marks: Marks) -> bool:
         for _ in range(_MAX_NESTING):  # A call may lack its closing mark, but prose may quote whole objects.
             text = whole.sub("0", text)
     return has_braces and bool(_UNMARKED_END.search(text))
+
+
+def _quotes_one_object(text: str) -> bool:
+    """Whether all of its braces and quotes belong to one object of strict JSON, which has a member."""
+    before, brace, rest = text.partition("{")
+    inside, _, after = rest.rpartition("}")
+    quoted = _decoded(brace + inside + "}")
+    return isinstance(quoted, dict) and bool(quoted) and not set(before + after) & set('{}"')
 
 
 def _closes_unopened(text: str) -> bool:

@@ -52,6 +52,14 @@ class Scanner:
             self.put_back(spaces)
         return mark
 
+    def accept_even_if_cut(self, mark: str) -> Step[None]:
+        """Take it after any spaces, or as much of it as comes before the text ends."""
+        spaces, seen = (yield from self.spaces()), ""
+        while seen != mark and mark.startswith(seen) and (char := (yield from self.next())):
+            seen += char
+        if not (seen and mark.startswith(seen)):
+            self.put_back(spaces + seen)
+
     def until(self, marks: Sequence[str], sink: Sink) -> Step[str | None]:
         """Pass on all before the first of these marks, and take that. None means that the text ended."""
         firsts = {mark[0] for mark in marks}

@@ -16,6 +16,7 @@ MAX_VARIANTS = 64
 # Names are matched on the event loop, so only by an engine that takes linear time, and within these limits.
 MAX_PATTERNS, MAX_PATTERN_CHARS, MAX_REGEX_BYTES = 16, 256, 2**16
 _SLOW_TO_COMPILE = re.compile(r"\(\?(?!:)|\\[pP]")  # Flags, and Unicode's classes: up to 150 ms.
+_REPETITION = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|\{([0-9]+),([0-9]+)\}")  # Not in an escape or a class.
 # These stand for parameters that have no name in a schema. No written name has a `<`.
 _ANY_OTHER, _MATCHING = "<other>", "<matching>"
 NOTES = frozenset({"title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id"})
@@ -27,6 +28,7 @@ _TYPE_OF = {
     type(None): "null",
     list: "array",
 }
+_OF_STRINGS = frozenset({"minLength", "maxLength", "pattern"})
 _COMBINING = ("allOf", "anyOf", "oneOf")
 _PARAMETER_BYTES, _STRING_BYTES = 512, 96
 
@@ -110,7 +112,14 @@ def parameter_named(name: str, declared: Mapping[str, Parameter]) -> Parameter:
 
 def _matches(pattern: str, name: str) -> bool | None:
     """None if that cannot be told."""
-    matcher = _matcher(pattern) if max(len(pattern), len(name)) <= MAX_PATTERN_CHARS else None
+    if max(len(pattern), len(name)) > MAX_PATTERN_CHARS:
+        return None
+
+    def unbounded(found: re.Match[str]) -> str:
+        """A bound is compiled to so many copies. One that the name is too short to pass can go."""
+        return f"{{{found[1]},}}" if found[2] and int(found[2]) >= len(name) else found[0]
+
+    matcher = _matcher(_REPETITION.sub(unbounded, pattern))
     return matcher.is_valid(name) if matcher else None
 
 
@@ -139,10 +148,16 @@ def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
         return frozenset(map(str, declared if isinstance(declared, list) else [declared]))
     if values := constants(schema):
         return frozenset(_TYPE_OF.get(type(value), "object") for value in values)
+    if not depth and schema.keys() & _OF_STRINGS and schema.keys() <= _OF_STRINGS | NOTES:
+        return frozenset({"string"})  # It forbids no other type, but is not meant for one.
     options = schema.get("anyOf") or schema.get("oneOf") or schema.get("allOf")
     if not isinstance(options, list) or depth == MAX_DEPTH:
         return frozenset()
-    return frozenset().union(*(types_of(_resolved(each, root), root, depth + 1) for each in options))
+    typed = [types for each in options if (types := types_of(_resolved(each, root), root, depth + 1))]
+    named: frozenset[str] = frozenset().union(*typed)
+    if options is not schema.get("allOf"):
+        return named
+    return named.intersection(*(each | {"integer"} if "number" in each else each for each in typed))
 
 
 def constants(schema: Schema) -> list[object]:

@@ -1,12 +1,13 @@
-"""Grammars on a small worker."""
+"""A helper that stays full, however many streams leave it, is replaced."""
 
 from collections.abc import Sequence
 from weakref import WeakSet
 
 from relay.backend.constraint import Clocks, Constraint, Constraints
 from relay.backend.grammar import GrammarState
-from relay.backend.grammar_pool import Bill
-from tests.known_issues.marks import known_issue
+from relay.backend.grammar_pool import Bill, StateLost
+from relay.backend.grammar_turns import TURN_WAIT_S, Turns
+from tests.ring.test_grammar_turns import Stream
 from tests.simulator.test_replay import TOY
 
 
@@ -24,6 +25,9 @@ class OneLargeLexer:
         self.has_grown = self.is_full
         return State(self)
 
+    def replace(self, helper: int) -> None:
+        self.states.clear()
+
     def take_bill(self) -> Bill:
         return Bill({}, 0)
 
@@ -36,10 +40,11 @@ class State(GrammarState):
         pool.states.add(self)
 
     def after(self, tokens: Sequence[int]) -> GrammarState:
+        if self not in self._pool.states:
+            raise StateLost
         return State(self._pool)
 
 
-@known_issue("H31")
 def test_streams_that_share_one_large_lexer_go_on_side_by_side():
     pool, now_s = OneLargeLexer(), 0.0
     constraints = Constraints(TOY, Clocks(lambda: now_s, lambda: 0), pool)
@@ -51,3 +56,17 @@ def test_streams_that_share_one_large_lexer_go_on_side_by_side():
             text += [1] * bool(stream.at(text))
 
     assert sum(map(len, texts.values())) > 600 * len(texts) / 2
+
+
+def test_a_helper_is_replaced_once_half_of_its_streams_have_left_and_none_is_catching_up():
+    turns, streams, behind = Turns[Stream](), [Stream() for _ in range(4)], Stream()
+    for stream in streams:
+        turns.serve(stream, 0)
+
+    turns.end(streams[0])
+    assert not turns.should_replace(0, 0)
+    turns.end(streams[1])
+    assert turns.should_replace(0, 0)
+    turns.note_work(behind, 0)
+    assert not turns.should_replace(0, 1)
+    assert turns.should_replace(0, TURN_WAIT_S)  # It has stopped asking.

@@ -1,0 +1,78 @@
+"""Tool calls and grammars, where a promise is kept only in part."""
+
+from contextlib import suppress
+
+import pytest
+
+from relay.backend.constraint import Constraint
+from relay.backend.grammar import GrammarError, json_grammar
+from relay.backend.grammar_turns import Turns
+from relay.gateway.api.tools.syntax import Syntax
+from relay.gateway.errors import ApiError
+from tests.gateway.test_conversations import HELLO, parse
+from tests.gateway.test_endings import CALLS, TAGGED, finished, written
+from tests.gateway.test_endings import gateway_for as gateway_for
+from tests.gateway.test_nothing_changed import NUMBER, may_write, tool
+from tests.known_issues.marks import known_issue
+from tests.ring.test_grammar_pool import Mortal, reached, rows
+from tests.ring.test_grammar_turns import Stream
+
+
+@known_issue("W1")
+def test_a_second_calls_arguments_stream_as_they_are_written(gateway_for):
+    gateway, text = gateway_for(TAGGED), written(TAGGED, CALLS)
+    gateway.tokens = gateway.model.encode(text[: text.index("pwd") + 3])  # And then it stalls.
+    body = {"messages": HELLO, "tools": [tool("sh")], "stream": True}
+
+    *chunks, _error, _ = gateway.http.post("/v1/chat/completions", json=body).text.split("\n\n")
+
+    assert any('"index":1' in chunk for chunk in chunks)
+
+
+@known_issue("W1")
+def test_prose_with_nested_braces_that_are_not_json_may_follow_a_call():
+    text = written(TAGGED, CALLS[:1]) + '\nIt gives {a: "b", c: {d: "e"}}'
+
+    assert finished(Syntax(calls=TAGGED), text)
+
+
+@pytest.mark.long
+@known_issue("H21")
+def test_a_valid_tool_that_is_not_strict_can_be_forced_even_if_it_compiles_slowly(gateway_for):
+    bounds = {"minimum": 10**6, "maximum": 10**12}
+    slow = tool(properties={f"n{n}": NUMBER | bounds | {"multipleOf": 9973 + n} for n in range(90)})
+    try:
+        parse(gateway_for(TAGGED).model, tools=[slow], tool_choice="required", truncate_prompt_tokens=9)
+    except ApiError as refusal:
+        raise AssertionError(refusal) from None
+
+
+@known_issue("H21")
+def test_a_forced_call_is_guided_even_if_its_tools_are_too_long_for_one_grammar(gateway_for):
+    tools = [tool(properties={"n": NUMBER}), tool("g", properties={"s": {"const": "é" * 25_000}})]
+    fields = {"tools": tools, "tool_choice": "required", "truncate_prompt_tokens": 9}
+
+    assert not may_write(gateway_for(TAGGED).model, written(TAGGED, [("f", {"n": "a"})]), **fields)
+
+
+@known_issue("H23")
+def test_a_grammar_that_is_catching_up_ends_no_more_than_two_helpers():
+    constraints = Mortal({4, 8, 13})  # Each of these questions covers the same token.
+
+    with suppress(GrammarError):
+        reached(Constraint(constraints, "a", json_grammar({"type": "object"}), 0), rows(100))
+
+    assert constraints.questions < 13
+
+
+@known_issue("H31")
+def test_a_turn_comes_within_a_minute_however_many_streams_wait():
+    turns, waiting = Turns[Stream](), [Stream() for _ in range(300)]
+
+    for now_s in range(60):
+        for stream in [each for each in waiting if turns.is_due(each, now_s)][:4]:  # There is time for these.
+            turns.start(stream)
+            turns.serve(stream, 0)
+            waiting.remove(stream)
+
+    assert not waiting
