@@ -52,6 +52,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W33](w33-suffix-runs-on.md) | A completion with `suffix` wrote on into the next file | mended |  |
 | [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended |  |
 | [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended |  |
+| [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -98,6 +99,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H37](h37-workers-ahead-of-gateways.md) | If `serve`'s machine was lost while the other gateways fetched a new model, neither model was served again | mended |  |
 | [H38](h38-deleted-files-not-fetched.md) | Fetched files that were deleted under a joiner were never fetched again | mended |  |
 | [H39](h39-stalled-output.md) | A stalled reader of `relay serve`'s output stopped all repairs | mended |  |
+| [H40](h40-network-later-than-machine.md) | A machine whose network came up late kept the address 127.0.0.1 | mended |  |
+| [H41](h41-drafter-on-a-full-disk.md) | A new drafter kept a machine with a full disk from restarting | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -131,6 +134,8 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [T11](t11-quiet-tenant-refused.md) | As a flood begins, a tenant that seldom asks can be refused | **open** |  |
 | [T13](t13-chunks-taken-for-lost.md) | Under a modelled cost, a long prompt's end was computed twice | mended |  |
 | [T12](t12-windows-age-out.md) | With a windowed or hybrid model, the most used conversations were lost from a full store | mended |  |
+| [T14](t14-second-rewrite.md) | A hybrid's second rewrite in a row was computed from nothing | mended |  |
+| [T15](t15-samples-pass-their-share.md) | `relay distill` passed its share of the disk, filled it, and lost the run | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -1,12 +1,14 @@
 """A machine that comes back as it was needs no room on its disk, nor does one that hears of a removal."""
 
 import resource
+import shutil
 from contextlib import closing
 from pathlib import Path
 
 import psutil
 import pytest
 
+from relay.model.checkpoint import TOY
 from tests.agent.test_joining import takes_link
 from tests.gateway.readings import Reading, connect, reference
 from tools.machines import Machine, Machines
@@ -54,3 +56,19 @@ def test_a_worker_with_a_full_disk_refuses_a_removed_machine(tmp_path: Path) -> 
 
         machines.wait_until(lambda: not takes_link(first, full, removed, "worker"))
         assert first.is_serving()
+
+
+def test_a_worker_restarts_with_no_room_for_a_new_drafter(tmp_path: Path) -> None:
+    model = shutil.copytree(TOY, tmp_path / "model", ignore=shutil.ignore_patterns("drafter.*"))
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve(str(model), "--stages=1", "--no-worker")
+        worker = machines.join("worker", first.token())
+        machines.wait_until(first.is_serving)
+        worker.power_off()
+        before = first.folder.replica.read_bytes()
+        shutil.copy(TOY / "drafter.safetensors", model)
+        machines.wait_until(lambda: first.folder.replica.read_bytes() != before)
+
+        restart_with_no_room(machines, worker, first)
+
+        assert worker.process.poll() is None

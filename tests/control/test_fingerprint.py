@@ -11,6 +11,7 @@ from relay.control.fingerprint import (
     system_fingerprint,
     worker_fingerprint,
 )
+from relay.gateway.api.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 
 
@@ -55,3 +56,11 @@ def test_the_code_for_bias_and_penalties_is_probed(monkeypatch):
     right = probe.probe_arithmetic(open_checkpoint())
     monkeypatch.setattr(sampler, "adjust", lambda *_: None)  # The planted bug.
     assert probe.probe_arithmetic(open_checkpoint()) != right
+
+
+def test_a_limit_on_the_context_is_in_it_since_it_decides_where_a_prompt_is_cut():
+    checkpoint = open_checkpoint()
+    full, short = (ServedModel(checkpoint, context=each) for each in (checkpoint.config.context, 512))
+
+    assert short.system_fingerprint != full.system_fingerprint == ServedModel(checkpoint).system_fingerprint
+    assert differences(short.fingerprint, [worker_fingerprint(checkpoint)]) == []

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from relay.backend.footprint import (
     REWRITTEN_SLOTS,
+    kept_snapshots,
     layer_slot_bytes,
     least_cache_bytes,
     slot_bytes,
@@ -179,13 +180,32 @@ def test_a_turn_that_rewrites_the_end_of_the_last_recomputes_at_most_512_rows(ki
     assert same_bits(output, straight(model, following)[-1:])
 
 
+def test_so_does_a_hybrids_second_such_turn_in_a_row_if_the_cache_has_room():
+    model, text = small(65_536), some_tokens(8_100)
+    read(model, text)
+    read(model, text[:4_400] + some_tokens(100, seed=1))
+
+    found, _, _ = read(model, text[:2_500] + some_tokens(100, seed=2))
+
+    assert 2_500 - found <= 512
+
+
 @either_kind
 def test_a_shared_opening_is_kept_once_a_second_text_has_parted_from_it(kind):
     model, opening = small(65_536, **kind), some_tokens(1_000)
 
     found = [read(model, opening + some_tokens(6_000, seed))[0] for seed in (1, 2, 3)]
 
-    assert found == [0, 0, 992 if kind else 960]
+    assert found == ([0, 0, 992] if kind else [0, 960, 960])
+
+
+def test_so_it_is_by_a_hybrid_with_no_room_for_older_snapshots():
+    model, opening = small(32_768), some_tokens(3_000)
+    model.cache.states.soft_limit = kept_snapshots(model.checkpoint.config) + 2
+
+    found = [read(model, opening + some_tokens(6_000, seed))[0] for seed in (1, 2, 3)]
+
+    assert found[1] < 2_880 == found[2]
 
 
 def test_a_sliding_window_keeps_no_more_for_a_longer_text():

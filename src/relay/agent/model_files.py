@@ -151,12 +151,16 @@ def _place(folder: StateFolder, spec: ClusterSpec, own_copy: Path | None) -> Rep
     return Replica(spec, {name: str(path) for name, path in paths.items()}, is_gateway or bool(own_copy))
 
 
-def _held_files(folder: StateFolder) -> dict[File, Path]:
+def last_replica(folder: StateFolder) -> Replica | None:
     try:
-        last = Replica.load(folder.replica)
-    except (OSError, ValueError, msgspec.DecodeError):  # The record only saves fetching them again.
-        return {}
-    return {file: last.path(name) for name, file in last.spec.files.items()}
+        return Replica.load(folder.replica)
+    except (OSError, ValueError, msgspec.DecodeError):  # The record only saves fetching the files again.
+        return None
+
+
+def _held_files(folder: StateFolder) -> dict[File, Path]:
+    last = last_replica(folder)
+    return {file: last.path(name) for name, file in last.spec.files.items()} if last else {}
 
 
 def _carry_over(held: Path, path: Path, folder: StateFolder) -> None:

@@ -4,6 +4,7 @@ import re
 import socket
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 
 import psutil
@@ -14,6 +15,7 @@ from relay.transport.tcp import is_loopback, join_address, listen_on
 
 MAX_PORTS_TRIED = 500
 RELEASE_S = 1.5  # After a quick restart, our own last processes may still be dying.
+MOVED_AFTER_S = 30.0  # With another address for this long, a machine has moved.
 ANYWHERE = "192.0.2.1"  # Reserved for examples, so the default route is the one that leads there.
 
 
@@ -27,6 +29,17 @@ def own_host(towards: str = ANYWHERE) -> str:
     addresses = (each for interface in psutil.net_if_addrs().values() for each in interface)
     hosts = (each.address for each in addresses if each.family == socket.AF_INET)
     return next((host for host in hosts if not is_loopback(host)), LOOPBACK)
+
+
+def host_once_up(last: str, find: Callable[[], str], on_wait: Callable[[str], None]) -> str:
+    """After a power cut the network may be later than the machine, which meanwhile finds another address."""
+    deadline_s = time.monotonic() + MOVED_AFTER_S
+    while (found := find()) != last and not is_loopback(last):
+        if not is_loopback(found) and time.monotonic() > deadline_s:
+            break
+        on_wait(f"Waiting for this machine's address, {last}, to come back; --advertise gives another")
+        time.sleep(POLL_S)
+    return found
 
 
 def overlay_hosts() -> dict[str, str]:
@@ -49,6 +62,10 @@ class Listeners:
     """Finds free ports, and keeps other agents on this host from finding the same before they are bound."""
 
     def __init__(self, advertise: str, stack: ExitStack) -> None:
+        self._stack = stack
+        self.offer(advertise)
+
+    def offer(self, advertise: str) -> None:
         self.advertise = advertise.strip("[]")
         if self.advertise.count(":") == 1 or self.advertise in ("0.0.0.0", "::"):
             raise UserError(
@@ -59,7 +76,6 @@ class Listeners:
         self.bind = (
             self.advertise.replace("localhost", LOOPBACK) if is_loopback(self.advertise) else everywhere
         )
-        self._stack = stack
 
     def from_here(self, port: int) -> str:
         """How this machine reaches itself, which may not be as others do."""

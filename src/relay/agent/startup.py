@@ -6,7 +6,7 @@ before anything is started or written. A machine that comes back as it was needs
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -17,8 +17,8 @@ from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
 from relay.agent.etcd_in_use import choice_on_disk
 from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles, copy_latest
-from relay.agent.network import Listeners, overlay_hosts, own_host, own_site
+from relay.agent.model_files import ModelFiles, copy_latest, last_replica
+from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.agent.witness import Witness
 from relay.control.joining.client import NoAnswerError, Registrars
@@ -62,6 +62,8 @@ def serve(
         if identity and not identity.is_gateway:
             raise UserError(f"{folder.path} is a worker's, from `relay join`; choose another --state-dir")
         _check_site(identity, node.site, folder)
+        if wanted and not node.advertise:
+            _await_network(folder, listeners, own_host, terminal)
         last = Replica.load(folder.replica).spec if folder.replica.exists() else None
         replica = write_spec(checkpoint, serving, layout, last.stamp if last else 0, terminal)
         if last and last.needs_restart_for(replica.spec):  # What etcd holds could only mislead them.
@@ -99,25 +101,56 @@ def join(
     group: ProcessGroup,
 ) -> Iterator[Agent]:
     with ExitStack() as stack:
-        listeners = Listeners(node.advertise or own_host(split_address(token.addresses[0])[0]), stack)
+        find_host = partial(own_host, split_address(token.addresses[0])[0])
+        listeners = Listeners(node.advertise or find_host(), stack)
         if port:
             hold_api_port(listeners, api.host, port)
         kind = "-".join(filter(None, ["gateway" if gateway else "worker", token.pin.hex()[:8], node.site]))
         folder = stack.enter_context(claimed_folder(node.state_dir, kind))
+        if not node.advertise:
+            _await_network(folder, listeners, find_host, terminal)
         worker_port = listeners.claim(node.node_port, last=folder.last_port(node.node_port))
         before = folder.identity
         identity = _get_admitted(folder, token, node.site, listeners, worker_port, terminal, gateway=gateway)
         folder.save_port(node.node_port, worker_port)
         spec = _latest_spec(folder, identity, terminal)
+        if not (node.advertise or identity.is_gateway):
+            listeners.offer(find_host())  # A gateway has answered, so the network is up.
         _introduce(identity, listeners, folder, terminal)
-        replica = asyncio.run(copy_latest(folder, spec, own_copy, terminal))
+        files = _files_to_start_with(folder, spec, own_copy, terminal)
         own_api = None
         if identity.is_gateway:
             port = port or listeners.claim(spec.layout.port, api.host)
             own_api = _own_api(api, port, Kind.JOIN, folder, terminal)
         is_new, has_lost_roster = identity != before, len(folder.roster.gateways) < 2
         machine = Machine(folder, identity, listeners, worker_port, compute, own_api, is_new, has_lost_roster)
-        yield Agent(machine, ModelFiles(folder, replica, is_origin=False, own_copy=own_copy), terminal, group)
+        yield Agent(machine, files, terminal, group)
+
+
+def _await_network(
+    folder: StateFolder, listeners: Listeners, find: Callable[[], str], terminal: Terminal
+) -> None:
+    """A gateway may be the first machine back, so no answer can show it that its network is up."""
+    if folder.identity and (entry := folder.roster.gateways.get(folder.identity.name)):
+        listeners.offer(host_once_up(split_address(entry.address)[0], find, terminal.wait))
+
+
+def _files_to_start_with(
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
+) -> ModelFiles:
+    """A new drafter decides no token, so it can wait until there is room for it."""
+
+    def copy(spec: ClusterSpec) -> ModelFiles:
+        replica = asyncio.run(copy_latest(folder, spec, own_copy, terminal))
+        return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
+
+    try:
+        return copy(spec)
+    except (OSError, UserError):
+        last = last_replica(folder)
+        if not last or last.spec.files == spec.files or last.spec.needs_restart_for(spec):
+            raise
+        return copy(last.spec)
 
 
 def _own_api(api: ApiOptions, port: int, kind: Kind, folder: StateFolder, terminal: Terminal) -> HttpApi:

@@ -4,6 +4,7 @@ A page holds nothing of a recurrent layer. So at a fixed interval the working st
 which is attached to its page once that is sealed, and a hit reaches only as far as a snapshot. A
 sequence's newest snapshot is its anchor: see `recurrent_plan`. Of the older ones that it made, it leaves in
 the cache those within `footprint.REWRITTEN_SLOTS` of its end, and the one where it parted from a cached text.
+The rest are the first to be evicted: a text that is cut back has them within reach again.
 
 What must always hold: a snapshot that has a page's key is the state after that page's last row.
 """
@@ -168,7 +169,7 @@ class HybridCache(PagedCache):
                 record.tree.move_anchor(held[0], slot)
                 sealed += self.states.piece_keys(record.keys[pages - 1])
                 if record.found_pages < (old := pages - self._kept * self._interval) != record.shared_pages:
-                    self.states.evict(record.keys[old - 1])
+                    self.states.demote(record.keys[old - 1])
         return sealed
 
     def refresh(self, keys: Sequence[bytes]) -> list[bytes]:

@@ -95,11 +95,11 @@ class PagePool:
         if (page := self._pages.get(key)) is not None:
             self._reprieves[page] = turns
 
-    def evict(self, key: bytes) -> None:
-        """Forget it now, unless it is held or spared."""
+    def demote(self, key: bytes) -> None:
+        """Make it the next to be evicted, unless it is held or spared."""
         page = self._pages.get(key)
         if page is not None and page in self._idle and not self._reprieves.get(page):
-            self.forget(key)
+            self._idle.move_to_end(page, last=False)
 
     def forget(self, key: bytes) -> None:
         if (page := self._pages.pop(key, None)) is not None:

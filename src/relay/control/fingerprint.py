@@ -15,7 +15,8 @@ from relay.model.checkpoint import Checkpoint
 PROTOCOL_VERSION = 9  # Raise it when a message, or what one means, changes.
 PROMPTING_VERSION = 2  # Raise it when the same request would become another job: other tokens or settings.
 
-_GATEWAY_PARTS = ("template", "sampling", "prompting")  # These decide only how a request becomes a job.
+# These decide only how a request becomes a job.
+_GATEWAY_PARTS = ("template", "sampling", "context", "prompting")
 
 
 def worker_fingerprint(checkpoint: Checkpoint) -> str:
@@ -27,10 +28,13 @@ def worker_fingerprint(checkpoint: Checkpoint) -> str:
     return f"protocol={PROTOCOL_VERSION} {model} llguidance={version('llguidance')}"
 
 
-def gateway_fingerprint(checkpoint: Checkpoint, chat_template: str | None, sampling: object = None) -> str:
+def gateway_fingerprint(
+    checkpoint: Checkpoint, chat_template: str | None, sampling: object = None, context: int | None = None
+) -> str:
     template = _digest([chat_template, sorted(checkpoint.special_tokens.items())])
-    prompting = f"template={template} sampling={_digest(sampling)} prompting={PROMPTING_VERSION}"
-    return f"{worker_fingerprint(checkpoint)} {prompting}"
+    limit = "full" if context in (None, checkpoint.config.context) else context
+    settings = f"template={template} sampling={_digest(sampling)} context={limit}"
+    return f"{worker_fingerprint(checkpoint)} {settings} prompting={PROMPTING_VERSION}"
 
 
 def workers_share(fingerprint: str) -> str:

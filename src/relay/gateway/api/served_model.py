@@ -44,7 +44,7 @@ class ServedModel:
         self.grammars = grammars_of(checkpoint)
         self.template_source, self.special_tokens = source, checkpoint.special_tokens
         self.sampling_defaults = sampling_defaults(checkpoint, sampling_override)
-        self.fingerprint = gateway_fingerprint(checkpoint, source, self.sampling_defaults)
+        self.fingerprint = gateway_fingerprint(checkpoint, source, self.sampling_defaults, self.context)
         self.system_fingerprint = system_fingerprint(self.fingerprint)
 
     def check_name(self, name: str | None) -> None:

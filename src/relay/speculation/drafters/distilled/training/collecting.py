@@ -95,5 +95,7 @@ class Collection:
         with self._lock:
             for sample in samples:
                 sample.save(path := self._folder / f"{self.samples:08}.safetensors")
-                self.samples, self.tokens = self.samples + 1, self.tokens + len(sample.final.levels)
                 self._bytes_left -= path.stat().st_size
+                if self._bytes_left < 0 and self.samples:
+                    return path.unlink()
+                self.samples, self.tokens = self.samples + 1, self.tokens + len(sample.final.levels)
