@@ -101,6 +101,7 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [H39](h39-stalled-output.md) | A stalled reader of `relay serve`'s output stopped all repairs | mended |  |
 | [H40](h40-network-later-than-machine.md) | A machine whose network came up late kept the address 127.0.0.1 | mended |  |
 | [H41](h41-drafter-on-a-full-disk.md) | A new drafter kept a machine with a full disk from restarting | mended |  |
+| [H42](h42-damaged-copy-closes-all.md) | After a power cut, one gateway's damaged copy of the model kept every gateway closed | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -139,3 +140,4 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
+| [D5](d5-three-small-faults.md) | An empty `--revoke` made a token, SIGHUP cut `relay up`'s streams, and old credentials for etcd stayed | mended |  |

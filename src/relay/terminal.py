@@ -92,8 +92,9 @@ def _row(wait: _Wait, now_s: float) -> Table:
 
 @contextmanager
 def open_terminal() -> Iterator[Terminal]:
-    """For a command that runs until it is stopped. SIGINT and SIGTERM then leave the block in good order."""
-    for number in (signal.SIGINT, signal.SIGTERM):
+    """For a command that runs until it is stopped. A signal to end then leaves the block in good order."""
+    hang_up = [signal.SIGHUP] if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN else []  # Unless `nohup`.
+    for number in (signal.SIGINT, signal.SIGTERM, *hang_up):
         signal.signal(number, lambda *_: sys.exit(0))
     terminal, closed = Terminal(), threading.Event()
 

@@ -17,6 +17,7 @@ from relay.agent.status_printer import StatusPrinter
 from relay.control.joining.client import NoAnswerError
 from relay.control.joining.messages import ClusterSpec, News
 from relay.terminal import Terminal
+from tests.agent.test_gateways import power_off
 from tests.agent.test_model_files import Gateway, contents, join
 from tests.agent.test_model_files import folder as folder
 from tools.machines import Machines
@@ -129,3 +130,19 @@ def test_files_that_are_deleted_under_a_worker_are_fetched_again(tmp_path: Path)
 
         machines.wait_until(lambda: (node := first.nodes().get(second.name)) and node.pid != pid)
         machines.wait_until(first.is_serving)
+
+
+@pytest.mark.long
+def test_a_gateway_that_lost_its_model_in_a_power_cut_keeps_no_other_closed(tmp_path: Path) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy")
+        second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+        machines.wait_until(second.is_serving)
+        for machine in first, second:
+            power_off(machines, machine)
+        shutil.rmtree(second.folder.files)
+
+        for machine in first, second:
+            machines.reboot(machine)
+
+        machines.wait_until(lambda: first.is_serving() and second.is_serving())

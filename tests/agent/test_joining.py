@@ -241,6 +241,12 @@ def takes_link(gateway: Machine, callee: Machine, caller: Machine, role: str) ->
             return False
 
 
+def test_revoking_an_empty_token_is_an_error_and_makes_no_new_one(joined: Cluster) -> None:
+    done = joined.first.operate("token", "--revoke=")
+
+    assert (done.returncode, done.stdout) == (1, "")
+
+
 def test_a_workers_certificate_cannot_call_as_a_gateway(joined: Cluster) -> None:
     assert is_answered(joined, joined.second, "worker")
     assert not is_answered(joined, joined.second, "gateway")

@@ -75,6 +75,20 @@ def test_its_plans_give_way_to_other_settings(tmp_path: Path, outside: list[str]
         assert stages(first) == 2
 
 
+@pytest.mark.long
+def test_credentials_that_are_no_longer_given_are_not_used(tmp_path: Path, outside: list[str]) -> None:
+    with closing(Machines(tmp_path)) as machines:
+        first = machines.serve("toy", *outside)
+        machines.wait_until(first.is_serving)
+        stamp = first.folder.roster.etcd_choice.stamp
+
+        first.command.pop()
+        machines.reboot(first)
+
+        machines.wait_until(lambda: first.folder.roster.etcd_choice.stamp > stamp)
+        assert not first.folder.roster.etcd_choice.credentials
+
+
 @pytest.mark.parametrize(("path", "status"), [("kv/range", 503), ("lease/keepalive", 200), ("watch", 200)])
 def test_a_member_with_no_leader_is_left(path: str, status: int) -> None:
     async def refuse(_: web.BaseRequest) -> web.Response:

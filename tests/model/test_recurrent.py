@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from relay.backend.footprint import (
     REWRITTEN_SLOTS,
-    kept_snapshots,
     layer_slot_bytes,
     least_cache_bytes,
     slot_bytes,
@@ -199,9 +198,9 @@ def test_a_shared_opening_is_kept_once_a_second_text_has_parted_from_it(kind):
     assert found == ([0, 0, 992] if kind else [0, 960, 960])
 
 
-def test_so_it_is_by_a_hybrid_with_no_room_for_older_snapshots():
+def test_so_it_is_by_a_hybrid_with_no_room_for_older_snapshots(monkeypatch):
+    monkeypatch.setattr("relay.backend.hybrid_cache.IDLE_SHARE", 0)
     model, opening = small(32_768), some_tokens(3_000)
-    model.cache.states.soft_limit = kept_snapshots(model.checkpoint.config) + 2
 
     found = [read(model, opening + some_tokens(6_000, seed))[0] for seed in (1, 2, 3)]
 

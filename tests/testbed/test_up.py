@@ -87,7 +87,7 @@ def test_one_stage_serves_beside_another_cluster(cluster: LocalCluster, expected
     assert complete(cluster.url) == expected
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_its_end_ends_every_process_and_it_starts_again_in_the_same_place(
     number: signal.Signals, expected: list[int], tmp_path: Path
 ) -> None:

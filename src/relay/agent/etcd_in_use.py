@@ -18,6 +18,7 @@ from relay.agent.state_folder import StateFolder
 from relay.control.etcd.bodies import EtcdError
 from relay.control.joining.roster import EtcdChoice
 from relay.disk import write_whole
+from relay.transport.tls import Credentials
 
 Chore = Callable[[], Coroutine[None, None, None]]
 Persist = Callable[[Chore], Coroutine[None, None, None]]  # Runs it again whenever it raises OSError.
@@ -30,9 +31,8 @@ class Opened(NamedTuple):
     member: EtcdMember | None  # None with an etcd of the operator's.
 
 
-def choice_on_disk(folder: StateFolder, stamp: int, urls: tuple[str, ...]) -> EtcdChoice:
-    """With the credentials that were last given."""
-    files = folder.outside_etcd.files if urls and folder.outside_etcd.key.exists() else ()
+def choice_of(stamp: int, urls: tuple[str, ...], credentials: Credentials | None) -> EtcdChoice:
+    files = credentials.files if urls and credentials else ()
     return EtcdChoice(stamp, urls, tuple(file.read_bytes() for file in files))
 
 
@@ -42,7 +42,7 @@ class EtcdInUse:
     ) -> None:
         """`urls` are the cluster spec's, which hold for as long as the roster is one of Relay 0.3."""
         self._folder, self._gossiper, self._pin, self._own_url = folder, gossiper, pin, own_url
-        self._first = choice_on_disk(folder, 0, urls)
+        self._first = choice_of(0, urls, folder.outside_etcd if folder.outside_etcd.key.exists() else None)
         self._opened: Opened | None = None
 
     @property

@@ -51,6 +51,8 @@ class Follower:
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine."""
+        with self._printer.aside():
+            await self._files.begin(self._terminal)
         with closing(Registrars(self._credentials)) as registrars:
             while True:
                 try:
@@ -80,11 +82,8 @@ class Follower:
         return stamp > ours if self._is_gateway else stamp != ours
 
     async def _adopt(self, spec: ClusterSpec) -> None:
-        self._printer.is_fetching = True
-        try:
+        with self._printer.aside():
             await self._files.adopt(spec, self._terminal)
-        finally:
-            self._printer.is_fetching = False
         self._doubts_files = False
 
 

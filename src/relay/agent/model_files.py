@@ -36,12 +36,24 @@ class ModelFiles:
         *,
         is_origin: bool,
         own_copy: Path | Replica | None = None,
+        awaited: ClusterSpec | None = None,
     ) -> None:
-        """The origin is the machine of `relay serve`, whose replica is the operator's own files."""
+        """The origin is the machine of `relay serve`, whose replica is the operator's own files.
+
+        With an `awaited` spec, `replica` is only the last record, and no node may use it before `begin`.
+        """
         self._folder, self._is_origin, self._own_copy = folder, is_origin, own_copy
         self._drafter_written_ns: int | None = 0
         self.changed = asyncio.Event()  # Set when the worker and the gateway must be restarted.
-        self._use(replica)
+        self.replica, self._awaited, self.has_begun = replica, awaited, asyncio.Event()
+        if not awaited:
+            self._use(replica)
+
+    async def begin(self, terminal: Terminal) -> None:
+        """Raises UserError."""
+        if self._awaited and not self.has_begun.is_set():
+            self._use(await copy_to_start(self._folder, self._awaited, self._own_copy, terminal))
+        self.has_begun.set()
 
     @property
     def are_fetched(self) -> bool:
@@ -64,14 +76,32 @@ class ModelFiles:
             self._drafter_written_ns = written_ns
 
     def _use(self, replica: Replica) -> None:
-        try:
-            write_whole(self._folder.replica, msgspec.json.encode(replica))
-        except OSError:  # Each start of `serve` makes a new stamp, of which the nodes have no need.
-            saved = Replica.load(self._folder.replica) if self._folder.replica.exists() else None
-            if not saved or replace(saved, spec=replace(saved.spec, stamp=replica.spec.stamp)) != replica:
-                raise
+        _record(self._folder, replica)
         self.replica = replica
         remove_digests(self._folder.files, but_holding=map(Path, replica.paths.values()))
+
+
+def _record(folder: StateFolder, replica: Replica) -> None:
+    try:
+        write_whole(folder.replica, msgspec.json.encode(replica))
+    except OSError:  # Each start of `serve` makes a new stamp, of which the nodes have no need.
+        saved = last_replica(folder)
+        if not saved or replace(saved, spec=replace(saved.spec, stamp=replica.spec.stamp)) != replica:
+            raise
+
+
+async def copy_to_start(
+    folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
+) -> Replica:
+    """A new drafter decides no token, so it can wait until there is room for it."""
+    try:
+        _record(folder, replica := await copy_latest(folder, spec, own_copy, terminal))
+    except (OSError, UserError):
+        last = last_replica(folder)
+        if not last or last.spec.files == spec.files or last.spec.needs_restart_for(spec):
+            raise
+        return await copy_files(folder, last.spec, own_copy, terminal)
+    return replica
 
 
 async def copy_files(

@@ -11,13 +11,15 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from relay.agent import enrolment, polling
 from relay.agent.admin import new_token
 from relay.agent.agent import Agent
 from relay.agent.cluster_spec import write_spec
-from relay.agent.etcd_in_use import choice_on_disk
+from relay.agent.etcd_in_use import choice_of
 from relay.agent.machine import HttpApi, Machine
-from relay.agent.model_files import ModelFiles, copy_latest, last_replica
+from relay.agent.model_files import ModelFiles, copy_to_start, last_replica
 from relay.agent.network import Listeners, host_once_up, overlay_hosts, own_host, own_site
 from relay.agent.state_folder import Identity, StateFolder, claimed_folder
 from relay.agent.witness import Witness
@@ -27,7 +29,6 @@ from relay.control.joining.messages import ClusterSpec, Layout
 from relay.control.joining.replica import Replica
 from relay.control.joining.roster import Roster, next_stamp
 from relay.control.joining.token import Token
-from relay.disk import write_whole
 from relay.errors import UserError
 from relay.gateway.keys import ensure_keys
 from relay.model.checkpoint import Checkpoint
@@ -72,10 +73,7 @@ def serve(
         is_new = identity is None
         identity = identity or enrolment.found_cluster(folder, node.site or (*layout.sites, own_site())[0])
         _renew_as_gateway(folder, identity.name, listeners.advertise)
-        if etcd_credentials:
-            for path in etcd_credentials.files:
-                write_whole(folder.outside_etcd.directory / path.name, path.read_bytes())
-        _choose_etcd(folder, replica.spec)
+        _choose_etcd(folder, replica.spec, etcd_credentials)
         _introduce(identity, listeners, folder, terminal)
         if not node.advertise:
             _suggest_addresses(listeners.advertise, terminal)
@@ -138,19 +136,15 @@ def _await_network(
 def _files_to_start_with(
     folder: StateFolder, spec: ClusterSpec, own_copy: Path | Replica | None, terminal: Terminal
 ) -> ModelFiles:
-    """A new drafter decides no token, so it can wait until there is room for it."""
-
-    def copy(spec: ClusterSpec) -> ModelFiles:
-        replica = asyncio.run(copy_latest(folder, spec, own_copy, terminal))
-        return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
-
-    try:
-        return copy(spec)
-    except (OSError, UserError):
-        last = last_replica(folder)
-        if not last or last.spec.files == spec.files or last.spec.needs_restart_for(spec):
-            raise
-        return copy(last.spec)
+    """A gateway that has run before fetches later: the others give it no file until they have its word."""
+    if (
+        folder.node_authority.exists()
+        and not isinstance(own_copy, Replica)
+        and (last := last_replica(folder))
+    ):
+        return ModelFiles(folder, last, is_origin=False, own_copy=own_copy, awaited=spec)
+    replica = asyncio.run(copy_to_start(folder, spec, own_copy, terminal))
+    return ModelFiles(folder, replica, is_origin=False, own_copy=own_copy)
 
 
 def _own_api(api: ApiOptions, port: int, kind: Kind, folder: StateFolder, terminal: Terminal) -> HttpApi:
@@ -189,13 +183,13 @@ def _get_admitted(
     return identity
 
 
-def _choose_etcd(folder: StateFolder, spec: ClusterSpec) -> None:
+def _choose_etcd(folder: StateFolder, spec: ClusterSpec, credentials: Credentials | None) -> None:
     """On a full disk the last choice will do, if it is the same."""
-    roster, choose = folder.roster, partial(choice_on_disk, folder)
+    roster, choice = folder.roster, choice_of(spec.stamp, spec.layout.etcd, credentials)
     try:
-        folder.save_roster(roster.merge(Roster(etcd_choice=choose(spec.stamp, spec.layout.etcd))))
+        folder.save_roster(roster.merge(Roster(etcd_choice=choice)))
     except OSError:
-        if choose(roster.etcd_choice.stamp, spec.layout.etcd) != roster.etcd_choice:
+        if replace(choice, stamp=roster.etcd_choice.stamp) != roster.etcd_choice:
             raise
 
 

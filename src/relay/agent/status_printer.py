@@ -1,5 +1,8 @@
 """Tells the operator what has changed on this machine, and what it is waiting for."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from relay.agent.child import Event
 from relay.terminal import Terminal
 
@@ -10,9 +13,18 @@ class StatusPrinter:
     def __init__(self, terminal: Terminal, when_serving: str) -> None:
         self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
         self._terminal, self._when_serving = terminal, when_serving
-        self.is_fetching = False  # The terminal then shows how far that is.
+        self._is_aside = False
         self._place = ""
         self._own_wait: tuple[str, int, int] | None = None  # Shown before `problem`, as it may be the cause.
+
+    @contextmanager
+    def aside(self) -> Iterator[None]:
+        """While something else shows the terminal what it waits for."""
+        self._is_aside = True
+        try:
+            yield
+        finally:
+            self._is_aside = False
 
     def on_news(self, problem: str | None) -> None:
         if problem is None and self.problem is not None:
@@ -45,7 +57,7 @@ class StatusPrinter:
             self._terminal.say(_sentence(event["reason"]))
 
     def on_leaving(self) -> None:
-        self.is_fetching = False
+        self._is_aside = False
         self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0
         self._show()
 
@@ -55,7 +67,7 @@ class StatusPrinter:
             self._terminal.say(f"This machine is {place}")
 
     def _show(self) -> None:
-        if self.is_fetching:
+        if self._is_aside:
             return
         if self._own_wait:
             self._terminal.wait(*self._own_wait)

@@ -101,7 +101,7 @@ def token(
                 f"--via {address!r} is not HOST:PORT; a registrar's port is one above its --node-port"
             )
     folder = gateways_folder(state_dir)
-    if revoke:
+    if revoke is not None:
         admin.revoke(folder, parse_token(revoke))
         typer.echo("That token admits nobody now.")
     else:
