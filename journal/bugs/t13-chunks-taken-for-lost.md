@@ -13,12 +13,13 @@ had passed none. When it came back, the chunk seemed lost. If that was a prompt'
 
 ## Fix
 
-The first stage's next tick waits until the chunk has left, as it does when the step is real.
+Such a batch says that it has passed the chunk, as one does that passes it at a later stage. Holding the tick back until the chunk had left was tried first. The ring's
+status then came later, and a request that came back after its `Retry-After` was refused again.
 
 ## Test
 
-`test_no_empty_batch_passes_a_chunk_that_has_yet_to_leave`, in `tests/ring/test_time_floor.py`, and seed 126 in `tests/simulator/test_floor_at_random.py`.
+`test_a_batch_that_passes_a_chunk_that_has_yet_to_leave_says_so`, in `tests/ring/test_time_floor.py`, and seed 126 in `tests/simulator/test_floor_at_random.py`.
 
 ## Cost
 
-Under a modelled cost, a ring's status can be later by one layer of a chunk.
+None.

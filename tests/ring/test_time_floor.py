@@ -3,7 +3,7 @@
 import asyncio
 import time
 from functools import partial
-from itertools import pairwise
+from itertools import combinations, pairwise
 from random import Random
 
 from relay.backend.interface import Sampling
@@ -46,16 +46,18 @@ def test_a_worker_that_wakes_late_loses_no_time_and_gains_none() -> None:
             assert abs(not_before_s - free_s) < 1e-9
 
 
-def test_no_empty_batch_passes_a_chunk_that_has_yet_to_leave() -> None:
-    """It would come back first, and the chunk be taken for lost."""
+def test_a_batch_that_passes_a_chunk_that_has_yet_to_leave_says_so() -> None:
+    """It comes back first, and the chunk would otherwise be taken for lost."""
     runner, now_s, leaving = first_stage_of_two(Cost(0.01, 0.004)), 0.0, []
     runner.receive(Submit(1, 1, Job("tenant", (1,) * 400, 4, Sampling(seed=1)), ()), 0, now_s)
     while now_s < 1:
         effects, not_before_s = runner.advance(now_s := max(now_s, runner.wake_s))
         leaving += [(max(now_s, not_before_s), each.message) for each in effects if isinstance(each, Forward)]
 
-    assert {batch.is_long for _, batch in leaving} == {False, True}
-    assert [at_s for at_s, _ in leaving] == sorted(at_s for at_s, _ in leaving)
+    passed = [
+        (first, then) for (first_s, first), (then_s, then) in combinations(leaving, 2) if then_s < first_s
+    ]
+    assert passed and all(then.cleared < first.serial for first, then in passed)
 
 
 def test_held_effects_leave_in_order_and_never_early() -> None:

@@ -58,6 +58,7 @@ class FirstStage:
         self._undrafted: tuple[StepPlan, StepResult] | None = None
         self._sent_s = self._listed_s = now_s - LIVE_SEQUENCES_S
         self._tick_s = self._stepped_s = self._reported_s = now_s
+        self._last_chunk = 0, -math.inf  # Its serial, and when it leaves.
         self._retry_s = math.inf
         self.spare = 1.0
 
@@ -159,11 +160,12 @@ class FirstStage:
         serial, is_long = scheduler.budget.on_send(began_s), began_s is None
         if is_long:
             scheduler.long.on_send(serial)
-            # Under a modelled cost it has yet to leave. If a tick's batch passed it, it would seem lost.
-            self._tick_s = max(self._tick_s, now_s)
+            self._last_chunk = serial, now_s
         elif now_s - self._listed_s >= LIVE_SEQUENCES_S:
             live_sequences, self._listed_s = scheduler.live_sequences, now_s
         self._sent_s = self._sent_s if is_long else now_s
+        # Under a modelled cost a chunk waits in the shell until its time, and a tick's batch may pass it.
+        chunk_serial, leaves_s = self._last_chunk
         number_bytes: Literal[2, 4] = 4 if self._cache.layers.row_bytes == 4 * self._cache.layers.width else 2
         batch = Batch(
             self._generation,
@@ -179,7 +181,7 @@ class FirstStage:
             spare=self.spare,
             fetches=() if is_long else scheduler.take_fetches(),
             is_long=is_long,
-            cleared=serial,
+            cleared=serial if now_s >= leaves_s else chunk_serial - 1,
             endings=() if is_long else scheduler.take_endings(),
         )
         return Forward(batch)
