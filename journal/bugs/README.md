@@ -53,6 +53,10 @@ promises of **T**ime, and the **D**ocuments. A fix has been *attacked* if someon
 | [W34](w34-stop-token-and-thoughts-dropped.md) | A stop token that was to be included, and a turn's earlier reasoning items, were dropped | mended |  |
 | [W28](w28-resumed-call-marked-finished.md) | Resuming every token of a call that broke its schema marked it finished | mended |  |
 | [W40](w40-resumed-under-another-limit.md) | A stream that was resumed after a change of `--max-model-len` was of another prompt | mended |  |
+| [W36](w36-escapes-bent.md) | Under a JSON grammar, `\u00e9` was bent into a control character | **partly mended** |  |
+| [W37](w37-bounds-change-numbers.md) | A bound in a schema changed a valid number | **partly mended** |  |
+| [W38](w38-answer-turned-into-call.md) | A strict tool turned an answer into a call | **partly mended** |  |
+| [W39](w39-values-in-tags.md) | A parameter in tags could not be null, a string arrived as null, and an answer lost characters | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |

@@ -7,12 +7,13 @@ import pytest
 from relay.backend.constraint import Constraint
 from relay.backend.grammar import GrammarError, json_grammar
 from relay.backend.grammar_turns import Turns
-from relay.gateway.api.tools.syntax import Syntax
+from relay.gateway.api.tools.syntax import CallFormat, Syntax
 from relay.gateway.errors import ApiError
 from tests.gateway.test_conversations import HELLO, parse
 from tests.gateway.test_endings import CALLS, TAGGED, finished, written
 from tests.gateway.test_endings import gateway_for as gateway_for
 from tests.gateway.test_nothing_changed import NUMBER, may_write, tool
+from tests.gateway.test_round_trips import ONLY_F, RATE, allowed
 from tests.known_issues.marks import known_issue
 from tests.ring.test_grammar_pool import Mortal, reached, rows
 from tests.ring.test_grammar_turns import Stream
@@ -76,3 +77,21 @@ def test_a_turn_comes_within_a_minute_however_many_streams_wait():
             waiting.remove(stream)
 
     assert not waiting
+
+
+@known_issue("W36")
+@pytest.mark.parametrize(("limits", "text"), [({}, r'"a\/b"'), ({"pattern": "^.+$"}, r'"caf\u00e9"')])
+def test_a_string_may_have_any_escape(limits, text):
+    assert allowed({"type": "string", **limits}, [text])
+
+
+@known_issue("W37")
+def test_a_number_with_bounds_may_have_an_exponent_in_any_schema():
+    assert allowed({"type": "array", "prefixItems": [RATE]}, ["[5e-05]"])
+
+
+@known_issue("W38")
+def test_an_answer_may_begin_as_a_call_does_even_if_some_tools_are_barred(gateway_for):
+    model = gateway_for(CallFormat.BARE_JSON).model
+
+    assert may_write(model, '{"name": "Bob"}', **ONLY_F)

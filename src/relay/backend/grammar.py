@@ -23,7 +23,13 @@ from tokenizers import Tokenizer
 
 from relay.backend.grammar_parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.backend.grammar_parser import GrammarError as GrammarError
-from relay.backend.schema_numbers import rounded_keyword, with_bounds_kept, without_rounded_keywords
+from relay.backend.schema_numbers import (
+    rounded_keyword,
+    with_bounds_kept,
+    with_short_numbers,
+    without_rounded_keywords,
+)
+from relay.backend.schema_rules import with_all_spellings
 from relay.model.checkpoint import Checkpoint
 from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
 
@@ -48,12 +54,22 @@ def json_grammar(schema: Mapping[str, object]) -> str:
     return f"start: {json_rule(schema)}"
 
 
-def json_rule(schema: Mapping[str, object], *, lenient: bool = False) -> str:
-    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over."""
+def json_rule(schema: Mapping[str, object], *, lenient: bool = False, is_short: bool = False) -> str:
+    """The body of a Lark rule. If `lenient`, keywords that cannot be enforced are passed over.
+
+    If it `is_short`, numbers have only the spellings that llguidance gives them.
+    """
+    kept = without_rounded_keywords(schema) if lenient else schema
+    whole = functools.partial(_left_to_llguidance, lenient=lenient)
+    return whole(kept) if is_short else with_all_spellings(kept, whole)
+
+
+def _left_to_llguidance(schema: Mapping[str, object], lenient: bool) -> str:
     # As `json.dumps` does it. Free whitespace lets a small model ramble, and forces fewer tokens.
     spacing = {"item_separator": ", ", "key_separator": ": ", "whitespace_flexible": False}
-    guided = {**with_bounds_kept(schema), "x-guidance": {**spacing, "lenient": lenient}}
-    return f"%json {json.dumps(without_rounded_keywords(guided) if lenient else guided)}"
+    # Or a model could begin `\u00e9`, and would have to finish a control character.
+    options = {**spacing, "json_allow_general_unicode_escapes": True, "lenient": lenient}
+    return f"%json {json.dumps(with_short_numbers(with_bounds_kept(schema)) | {'x-guidance': options})}"
 
 
 def regex_grammar(pattern: str) -> str:

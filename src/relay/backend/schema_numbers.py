@@ -21,6 +21,8 @@ _EXCLUSIVE = (
     ("exclusiveMinimum", ("maximum", "exclusiveMaximum"), 1),
     ("exclusiveMaximum", ("minimum", "exclusiveMinimum"), -1),
 )
+_OUTWARDS = {"maximum": 1, "exclusiveMaximum": 1, "minimum": -1, "exclusiveMinimum": -1}
+_FLAGS = {"maximum": "exclusiveMaximum", "minimum": "exclusiveMinimum"}  # In draft 4.
 _MARGIN = Decimal("1e-9")
 
 _decode = json.JSONDecoder(parse_float=Decimal).raw_decode
@@ -73,6 +75,29 @@ def with_bounds_kept(schema: Mapping[str, Any]) -> dict[str, Any]:
                 if 2 * _MARGIN < min(gaps, default=1) < 1:
                     holder[keyword] = float(int(bound) + inwards * _MARGIN)
     return copy
+
+
+def with_short_numbers(schema: Mapping[str, Any]) -> dict[str, Any]:
+    """llguidance forbids a number whose digits begin those of its outer bound: 0.2, if that is 0.25.
+
+    So those are listed beside the bound. They keep it, so the schema means what it did.
+    """
+    for holder in [*subschemas(copy := copy_of(schema))]:
+        for keyword, outwards in _OUTWARDS.items():
+            bound, parts = holder.get(keyword), holder.get("allOf", [])
+            short = _beginnings(bound) if type(bound) is float and outwards * bound > 0 else []
+            if short and holder.get("type") != "integer" and isinstance(parts, list):
+                moved = {keyword: holder.pop(keyword)}
+                if isinstance(holder.get(flag := _FLAGS.get(keyword, "")), bool):
+                    moved[flag] = holder.pop(flag)
+                holder["allOf"] = [*parts, {"anyOf": [moved, {"enum": short}]}]
+    return copy
+
+
+def _beginnings(number: float) -> list[float]:
+    written = f"{Decimal(str(number)):f}"
+    cuts = range(written.find(".") + 2, len(written)) if "." in written else ()
+    return sorted({float(written[:cut]) for cut in cuts})
 
 
 def _is_small(value: object) -> TypeGuard[float]:

@@ -109,7 +109,11 @@ def _must_call(body: ChatBody) -> bool:
 
 
 def _is_restricted(body: ChatBody, tools: Sequence[Function]) -> bool:
-    return any(tool.strict for tool in tools) or 0 < len(tools) < len({t.function.name for t in body.tools})
+    return any(tool.strict for tool in tools) or _bars_some(body, tools)
+
+
+def _bars_some(body: ChatBody, tools: Sequence[Function]) -> bool:
+    return 0 < len(tools) < len({tool.function.name for tool in body.tools})
 
 
 def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -> OutputConstraint | None:
@@ -122,7 +126,9 @@ def _constraint(body: ChatBody, tools: Sequence[Function], rendered: Rendered) -
         grammar = grammars.forced_calls(form, tools, one=one, instead=instead)
         answer = (answer if answer and instead else OutputConstraint("tools", ""))._replace(grammar=grammar)
     elif _is_restricted(body, tools):
-        answer = OutputConstraint("tools", grammars.optional_calls(form, tools))
+        answer = OutputConstraint(
+            "tools", grammars.optional_calls(form, tools, bars_others=_bars_some(body, tools))
+        )
     if answer and body.continue_final_message and flatten(body.messages[-1].content):
         raise bad_field("continue_final_message", f"cannot go with the constraint in {answer.field}")
     return answer and answer._replace(grammar=grammars.after_reasoning(answer.grammar, reasoning, form))

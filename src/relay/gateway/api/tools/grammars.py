@@ -1,6 +1,7 @@
 """Grammars, in llguidance's Lark, that make a model call tools in its own format with valid arguments."""
 
 import json
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -17,12 +18,14 @@ from relay.gateway.api.tools.schemas import (
     NOTES,
     Schema,
     constants,
+    takes_anything,
     types_of,
     variants,
 )
 from relay.gateway.api.tools.syntax import (
     MARKS,
     PYTHON_TAG,
+    PYTHON_WORDS,
     THOUGHTS,
     CallFormat,
     Marks,
@@ -32,6 +35,15 @@ from relay.gateway.api.tools.syntax import (
 from relay.gateway.errors import ApiError, bad_field
 
 _ANY = "/(?s:.*)/"
+_SPACES = r"/[ \t\r\n]*/"
+_REGEX_PART = re.compile(r"\\.|\[(?:\\.|[^\]\\])*+\]|.", re.DOTALL)
+_WORDS = {None: "null", True: "boolean", False: "boolean"}
+_BARE_TYPES = {
+    "integer": "/-?(0|[1-9][0-9]*)/",
+    "number": r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/",
+    "array": r"/\[(?s:.*)\]/",
+    "object": r"/\{(?s:.*)\}/",
+}
 _PARAMETER_NAME = '/[^\\n<>"]+/'
 # What a grammar for an XML string can honour, or need not.
 _STRING_KEYWORDS = {"type", "minLength", "maxLength", "pattern", *NOTES}
@@ -43,6 +55,10 @@ _NAMING_KEYWORDS |= {"$ref", "$dynamicRef", "allOf", "anyOf", "oneOf"}
 _DEFINITIONS = ("$defs", "definitions")
 
 
+class _OneOfMany(Function):
+    """A tool among so many that their grammar has no room for every spelling of a number."""
+
+
 def forced_calls(
     form: CallFormat, tools: Sequence[Function], *, one: bool, instead: str | None = None
 ) -> str:
@@ -52,24 +68,50 @@ def forced_calls(
     return f"start: {calls}{other}\n{_call_rules(form, tools, is_forced=instead is None)}"
 
 
-def optional_calls(form: CallFormat, tools: Sequence[Function]) -> str:
-    """Any text, but a call, once begun, is valid. It begins at any opening that the parser takes.
+def optional_calls(form: CallFormat, tools: Sequence[Function], *, bars_others: bool = False) -> str:
+    """Any text, but a call, once it has named its tool, is valid. Until then it may be prose, or an answer.
 
-    Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it would cost any
-    other tool those that the model wrote late.
+    If the model sees tools that it may not call, a call begins with its whole opening, so that the name is
+    guided too. Only a strict tool's arguments are guided. A grammar takes parameters in one order, so it
+    would cost any other tool those that the model wrote late.
     """
-    marks, rules = MARKS[form], _call_rules(form, tools, is_forced=False)
-    if form is CallFormat.BARE_JSON:
-        text = f"/\\s*([^{{\\s](?s:.*))?/ & ~({_literal(PYTHON_TAG)} {_ANY})"
-        return f"start: {_literal(PYTHON_TAG)}? call | TEXT\nTEXT: {text}\n{rules}"
-    if marks.call:
-        lines = [line for line in marks.call.split("\n") if line]
-        leads = {line: f"{_literal(marks.call.partition(line)[2])} call" for line in lines}
-    else:
-        leads = {marks.begin.removesuffix("["): f'" "? "[" call {_more(marks)} {_literal(marks.end)}'}
-    calls = " | ".join(f"lead_{number} {rest}" for number, rest in enumerate(leads.values()))
-    lazy = "".join(f"lead_{number}[lazy]: {_ANY} {_literal(lead)}\n" for number, lead in enumerate(leads))
-    return f"start: ({calls})* {_ANY}\n{lazy}{rules}"
+    marks, before = MARKS[form], _before_name(form)
+    whole = _spaced(*(marks.call or marks.begin).replace("\n", "\0\n\0").split("\0"), *before)
+    opening = _spaced(*(marks.call.split()[-1:] or [*marks.begin.rpartition("]")]), *before, "")
+    leads: dict[str, list[str]] = {}
+    names = ["".join(_head(tool, form)).removeprefix("".join(before)) for tool in tools]
+    for number, name in enumerate(names):
+        first = min((each for each in names if name.startswith(each)), key=len)  # A lead ends at once.
+        rest = f"tool_{number} {_literal(marks.end_call)}"
+        leads.setdefault(f"{opening} {_literal(first)}", []).append(f"{_literal(name[len(first) :])} {rest}")
+        if bars_others:
+            leads.setdefault(whole, []).append(f"{_literal(name)} {rest}")
+    is_whole_reply = form is CallFormat.BARE_JSON
+    text = f"{_literal(PYTHON_TAG)}? {_SPACES}" if is_whole_reply else _ANY
+    lazy = "".join(f"lead_{number}[lazy]: {text} {lead}\n" for number, lead in enumerate(leads))
+    call = " | ".join(f"lead_{number} ({' | '.join(rests)})" for number, rests in enumerate(leads.values()))
+    others = "" if marks.call else f"{_more(marks)} {_literal(marks.end)}"
+    start = f"{call} | {_ANY}" if is_whole_reply else f"(({call}) {others})* {_ANY}"
+    return f"start: {start}\n{lazy}{_call_rules(form, tools, is_forced=False)}"
+
+
+def _spaced(*pieces: str) -> str:
+    """With any white space between them, as the parser takes it."""
+    return f" {_SPACES} ".join(_literal(each.strip(" ")) for each in pieces)
+
+
+def _before_name(form: CallFormat) -> list[str]:
+    return ["{", '"name"', ": ", '"'] if MARKS[form].named is None else []
+
+
+def _head(tool: Function, form: CallFormat) -> list[str]:
+    """The lexemes of a call after its opening, until it is certain to be one of this tool."""
+    marks = MARKS[form]
+    if marks.named is not None:
+        return [marks.namespace + tool.name + (marks.named if marks.parameter else "")]
+    # In JSON's own lexemes. The lexer never backs up, so a longer one would shut out a document.
+    named = ["{", '"name"', ": ", _literal(tool.name)]
+    return [*named, ", ", '"parameters"'] if form is CallFormat.BARE_JSON else named
 
 
 def as_answer(grammar: str, reasoning: Reasoning) -> str:
@@ -96,9 +138,10 @@ def _more(marks: Marks) -> str:
 def _call_rules(
     form: CallFormat, tools: Sequence[Function], *, is_forced: bool, is_brief: bool = False
 ) -> str:
-    """Defines `call`: all of one call after its opening."""
+    """Defines `call`: all of one call after its opening. `tool_0` and so on are what follows each `_head`."""
     marks, names = MARKS[form], [f"tool_{number}" for number in range(len(tools))]
-    rules = [f"call: ({' | '.join(names)}) {_literal(marks.end_call)}"]
+    heads = (" ".join(map(_literal, _head(tool, form))) for tool in tools)
+    rules = [f"call: ({' | '.join(map('{} {}'.format, heads, names))}) {_literal(marks.end_call)}"]
     guides_all = is_forced and not is_brief
     for name, tool in zip(names, tools, strict=True):
         # Where no check can follow, the grammar holds a forced call to its schema, or has it refused.
@@ -107,6 +150,9 @@ def _call_rules(
         else:
             rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
     text = "\n".join(rules)
+    if len(text) > MAX_GRAMMAR_BYTES // 2 and not isinstance(tools[0], _OneOfMany):
+        many = [_OneOfMany.model_construct(**dict(tool)) for tool in tools]
+        return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
     if not guides_all or len(text.encode()) <= MAX_GRAMMAR_BYTES:
         return text
     bare = [tool if flaw_in_schema(tool.parameters) else _without_notes(tool) for tool in tools]
@@ -126,7 +172,7 @@ def _guided_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
 
 def _free_rules(rule: str, tool: Function, form: CallFormat) -> list[str]:
     if MARKS[form].parameter:
-        return _free_xml_rules(rule, tool, MARKS[form])
+        return _free_xml_rules(rule, MARKS[form])
     return _json_rules(rule, tool, {"type": "object"}, form)
 
 
@@ -153,14 +199,11 @@ def _arguments_schema(tool: Function) -> Schema:
 
 
 def _json_rules(rule: str, tool: Function, schema: Schema, form: CallFormat) -> list[str]:
-    key, named = "parameters" if form is CallFormat.BARE_JSON else "arguments", MARKS[form].named
-    if named is None:
-        # In JSON's own lexemes. The lexer never backs up, so a longer one would shut out a document.
-        parts = "{", '"name"', ": ", _literal(tool.name), ", ", f'"{key}"', ": "
+    if (named := MARKS[form].named) is None:
+        parts = [": "] if form is CallFormat.BARE_JSON else [", ", '"arguments"', ": "]
         opening, closing = " ".join(map(_literal, parts)), '"}"'
     else:
-        numbered = " /[0-9]{1,4}/ ".join(map(_literal, named.split("#")))
-        opening, closing = f"{_literal(MARKS[form].namespace + tool.name)} {numbered}", ""
+        opening, closing = " /[0-9]{1,4}/ ".join(map(_literal, named.split("#"))), ""
     arguments = _json_rule(schema, tool)
     return [f"{rule}: {opening} {rule}_arguments {closing}", f"{rule}_arguments: {arguments}"]
 
@@ -176,17 +219,18 @@ def _closed(schema: dict[str, Any]) -> dict[str, Any]:
 
 
 def _json_rule(schema: Schema, tool: Function) -> str:
+    is_short = isinstance(tool, _OneOfMany)
     if tool.strict:
-        return json_rule(schema)
+        return json_rule(schema, is_short=is_short)
     kept = lenient.without_misread_keywords(schema)
     if not (lenient.compiles(kept) or flaw_in_schema(tool.parameters)):
         kept = lenient.enforceable_part(kept)
-    return json_rule(kept, lenient=True)
+    return json_rule(kept, lenient=True, is_short=is_short)
 
 
 def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
     assert marks.parameter
-    (before, between, after, then), shapes = marks.parameter, variants(tool.parameters, tool.parameters)
+    (before, between, _, then), shapes = marks.parameter, variants(tool.parameters, tool.parameters)
     takes_others = not tool.strict and _may_have_unnamed_parameters(tool)
     if len(shapes) > MAX_VARIANTS:
         if tool.strict or flaw_in_schema(tool.parameters):
@@ -200,11 +244,11 @@ def _xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
             problem = f"in this model's format, a strict tool's parameters cannot have '{min(unmet)}'"
             raise bad_field("tools", problem, "unsupported_parameter")
         undeclared = {name: {"type": "string"} for name in sorted(shape.required - shape.properties.keys())}
-        parts = [_literal(f"{tool.name}{marks.named}")]
+        parts = ['""']
         for name, schema in (shape.properties | undeclared).items():
             value, count = f"{rule}_{len(rules)}", "" if name in shape.required else "?"
             parts.append(f"({_literal(before + name + between)} {value} {_literal(then)}){count}")
-            rules.append(_xml_value(value, schema, tool, after))
+            rules.append(_xml_value(value, schema, tool, marks))
         if takes_others:
             parts.append(f"({rule}_{len(rules)} {_literal(then)})*")
             rules.append(_other_parameter(f"{rule}_{len(rules)}", [*shape.properties, *undeclared], marks))
@@ -226,23 +270,45 @@ def _other_parameter(rule: str, names: list[str], marks: Marks) -> str:
     return f"{rule}[lazy]: {_literal(before)} ({name}) {_literal(between)} {_ANY} {_literal(after.strip())}"
 
 
-def _free_xml_rules(rule: str, tool: Function, marks: Marks) -> list[str]:
+def _free_xml_rules(rule: str, marks: Marks) -> list[str]:
     assert marks.parameter
     before, between, after, then = marks.parameter
     parameter = f"{_literal(before)} {_PARAMETER_NAME} {_literal(between)} {rule}_value {_literal(then)}"
     value = f"{rule}_value[lazy]: {_ANY} {_literal(after.strip())}"
-    return [f"{rule}: {_literal(f'{tool.name}{marks.named}')} ({parameter})*", value]
+    return [f"{rule}: ({parameter})*", value]
 
 
-def _xml_value(rule: str, schema: Schema, tool: Function, end: str) -> str:
-    """A value and its closing tag. Strings are written bare, and all else as JSON."""
+def _xml_value(rule: str, schema: Schema, tool: Function, marks: Marks) -> str:
+    """A value and its closing tag. Strings are written bare, and all else as JSON, or in Python's words."""
+    assert marks.parameter
+    end, types = marks.parameter[2], types_of(schema, tool.parameters)
     if values := constants(schema):
-        written = (value if isinstance(value, str) else json.dumps(value) for value in values)
+        written = dict.fromkeys(each for value in values for each in _spellings(value, marks))
         return f"{rule}: {' | '.join(_literal(each + end) for each in written)}"
-    if "string" not in types_of(schema, tool.parameters):
+    if takes_anything(schema, tool.parameters):
+        return f"{rule}[lazy]: {_ANY} {_literal(end.strip())}"
+    words = [word for each, kind in _WORDS.items() if kind in types for word in _spellings(each, marks)]
+    if "string" not in types:
         value = _json_rule(_standing_alone(schema, tool.parameters), tool)
-        return f"{rule}: {rule}_json {_literal(end)}\n{rule}_json: {value}"
-    return f"{rule}[lazy]: {_bare_string(schema, tool, end)} {_literal(end.strip())}"
+        words = [word for word in words if word in PYTHON_WORDS]
+        options = " | ".join([f"{rule}_json", *map(_literal, words)])
+        return f"{rule}: ({options}) {_literal(end)}\n{rule}_json: {value}"
+    # All in one lexeme, since the lexer never backs up. The check holds these to any limits of their own.
+    others = [*map(_literal, words), *(regex for kind, regex in _BARE_TYPES.items() if kind in types)]
+    newline = _literal(end.removesuffix(end.strip()))
+    options = " | ".join([_bare_string(schema, tool, end), *(f"{each} {newline}" for each in others)])
+    return f"{rule}[lazy]: ({options}) {_literal(end.strip())}"
+
+
+def _spellings(value: object, marks: Marks) -> list[str]:
+    if isinstance(value, str):
+        return [value]
+    written = json.dumps(value)
+    if isinstance(value, int | float) and not isinstance(value, bool):
+        is_whole = value % 1 == 0 and abs(value) < 2**53
+        return [written, *([str(int(value)), str(float(value))] if is_whole else [])]
+    words = [word for word, meant in PYTHON_WORDS.items() if meant == written and marks.has_python_words]
+    return [*dict.fromkeys([written, json.dumps(value, ensure_ascii=False), *words])]
 
 
 def _standing_alone(schema: Schema, root: Schema) -> Schema:
@@ -280,12 +346,27 @@ def _bare_string(schema: Schema, tool: Function, end: str) -> str:
     least, pattern = least or 0, schema.get("pattern")
     tag, newline = _literal(end.strip()), end.removesuffix(end.strip())
     if isinstance(pattern, str) and tool.strict:
-        before, after = "" if pattern.startswith("^") else _ANY, "" if pattern.endswith("$") else _ANY
-        found = regex_to_lark(pattern.removeprefix("^").removesuffix("$"), "dw")
+        found = regex_to_lark(_whole_match(pattern), "dw")
         length = f"/(?s:.{{{least},{'' if most is None else most}}})/"
-        return f"({length} & ({before} /{found}/ {after}) & ~({_ANY} {tag} {_ANY})) {_literal(newline)}"
+        return f"({length} & /{found}/ & ~({_ANY} {tag} {_ANY})) {_literal(newline)}"
     value = f"/(?s:.{{{least},{'' if most is None else most}}})/ {_literal(newline)}{'?' * (not least)}"
     return f"(({value}) & ~({_ANY} {tag} {_ANY}))" if least else value
+
+
+def _whole_match(pattern: str) -> str:
+    """A regex for the texts in which the pattern is found. Each of its branches has its own anchors."""
+    branches: list[list[str]] = [[]]
+    depth = 0
+    for part in _REGEX_PART.findall(pattern):
+        depth += (part == "(") - (part == ")")
+        if part == "|" and not depth:
+            branches.append([])
+        else:
+            branches[-1].append(part)
+    for parts in branches:
+        parts[:] = parts[1:] if parts[:1] == ["^"] else ["(?s:.*)", *parts]
+        parts[:] = parts[:-1] if parts[-1:] == ["$"] else [*parts, "(?s:.*)"]
+    return "|".join(map("".join, branches))
 
 
 def _nested(grammar: str) -> str:

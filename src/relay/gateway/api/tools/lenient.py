@@ -40,7 +40,7 @@ def without_misread_keywords(schema: Schema) -> dict[str, Any]:
 
 
 def compiles(schema: Schema) -> bool:
-    return not LLMatcher.validate_grammar(f"start: {json_rule(schema, lenient=True)}")
+    return not LLMatcher.validate_grammar(f"start: {json_rule(schema, lenient=True, is_short=True)}")
 
 
 def enforceable_part(schema: dict[str, Any]) -> dict[str, Any]:

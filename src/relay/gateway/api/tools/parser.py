@@ -23,6 +23,7 @@ from relay.gateway.api.tools.syntax import (
     MARKS,
     MESSAGE,
     PYTHON_TAG,
+    PYTHON_WORDS,
     THOUGHTS,
     CallFormat,
     Marks,
@@ -33,7 +34,6 @@ from relay.gateway.api.tools.syntax import (
 Kind = Literal["reasoning", "text", "call", "arguments", "end"]
 
 _JSON_TYPES = {dict: "object", list: "array", bool: "boolean", int: "integer", float: "number"}
-_PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}  # As the templates write past calls.
 _NOT_JSON = object()
 _RECIPIENT = re.compile(r"to=functions\.([^\s<]+)")
 _TOOL_NAME = re.compile(r"[\w.:/-]+")
@@ -41,6 +41,7 @@ _CALL_NUMBER = re.compile(r":\d*$")  # A tool's name may have colons of its own.
 _ESCAPE = re.compile(r"\\.")
 _END_OF_STRING = re.compile(r'"\s*[,:}\]]')
 _MEMBERS = {"name", "arguments", "id", "type"}  # Of a call in JSON. Any other may be a misplaced argument.
+_HARMONY_OPENINGS = ("<|start|>", "<|channel|>", "to=")
 _HARMONY_ENDS = ("<|call|>", "<|return|>", END_MESSAGE)
 _STRING = r'"(?:[^"\\]|\\.)*+"'
 _FLAT_OBJECT = re.compile(rf'{{\s*+{_STRING}\s*+:(?:{_STRING}|[^{{}}"\\])*+}}')
@@ -148,8 +149,10 @@ class OutputParser:
         scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
         if thought and (not thought.begin or (yield from scanner.accept_after_spaces(thought.begin))):
             yield from self._thought(thought.end)
-            spaces = self._syntax.after_thought
-            yield from (scanner.spaces() if spaces is None else scanner.accept(*filter(None, [spaces])))
+            if (forced := self._syntax.after_thought) is not None:
+                yield from scanner.accept(*filter(None, [forced]))
+            elif (spaces := (yield from scanner.spaces())) != " ":
+                scanner.put_back(spaces.rpartition("\n")[2])  # The first line's indentation.
 
     def _thought(self, end: str) -> Step[None]:
         self.is_reasoning = True
@@ -160,7 +163,7 @@ class OutputParser:
     def _harmony(self) -> Step[None]:
         """Messages, until one is a call or something has no header."""
         scanner = self._scanner
-        while opening := (yield from scanner.accept_after_spaces("<|start|>", "<|channel|>", "to=")):
+        while opening := (yield from scanner.accept_after_spaces(*_HARMONY_OPENINGS)):
             header = opening + (yield from scanner.text_until([MESSAGE]))[0]
             recipient = _RECIPIENT.search(header)
             if recipient and self._syntax.calls:
@@ -172,7 +175,19 @@ class OutputParser:
                 yield from self._thought(END_MESSAGE)
                 yield from scanner.spaces()
             else:
-                yield from scanner.until([END_MESSAGE], partial(self._emit, "text"))
+                yield from self._harmony_text()
+
+    def _harmony_text(self) -> Step[None]:
+        """A message has ended only if another follows, or nothing. Otherwise it has quoted the mark."""
+        scanner = self._scanner
+        while (yield from scanner.until([END_MESSAGE], partial(self._emit, "text"))):
+            spaces = yield from scanner.spaces()
+            opening = yield from scanner.accept(*_HARMONY_OPENINGS)
+            is_over = opening or not (yield from scanner.peek())
+            scanner.put_back(spaces + (opening or ""))
+            if is_over:
+                return
+            self._emit("text", END_MESSAGE)
 
     def _plain_text(self) -> Step[None]:
         text, min_indent = partial(self._emit, "text"), self._syntax.min_indent
@@ -357,12 +372,12 @@ class OutputParser:
         assert marks.parameter
         self._emit("call", tool)
         scanner, arguments, separator = self._scanner, partial(self._emit, "arguments"), ""
-        (before, between, after, _), declared = marks.parameter, self._syntax.tools.get(tool, {})
+        (before, between, *_), declared = marks.parameter, self._syntax.tools.get(tool, {})
         arguments("{")
         while (yield from scanner.accept_after_spaces(before)):
             name = yield from self._parameter_name(between)
             arguments(f'{separator}"{_escaped(name)}": ')
-            yield from self._value(parameter_named(name, declared), after)
+            yield from self._value(parameter_named(name, declared), marks)
             separator = ", "
         _require(closing := (yield from scanner.accept_after_spaces(*_lines(marks.end_call))))
         scanner.put_back(closing or "")
@@ -379,8 +394,10 @@ class OutputParser:
             yield from self._scanner.accept("\n")
         return name.strip()
 
-    def _value(self, parameter: Parameter, after: str) -> Step[None]:
+    def _value(self, parameter: Parameter, marks: Marks) -> Step[None]:
         """A string is passed on as it comes, since it may be a whole file."""
+        assert marks.parameter
+        after = marks.parameter[2]
         arguments, ends = partial(self._emit, "arguments"), [after, after.strip()]
         if parameter.types == {"string"}:
             arguments('"')
@@ -389,7 +406,7 @@ class OutputParser:
         else:
             written, end = yield from self._scanner.text_until(ends)
             _require(end)
-            arguments(_typed(written, parameter))
+            arguments(_typed(written, parameter, marks))
 
 
 def _require(is_as_expected: object) -> None:
@@ -448,10 +465,16 @@ def _lines(*marks: str) -> list[str]:
     return [line.strip() for mark in marks for line in mark.split("\n") if line]
 
 
-def _typed(written: str, parameter: Parameter) -> str:
-    """An XML parameter as JSON. It stays a string unless it reads as another type that it may have."""
-    types, text = parameter.types, _PYTHON_WORDS.get(written.strip(), written.strip())
-    value = _decoded(text)
+def _typed(written: str, parameter: Parameter, marks: Marks) -> str:
+    """An XML parameter as JSON. It stays a string unless it reads as another type that it may have.
+
+    If it may be a string, it is another type only where the template would have written that just so.
+    """
+    types, text = parameter.types, written.strip()
+    may_be_string = "string" in types or not types
+    if marks.has_python_words or not may_be_string:
+        text = PYTHON_WORDS.get(text, text)
+    value = _NOT_JSON if may_be_string and written != written.strip() else _decoded(text)
     found = "null" if value is None else _JSON_TYPES.get(type(value))
     fits = "string" not in types or found in types or (found == "integer" and "number" in types)
     is_string = not fits or value is _NOT_JSON or written in parameter.strings

@@ -151,13 +151,23 @@ def types_of(schema: Schema, root: Schema, depth: int = 0) -> frozenset[str]:
     if not depth and schema.keys() & _OF_STRINGS and schema.keys() <= _OF_STRINGS | NOTES:
         return frozenset({"string"})  # It forbids no other type, but is not meant for one.
     options = schema.get("anyOf") or schema.get("oneOf") or schema.get("allOf")
-    if not isinstance(options, list) or depth == MAX_DEPTH:
+    if not isinstance(options, list) or depth == MAX_DEPTH or takes_anything(schema, root):
         return frozenset()
     typed = [types for each in options if (types := types_of(_resolved(each, root), root, depth + 1))]
     named: frozenset[str] = frozenset().union(*typed)
     if options is not schema.get("allOf"):
         return named
     return named.intersection(*(each | {"integer"} if "number" in each else each for each in typed))
+
+
+def takes_anything(schema: Schema, root: Schema) -> bool:
+    """As Pydantic's `Any` does, also if it is optional."""
+
+    def said(each: Schema) -> set[str]:
+        return {key for key in each.keys() - NOTES - {"format", "nullable"} if not key.startswith("x-")}
+
+    options = _listed(schema, "anyOf") if said(schema) == {"anyOf"} else [schema]
+    return any(not said(_resolved(each, root)) for each in options)
 
 
 def constants(schema: Schema) -> list[object]:

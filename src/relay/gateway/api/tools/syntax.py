@@ -11,6 +11,7 @@ THINK, END_THINK = "<think>", "</think>"
 CALL, END_CALL = "<tool_call>", "</tool_call>"
 MESSAGE, END_MESSAGE = "<|message|>", "<|end|>"  # Harmony's. Each message has a header before it.
 PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
+PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}
 
 
 class CallFormat(StrEnum):
@@ -43,6 +44,7 @@ class Marks(NamedTuple):
     end: str = ""
     # Unless arguments are JSON: what comes before a parameter's name, before its value, after it, and then.
     parameter: tuple[str, str, str, str] | None = None
+    has_python_words: bool = False  # Its template writes a parameter's true, false and null as Python does.
     namespace: str = ""  # Before each name.
     around_thought: tuple[str, str] | None = None  # The white space, if it is not `THOUGHTS`'.
     call_id: str = ""  # What the model expects a past call to be known by.
@@ -62,6 +64,7 @@ MARKS = {
         f"</function>\n{END_CALL}",
         between="\n",
         parameter=("<parameter=", ">\n", "\n</parameter>", "\n"),
+        has_python_words=True,
     ),
     CallFormat.GLM_4_7: Marks(
         ("<|observation|>", "</arg_key><arg_value>"),

@@ -1,0 +1,31 @@
+# W37: A bound in a schema changed a valid number
+
+State: **partly mended**. In a few kinds of schema, a number with bounds still cannot have an exponent, or every trailing zero.
+
+## How it showed
+
+Found by a tester of the clients. Under `minimum: 0`, 5e-05 arrived as 5.0. Under `maximum: 0.25`, 0.2 arrived as 0.25. Under `0.5 <= x < 1`, 0.9 arrived as
+0.999999998, which [W18](w18-document-breaks-schema.md)'s fix had caused. Random ranges then showed that `-0.50` was forbidden too, as was `0.0` in an `enum`.
+
+## Cause
+
+llguidance's regex for a range has no exponent, and lacks some decimals. The check passed, since the other number was valid too.
+
+## Fix
+
+Relay writes an exact regex for the range, with exponents, and allows it beside llguidance's. No schema can carry a regex for a number, so the objects, arrays,
+unions and references on the way to it are written out in Lark. All else is left to llguidance.
+
+Leaving bounds to the check alone was rejected: a model that wrote 85 for a share would get an error, where a schema promises a valid answer.
+
+That way cannot pass `multipleOf`, `prefixItems`, `patternProperties`, a count of properties, or a union or `$ref` with other keywords beside it. Nor is it taken if
+the rules would pass 32 KiB, which is about 35 different ranges, or those of all the tools 64 KiB. There, only the numbers that begin a bound, such as 0.2 under 0.25, are added, as an `enum`.
+
+## Test
+
+`tests/gateway/test_round_trips.py` holds random ranges and nested schemas to a validator, both ways. What is left is in `tests/known_issues/test_calls.py`.
+
+## Cost
+
+Such a grammar is about 1 KiB longer for each range, and is compiled twice more in the gateway: about 4 ms for each tool that has one. A model that begins a number outside the
+range may now be led into an exponent, as from 8 to 8e-1.

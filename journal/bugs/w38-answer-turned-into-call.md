@@ -1,0 +1,28 @@
+# W38: A strict tool turned an answer into a call
+
+State: **partly mended**. Under `allowed_tools`, a call's whole opening still commits the model to a call.
+
+## How it showed
+
+Found by a tester of the clients. With a strict tool and `tool_choice: auto`, Llama's answer `{"city": "Oslo"}` became a call of `delete_all`. So did prose about
+`<function=name>` in Qwen3-Coder's format.
+
+## Cause
+
+The grammar committed to a call at its opening mark, and the parser only once a tool was named.
+
+## Fix
+
+The grammar commits once a tool is named, and in Llama's format only at `"parameters"`.
+
+If `allowed_tools` bars some tools, the name must be guided too, or each call of a barred tool would be an error. There the grammar commits at the whole opening, which
+for Llama is `{"name": "`. A grammar cannot look ahead to see which was meant.
+
+## Test
+
+`test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_does`, in `tests/gateway/test_round_trips.py`. What is left is in `tests/known_issues/test_calls.py`.
+
+## Cost
+
+Beside a strict tool, a call of a tool that does not exist ends with `invalid_tool_call`, where it used to become a call of another. A call that has its
+arguments before its name is checked, but not guided.

@@ -1,0 +1,252 @@
+"""A valid value, in any ordinary spelling, passes its grammar and its parser, and arrives as it was."""
+
+import json
+from decimal import Decimal
+from functools import cache
+
+import jsonschema_rs
+import pytest
+from hypothesis import assume, example, given, settings
+from hypothesis import strategies as st
+
+from relay.backend.grammar import json_grammar
+from relay.gateway.api.bodies import Function
+from relay.gateway.api.served_model import ServedModel
+from relay.gateway.api.tools.grammars import optional_calls
+from relay.gateway.api.tools.syntax import MARKS, CallFormat
+from tests.gateway.test_conversations import CHECKPOINT, allows, parse
+from tests.gateway.test_endings import gateway_for as gateway_for
+from tests.gateway.test_endings import written
+from tests.gateway.test_families import GPT_OSS, blocks_of, model_of
+from tests.gateway.test_nothing_changed import TEXT, WITH_TAGS, may_write, tool
+
+MODEL = ServedModel(CHECKPOINT)
+NULL, RATE = {"type": "null"}, {"type": "number", "exclusiveMinimum": 0, "maximum": 1}
+BOUNDS = [0, 1, 2, 10, 100, 1e6, 0.5, 0.25, 0.05, 0.95, 0.001, 1e-6, 2.5e-7, 1.05, 99.99, 273.15, 6.02e17]
+signed = st.sampled_from(sorted({*BOUNDS, *(-each for each in BOUNDS)}))
+ranges = st.builds(
+    lambda *sides: {"type": "number", **dict(filter(None, sides))},
+    st.none() | st.tuples(st.sampled_from(["minimum", "exclusiveMinimum"]), signed),
+    st.none() | st.tuples(st.sampled_from(["maximum", "exclusiveMaximum"]), signed),
+)
+texts = st.text('a é東😀"\\\n<\x1b', max_size=5)
+# Each schema with values of it, and with some that are not.
+leaves = st.sampled_from(
+    [
+        (TEXT, texts),
+        (TEXT | {"maxLength": 3}, texts),
+        (RATE, st.sampled_from([5e-05, 0.5, 1, 0, 2, 2e20, -1e-9])),
+        (RATE | {"type": ["number", "null"]}, st.sampled_from([1e-7, None, 7])),
+        ({"$ref": "#/$defs/rate"}, st.sampled_from([1e-7, 3])),
+        ({"$ref": "#/$defs/mode"}, st.sampled_from(["on", "off"])),
+        ({"enum": [0, 0.5, 1.0, 1e-05]}, st.sampled_from([0, 0.0, 0.5, 1.0, 1e-05, 2.0])),
+        ({"type": "boolean"}, st.booleans() | st.none()),
+        ({}, st.sampled_from([1e-7, "é", [{}]])),
+    ]
+)
+scalars = st.sampled_from([(NULL, st.none()), (RATE, st.just(1e-9)), (TEXT, texts)])
+DEFINITIONS = {"$defs": {"rate": RATE, "mode": {"enum": ["on"]}}}
+
+
+def allowed(schema: dict, documents: list[str]) -> list[str]:
+    start = MODEL.grammars.matcher(json_grammar(schema))
+    copies = ((each, start.deep_copy()) for each in documents)
+    return [each for each, copy in copies if copy.consume_tokens(MODEL.encode(each)) and copy.is_accepting()]
+
+
+def array_of(item, limits):
+    return {"type": "array", "items": item[0], **limits}, st.lists(item[1], max_size=3)
+
+
+def either(first, second):
+    return {"anyOf": [first[0], second[0]]}, first[1] | second[1]
+
+
+def object_of(members, required, others):
+    members = dict(sorted(members.items()))  # A grammar takes them in order.
+    schema = {"type": "object", "properties": {name: each[0] for name, each in members.items()}}
+    schema |= {"required": sorted(required & members.keys()), "additionalProperties": others and others[0]}
+    values = {name: each[1] for name, each in members.items()} | {"z": others[1] if others else st.none()}
+    in_order = st.fixed_dictionaries({}, optional=values)
+    return schema, in_order.map(lambda found: {name: found[name] for name in values if name in found})
+
+
+def nestings(inner):
+    names, limits = st.sampled_from("abc"), st.sampled_from(["minItems", "maxItems"])
+    return (
+        st.builds(array_of, inner, st.dictionaries(limits, st.integers(1, 2), max_size=1))
+        | st.builds(either, inner, scalars)
+        | st.builds(object_of, st.dictionaries(names, inner), st.sets(names), st.just(False) | inner)
+    )
+
+
+@settings(max_examples=300, deadline=None)
+@given(st.recursive(leaves, nestings, max_leaves=6), st.data())
+def test_a_document_is_allowed_in_either_spelling_just_if_it_is_valid(case, data):
+    schema = case[0] | DEFINITIONS
+    values = data.draw(st.lists(case[1], min_size=4, max_size=4))
+    spelled = [json.dumps(each, ensure_ascii=is_ascii) for each in values for is_ascii in (True, False)]
+
+    valid = [each for each in spelled if jsonschema_rs.is_valid(schema, json.loads(each))]
+    assert allowed(schema, spelled) == valid
+
+
+@cache
+def near_bounds() -> list[str]:
+    digits = [f"{Decimal(str(each)):f}" for each in BOUNDS]
+    numbers = {float(each[:cut]) for each in digits for cut in range(1, len(each) + 1)}
+    numbers |= {0.9, 0.99, 0.26, 0.3, 5e-05, 2.4e-7, 2.51e-7, 6.021e17, 6e17, 6.02e23, 1e-300, 1.5, 99.991}
+    numbers |= {-each for each in numbers if each}
+    return [
+        *map(json.dumps, numbers),
+        "-0.50",
+        "5.10",
+        "1e-3",
+        "1E6",
+        "1e-10",
+        *(str(int(each)) for each in numbers if each % 1 == 0 and abs(each) < 1e9),
+    ]
+
+
+@settings(max_examples=150, deadline=None)
+@given(ranges)
+@example({"type": "number", "minimum": 0.5, "exclusiveMaximum": 1})
+@example({"type": "number", "minimum": 0, "maximum": 0.05})
+def test_a_number_is_allowed_just_if_it_is_within_its_bounds(schema):
+    is_valid = jsonschema_rs.validator_for(schema).is_valid
+    valid = [each for each in near_bounds() if is_valid(json.loads(each))]
+    assume(valid and not any(abs(schema[key]) > 2**53 for key in schema if "exclusive" in key))
+
+    assert allowed(schema, near_bounds()) == valid, schema
+
+
+@pytest.mark.parametrize("more", [{"multipleOf": 0.01}, {"allOf": [{"minimum": 0}]}], ids=str)
+def test_a_number_that_begins_its_bound_is_allowed_beside_other_keywords(more):
+    grammar = json_grammar({"type": "number", "minimum": 0.5, "maximum": 99.99, **more})
+
+    assert allows(MODEL, grammar, "99.9") and not allows(MODEL, grammar, "100")
+
+
+def test_a_schema_that_holds_itself_lets_a_number_have_an_exponent_at_any_depth():
+    below = {"type": "array", "items": {"$ref": "#"}}
+    grammar = json_grammar({"type": "object", "properties": {"rate": RATE, "below": below}})
+
+    assert allows(MODEL, grammar, '{"below": [{"rate": 1e-5}, {"rate": 1E-05}], "other": 1}')
+    assert not allows(MODEL, grammar, '{"below": [{"rate": 1e5}]}')
+
+
+def test_many_strict_tools_with_ranges_still_fit_in_a_grammar():
+    tools = [tool(f"f{at}", True, properties={"text": TEXT, "rate": RATE}) for at in range(128)]
+
+    grammar = optional_calls(CallFormat.TAGGED_JSON, [Function.of(each["function"]) for each in tools])
+
+    assert MODEL.grammars.start(grammar)
+
+
+SUBSET = {"mode": "auto", "tools": [{"type": "function", "function": {"name": "f"}}]}
+ONLY_F = {"tools": [tool("f"), tool("g")], "tool_choice": {"type": "allowed_tools", "allowed_tools": SUBSET}}
+OPTIONAL = {"type": ["string", "null"]}
+VALUES = [
+    *((OPTIONAL | limit, None) for limit in ({"pattern": "^[0-9]+$"}, {"maxLength": 3}, {"minLength": 8})),
+    *((OPTIONAL, each) for each in (None, "a", "    None\n", "    null\n", " null")),
+    *(({"type": ["string", "integer"], "maxLength": 2}, each) for each in (1234, "ab")),
+    *(({"type": ["string", "array"], "maxLength": 2}, each) for each in ([1, "é"], "ab")),
+    *(({"description": "Any."}, each) for each in ("hello", 1, [1], None, " 1")),
+    *(({"anyOf": [{}, NULL]}, each) for each in ("hello", None)),
+    *(({"type": "boolean"}, each) for each in (True, False)),
+    *(({"anyOf": [RATE, NULL]}, each) for each in (None, 5e-05)),
+    *(({"enum": [True, None, 1, 1.5, {"é": 1}]}, each) for each in (True, None, 1.0, {"é": 1})),
+    *((TEXT | {"pattern": "^a|b$"}, each) for each in ("axx", "xxb")),
+    (TEXT | {"pattern": r"^a\$"}, "a$b"),
+    (TEXT | {"pattern": r"^a$|^(b|[|(])$"}, "|"),
+    ({"type": "array", "items": TEXT}, ["José"]),
+]
+
+
+def call_with(form: CallFormat, value: object, is_ascii: bool) -> str:
+    marks = MARKS[form]
+    is_bare = isinstance(value, str) or (form is CallFormat.XML and not isinstance(value, list | dict))
+    text = str(value) if is_bare else json.dumps(value, ensure_ascii=is_ascii)
+    before, between, after, then = marks.parameter
+    parameter = f"{before}p{between}{text}{after}{then}"
+    return f"{marks.begin}{marks.call}f{marks.named}{parameter}{marks.end_call}{marks.end}"
+
+
+def arguments_in(model: ServedModel, text: str, **fields) -> list[str]:
+    syntax = parse(model, **fields).syntax
+    found = blocks_of(syntax, "</think>" * (syntax.reasoning == "open") + text)
+    return [json.dumps(json.loads(content)) for _, content in found]
+
+
+@pytest.mark.parametrize("form", WITH_TAGS)
+@pytest.mark.parametrize(("schema", "value"), VALUES, ids=repr)
+def test_a_parameter_in_tags_arrives_as_it_was_written(gateway_for, form, schema, value):
+    model = gateway_for(form).model
+    for is_strict, choice in ((True, "auto"), (True, "required"), (False, "required")):
+        fields = {"tools": [tool("f", is_strict, properties={"p": schema})], "tool_choice": choice}
+        for text in {call_with(form, value, is_ascii) for is_ascii in (True, False)}:
+            assert may_write(model, text, **fields)
+            assert arguments_in(model, text, **fields) == [json.dumps({"p": value})]
+
+
+@pytest.mark.parametrize("form", sorted(set(WITH_TAGS) - {CallFormat.XML}))
+@pytest.mark.parametrize("word", ["None", "True"])
+def test_pythons_words_are_strings_where_the_template_writes_json(gateway_for, form, word):
+    tools = [tool(properties={"p": {"type": ["string", "boolean", "null"]}})]
+
+    found = arguments_in(gateway_for(form).model, call_with(form, word, False), tools=tools)
+
+    assert found == [json.dumps({"p": word})]
+
+
+@pytest.mark.parametrize("form", WITH_TAGS)
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [(OPTIONAL | {"maxLength": 3}, "long"), (TEXT | {"pattern": "^a|b$"}, "ba"), ({"type": "integer"}, None)],
+)
+def test_a_strict_parameter_in_tags_still_has_its_limits(gateway_for, form, schema, value):
+    tools = [tool("f", True, properties={"p": schema})]
+
+    assert not may_write(gateway_for(form).model, call_with(form, value, False), tools=tools)
+
+
+@pytest.mark.parametrize("form", [each for each in CallFormat if each is not CallFormat.HARMONY])
+def test_a_strict_tool_makes_no_call_of_what_names_no_tool_and_holds_each_that_does(gateway_for, form):
+    marks, model = MARKS[form], gateway_for(form).model
+    tools = [tool(name, True, properties={name: {"type": "integer"}}) for name in ("get", "get_all")]
+    answers = [
+        '{"city": "Oslo"}',
+        ' {"name": "get", "why": 1}',
+        f"Write `{marks.begin}{marks.call}name>` first.",
+    ]
+
+    assert all(may_write(model, each, tools=tools) for each in answers)
+    for name in ("get", "get_all"):
+        valid, invalid = (written(form, [(name, {name: each})]) for each in (1, "a"))
+        if form is CallFormat.BARE_JSON:
+            valid, invalid = (each.replace('"arguments"', '"parameters"') for each in (valid, invalid))
+        assert may_write(model, valid, tools=tools) and not may_write(model, invalid, tools=tools)
+
+
+@pytest.mark.parametrize("form", [each for each in CallFormat if each is not CallFormat.HARMONY])
+def test_a_call_is_guided_to_the_tools_that_are_allowed(gateway_for, form):
+    model, key = gateway_for(form).model, '"parameters"' if form is CallFormat.BARE_JSON else '"arguments"'
+    free, barred = (written(form, [(name, {})]).replace('"arguments"', key) for name in "fg")
+
+    assert may_write(model, free, **ONLY_F) and not may_write(model, barred, **ONLY_F)
+    assert may_write(model, '{"city": "<function=name>"}', **ONLY_F)
+
+
+@pytest.mark.parametrize(("spaces", "kept"), [("\n\n    ", "    "), ("\t", "\t"), (" \n", ""), (" ", "")])
+def test_an_answer_after_a_thought_keeps_its_indentation(spaces, kept):
+    syntax = parse(model_of("MiniMax-M2")).syntax
+
+    assert blocks_of(syntax, f"Hm.</think>{spaces}x = 1") == [("reasoning", "Hm."), ("text", f"{kept}x = 1")]
+
+
+def test_an_answer_in_harmony_may_quote_the_end_of_a_message():
+    answer = "Write `<|end|>`, or <|end|> alone."
+
+    found = blocks_of(parse(model_of(GPT_OSS)).syntax, f"<|channel|>final<|message|>{answer}<|end|>")
+
+    assert found == [("text", answer)]
