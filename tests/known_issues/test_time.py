@@ -1,13 +1,12 @@
 """Promises of time that are missed, in virtual time."""
 
-from random import Random
-
 import pytest
 
 from relay.testbed.profile import Profile
 from tests.known_issues.marks import known_issue
-from tests.simulator.test_overload import cluster, completed_per_s, job, longest_gap_s
-from tests.simulator.test_refusals import assert_few_end_late, flood
+from tests.simulator.test_gaps import twins_gap_s
+from tests.simulator.test_overload import completed_per_s, job
+from tests.simulator.test_refusals import assert_few_end_late, audits_flood, flood
 from tests.simulator.test_slack import CAPACITY, assert_recovers_in_time, cold_cluster, offer
 
 pytestmark = pytest.mark.long
@@ -44,21 +43,14 @@ def test_a_stage_lost_in_a_flood_of_long_answers_stalls_its_first_streams_no_lon
 
 @known_issue("T3")
 def test_twins_keep_every_gap_of_300_streams_within_a_second_on_slower_machines():
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=5, layer_row_us=520)
-    sim, rng = cluster(profile=profile, standby=True, capacity_pages=40_000, poison=False), Random(0)
-    streams = [sim.submit_job(job(rng, f"t{n % 40}", 100, 300), 4 * n / 300) for n in range(300)]
-    sim.run_for(10)
-    sim.crash(sim.stage(2))
-    sim.run_for(5)
-
-    assert longest_gap_s(streams) <= 1
+    assert twins_gap_s(row_us=520) <= 1
 
 
 @known_issue("T10")
-def test_requests_that_are_accepted_just_before_the_limit_comes_are_served():
-    flood(sim := cold_cluster(gateway_count=3), 20, 200)
+def test_requests_that_three_gateways_accept_for_the_places_that_come_free_are_served():
+    profile = Profile(hops_ms=(10, 25, 30, 15), layer_step_ms=1.5, layer_row_us=400)
 
-    assert_few_end_late(sim, 0)
+    assert_few_end_late(audits_flood(5, 26, gateway_count=3, profile=profile), 0)
 
 
 @known_issue("T11")

@@ -18,15 +18,19 @@ from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 pytestmark = pytest.mark.long
 
 
-def test_twins_keep_every_gap_of_300_streams_within_a_second():
-    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=5, layer_row_us=320)
+def twins_gap_s(row_us: float) -> float:
+    """The longest among 300 streams, when a stage is lost."""
+    profile = Profile(hops_ms=(20, 50, 60, 30), layer_step_ms=5, layer_row_us=row_us)
     sim, rng = cluster(profile=profile, standby=True, capacity_pages=40_000, poison=False), Random(0)
     streams = [sim.submit_job(job(rng, f"t{n % 40}", 100, 300), 4 * n / 300) for n in range(300)]
     sim.run_for(10)
     sim.crash(sim.stage(2))
     sim.run_for(5)
+    return longest_gap_s(streams)
 
-    assert longest_gap_s(streams) <= 1
+
+def test_twins_keep_every_gap_of_300_streams_within_a_second():
+    assert twins_gap_s(row_us=320) <= 1
 
 
 def test_a_hedge_does_not_wait_for_long_steps_that_no_prompt_could_cause():

@@ -130,3 +130,16 @@ def test_requests_that_are_queued_when_the_only_ring_begins_to_drain_are_served_
     sim.finish()
 
     assert all(each.tokens == sim.unsplit(each.job) for each in streams)
+
+
+def test_a_request_that_only_a_lost_ring_could_hold_keeps_none_waiting_for_one_that_drains():
+    sim = cluster(0.004, stages=1, rings=2, spares=0, pages_of=lambda name: 16 if name.endswith("1") else 32)
+    ahead = [sim.submit_job(job(sim.rng, "a", 100, 2), retries=False) for _ in range(10)]
+    large = sim.submit_job(job(sim.rng, "a", 256, 2), 0.1, retries=False)
+    behind = sim.submit_job(job(sim.rng, "a", 100, 2), 0.2, retries=False)
+    sim.run_for(0.5)
+    sim.crash("sydney-0", power_loss=True)
+    sim.drain(sim.stage(0, ring=1))
+    sim.run_for(30)
+
+    assert all(each.tokens for each in (*ahead, behind)) and not large.tokens

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from tests.simulator.stories import pause
 from tests.simulator.test_overload import cluster, job, longest_gap_s, wait_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
@@ -215,3 +216,37 @@ def test_a_flood_of_one_prompt_with_many_seeds_is_not_taken_for_one_client_that_
     sim.run_for(40)
 
     assert 0 < len(under_way(sim)) * (PROMPT_TOKENS + OUTPUT_TOKENS) * ROW_S < 12
+
+
+@pytest.mark.parametrize("waits_for_the_reserve", [False, True])
+def test_a_light_tenant_finds_the_reserve_behind_any_number_of_strangers(waits_for_the_reserve):
+    sim = cold_cluster(max_queue_s=3000, checkpoint=tiny_checkpoint(1024))
+    for number in range(700):
+        sim.submit_job(job(sim.rng, f"stranger {number}", 60, 600), number / 50, retries=False)
+    count = 8 if waits_for_the_reserve else 1
+    chats = [sim.submit_job(job(sim.rng, f"light {n}", 20, 8), 12 + n / 100) for n in range(count)]
+    sim.run_for(30)
+
+    assert all(each.tokens for each in chats)
+
+
+def test_tenants_that_are_known_to_ask_seldom_are_served_as_a_flood_of_strangers_begins():
+    sim = cluster(0.001, max_queue_s=10, capacity_pages=8000, spares=0, disk_bytes=0, poison=False)
+    quiet = [
+        sim.submit_job(job(sim.rng, f"q{n % 2}", 20, 120), 15 * (n // 2), retries=False) for n in range(4)
+    ]
+    for number in range(200):
+        sim.submit_job(job(sim.rng, f"stranger {number}", 100, 120), 5 + number / 20, retries=False)
+    sim.run_for(20)
+
+    assert all(each.tokens for each in quiet)
+
+
+@pytest.mark.parametrize("fault", [Simulation.crash, pause])
+def test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs(fault):
+    sim = cold_cluster(spares=1)
+    sim.run_for(8)
+    fault(sim, sim.plans[0].stages[2].spare.name)
+    sim.run_for(1.5)
+
+    assert [load.copies_pages for load in sim.statuses[0].loads] == [True, True, False, True]

@@ -19,6 +19,7 @@ from relay.store.copies import Pages
 from relay.transport.connection import Connection, Priority, Redialer
 from relay.transport.warmup import WarmUp
 
+SILENT_LINK_S = 1.0
 DEAD_LINK_S = 5.0  # After a long cut, a new connection is quicker than TCP's backed-off retransmission.
 DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept for longer.
 # An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work.
@@ -95,6 +96,10 @@ class Links:
         """Only on a link that is open and warm, so that the echo times the path and nothing else."""
         if (link := self._open.get(peer)) and not (link.warm_up and not link.warm_up.is_done):
             self.send(peer, wire.Ping(now_s))
+
+    def hears(self, peer: Peer | None) -> bool:
+        """A peer sends heartbeats back on every link that is open."""
+        return peer is not None and peer in self._open and self._open[peer].timer.seconds < SILENT_LINK_S
 
     def unsent_bytes(self, peer: Peer | None) -> int:
         return self._dialers[peer].unsent_bytes if peer and peer in self._dialers else 0

@@ -43,6 +43,7 @@ class FairQueue:
     def __init__(self) -> None:
         self._tenants: OrderedDict[str, OrderedDict[Record, float]] = OrderedDict()  # With each one's work.
         self._all: dict[Record, None] = {}  # Oldest first.
+        self._round: OrderedDict[str, None] = OrderedDict()  # The same tenants. See `next_in_round`.
         self._work_s = 0.0
         self.leaving_s = math.inf  # The age at which a client last gave up waiting.
         self.lasted_s = 0.0  # Since it was last empty.
@@ -73,6 +74,9 @@ class FairQueue:
         own = self._tenants.setdefault(record.job.tenant, OrderedDict())
         own[record], self._all[record], self._work_s = work_s, None, self._work_s + work_s
         own.move_to_end(record, last=not is_back)
+        if is_alone:
+            self._round[record.job.tenant] = None
+            self._round.move_to_end(record.job.tenant, last=False)
         if is_back and is_alone:
             self._tenants.move_to_end(record.job.tenant, last=False)
 
@@ -82,7 +86,7 @@ class FairQueue:
         self._work_s -= own.pop(record)
         del self._all[record]
         if not own:
-            del self._tenants[record.job.tenant]
+            del self._tenants[record.job.tenant], self._round[record.job.tenant]
         elif ends_turn:
             self._tenants.move_to_end(record.job.tenant)
 
@@ -113,6 +117,13 @@ class FairQueue:
                 return record
             first = first or record
         return first
+
+    def next_in_round(self, passing_over: Container[str]) -> Record | None:
+        """Out of turn: a newcomer first, and then each tenant, going on from the last call."""
+        if (tenant := next((name for name in self._round if name not in passing_over), None)) is None:
+            return None
+        self._round.move_to_end(tenant)
+        return next(iter(self._tenants[tenant]))
 
     def arrived_before(self, at_s: float) -> Record | None:
         oldest = next(iter(self._all), None)
@@ -165,7 +176,7 @@ class Queues:
         return min(by_turns_s, in_order_s + min(self._timing.due_s, _GOES_ON * queue.lasted_s))
 
     def wait_for_place_s(self, record: Record, places: Sequence[Places], seldom_per_s: float) -> float:
-        """How long the limit for recovery should hold it back. `places` has one for each ring.
+        """How long the limit for recovery should hold it back. `places` has one for each ring, or none.
 
         The queues share those places, and tenants that seldom ask will take some while it waits. The limit
         goes with the flood, which may be a burst, so it is not foreseen for longer than an onset.
@@ -176,7 +187,19 @@ class Queues:
         if record.queue != "seldom":
             ahead += min(seldom_per_s * self._timing.max_queue_s, _PASSING * len(queue))
         waits_s = (each.wait_s(ahead / len(places), chain(queue, *others)) for each in places)
-        return min(_ONSET_S, *waits_s)
+        return min(min(waits_s, default=0), _ONSET_S)
+
+    def exempt_after_s(self, record: Record, places: Sequence[Places]) -> float:
+        """A request that had a place as it came keeps it, whatever becomes of the limit for recovery.
+
+        Under a long bound nothing is refused for want of a place, so nothing is promised one either.
+        """
+        if record.lane == "long" or self._timing.max_queue_s >= _ONSET_S:
+            return math.inf
+        if not places:
+            return 0
+        has_place = sum(each.room_s / each.each_s for each in places) > len(self)
+        return self._timing.max_queue_s if has_place else math.inf  # Until then, it is paced.
 
     def end_turn(self, record: Record) -> None:
         """It is being sent to a ring."""

@@ -28,6 +28,7 @@ PROMISED_STREAMS = 300
 LEAST_LONG_STREAMS = 8  # However long they are. Chats recover first, and so have a limit of their own.
 COPIED_ROWS = 4 * PAGE_SLOTS  # What a stream recomputes though its pages were kept: the latest had not left.
 _RESERVE = 1 / 8  # Of the limit.
+_OPEN_RESERVE = 2 / 3  # Of that. The rest is kept for tenants that are known to ask seldom.
 # A gateway with less of the rings would keep its backlog only to make room for others that hold nothing back.
 _LEAST_SHARE = 1 / 6
 _FOR_ROWS = 0.9  # The share of a full ring's time. The rest is its steps' fixed cost.
@@ -38,6 +39,7 @@ _BLEND = 0.1  # The weight of a new sample in a moving mean.
 _PACE = 1.1  # Times the rate of starts that would just keep a ring at its limit.
 _CATCH_UP_S = 1.0  # Starts that were due this long ago may still be made.
 _SOON_S, _OFTEN_FOR_S = 8.0, 30.0  # A tenant that asks twice within the first asks often, for the second.
+_KNOWN_FOR_S = 3600.0  # One that comes back later is a stranger again.
 _RETRY_S = 120.0  # Within this time, a prompt that was turned away is taken for the same request.
 _MAX_REMEMBERED = 20_000
 
@@ -94,8 +96,11 @@ class _Recent:
         if len(self._seen_s) > _MAX_REMEMBERED:
             self._seen_s.popitem(last=False)
 
+    def age_s(self, key: Hashable, now_s: float) -> float:
+        return now_s - self._seen_s.get(key, -math.inf)
+
     def has(self, key: Hashable, now_s: float) -> bool:
-        return now_s - self._seen_s.get(key, -math.inf) < self._span_s
+        return self.age_s(key, now_s) < self._span_s
 
 
 class Overload:
@@ -106,7 +111,8 @@ class Overload:
         self._excess_s = 0.0  # A leaky bucket of the work offered, for each ring.
         self._drained_s = 0.0
         self._backlog_growth = 0  # Requests offered less those served, since offers were last too many.
-        self._asking, self._asking_often = _Recent(_SOON_S), _Recent(_OFTEN_FOR_S)  # Tenants.
+        self._asking, self._asking_often = _Recent(_KNOWN_FOR_S), _Recent(_OFTEN_FOR_S)  # Tenants.
+        self._known = _Recent(_KNOWN_FOR_S)  # Those that have asked more than once.
         self.seldom_offers = Rate(_SOON_S)  # From those that do not ask often, even before an overload.
         self._turned_away = _Recent(_RETRY_S)  # Requests' digests.
         self._started = _Recent(_RETRY_S)  # Likewise.
@@ -137,6 +143,8 @@ class Overload:
         But it stops once it is served. A prompt that goes on coming after that is many clients'.
         """
         if self._asking.has(record.job.tenant, now_s):
+            self._known.add(record.job.tenant, now_s)
+        if self._asking.age_s(record.job.tenant, now_s) < _SOON_S:
             self._asking_often.add(record.job.tenant, now_s)
         self._asking.add(record.job.tenant, now_s)
         self.seldom_offers.add(not self._asking_often.has(record.job.tenant, now_s), now_s)
@@ -170,7 +178,7 @@ class Overload:
 
     def tick(self, rings: Sequence[Ring], queued: int, begun: int, now_s: float, *, has_spare: bool) -> None:
         share = sum(ring.our_share for ring in rings) / len(rings) if rings else 1
-        burst_s = max(_BURST_S, _BURST_REQUESTS * self._request_s)
+        burst_s = max(_BURST_S * share, _BURST_REQUESTS * self._request_s)
         excess_s = self._excess_s - _FOR_ROWS * share * (now_s - self._drained_s)
         self._excess_s, self._drained_s = min(max(excess_s, 0), burst_s), now_s
         is_crowded = any(ring.status.sequences > PROMISED_STREAMS for ring in rings)
@@ -192,9 +200,10 @@ class Overload:
         return is_large and share >= _LEAST_SHARE and not is_growing
 
     def is_modest(self, tenant: str, ring: Ring) -> bool:
-        """Whether it has no stream there, or in an overload fewer than the mean."""
+        """Whether it has no stream there, or in an overload only one, or fewer than the mean."""
         own = ring.streams[tenant]
-        return not own or (self._is_overloaded and own * len(ring.streams) < len(ring.placements))
+        has_few = own == 1 or own * len(ring.streams) < len(ring.placements)
+        return not own or (self._is_overloaded and has_few)
 
     def has_room_for(self, record: Record, ring: Ring, now_s: float) -> bool:
         return (
@@ -205,7 +214,8 @@ class Overload:
 
     def _is_within_limit(self, record: Record, ring: Ring, now_s: float) -> bool:
         """Its own length does not count against it. One that resumes is not new, and always has room."""
-        if record.tokens or not self._limits(ring, record.lane):
+        is_exempt = record.tokens or record.queue_time.seconds >= record.exempt_after_s
+        if is_exempt or not self._limits(ring, record.lane):
             return True
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s
         if record.lane == "long" and holding.streams < LEAST_LONG_STREAMS:
@@ -220,7 +230,8 @@ class Overload:
 
         The first refusal brings the limit on those already queued, so it is allowed for once that is near.
         """
-        is_near = max(wait_s, ring.status.waiting_rows * ring.candidate().row_s) > self._timing.due_s
+        # A gateway sees only its share of the queue.
+        is_near = max(wait_s, ring.unread_s) > self._timing.due_s * ring.our_share
         if record.lane == "long" or not (self._limits(ring, "short") or (self._is_overloaded and is_near)):
             return None
         holding, limit_s = self._holding(ring, record.lane, now_s), self._timing.recompute_s * ring.our_share
@@ -242,15 +253,20 @@ class Overload:
         return self.answer_tokens(record) - made or min(made, record.job.max_tokens - made)
 
     def _fits_reserve(self, record: Record, ring: Ring, now_s: float) -> bool:
-        """A tenant that asks often must leave as much as it takes, so no number of those can use it up."""
+        """A tenant that asks often must leave as much as it takes, so no number of those can use it up.
+
+        Nor can strangers. As a flood begins all its tenants are those, and seem to ask seldom.
+        """
         if not self.is_modest(tenant := record.job.tenant, ring):
             return False
         borrowers = self._holding(ring, record.lane, now_s).borrowers
         borrowed = [(each.job.tenant, self._borrowed_s.get(each, 0)) for each in borrowers]
         cost_s = self._recovery_s(record, ring)
-        left_s = _RESERVE * self._timing.recompute_s * ring.our_share - cost_s - sum(s for _, s in borrowed)
+        asks_often = self._asking_often.has(tenant, now_s)
+        share = _RESERVE * (1 if self._known.has(tenant, now_s) and not asks_often else _OPEN_RESERVE)
+        left_s = share * self._timing.recompute_s * ring.our_share - cost_s - sum(s for _, s in borrowed)
         own_s = sum(each_s for name, each_s in borrowed if name == tenant)
-        return left_s >= own_s + cost_s * self._asking_often.has(tenant, now_s)
+        return left_s >= own_s + cost_s * asks_often
 
     def _may_be_oversized(self, record: Record, ring: Ring, now_s: float) -> bool:
         """Or on a slow ring, where one stream costs more than the reserve, nobody could have it."""

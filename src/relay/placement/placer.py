@@ -38,7 +38,8 @@ MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
-MAX_PASSED_OVER = 64  # Tenants that hold nothing, in one pass through an overloaded queue.
+# Tenants that hold nothing, in one pass through an overloaded queue: so many by turns, and as many out of turn.
+MAX_PASSED_OVER = 32
 FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
 
 
@@ -76,7 +77,8 @@ class Placer:
         self._overload.on_offer(record, rings, now_s)
         record.queue = queue_for(record, rings[0], asks_seldom=self._overload.asks_seldom(job.tenant, now_s))
         note_sharing(record, self._records.get(job.tenant, {}), rings[0])
-        excess_s = self._expected_wait_s(record, rings, now_s) - self.timing.max_queue_s
+        wait_s, record.exempt_after_s = self._forecast(record, rings, now_s)
+        excess_s = wait_s - self.timing.max_queue_s
         # A pass through a long queue is dear, so only a request that might be first has one before the tick.
         queue = self.admission.queues[record.queue]
         is_light = job.tenant not in queue and all(self._overload.is_modest(job.tenant, r) for r in rings)
@@ -104,16 +106,18 @@ class Placer:
         self._records.setdefault(record.job.tenant, {})[record] = None
         self._count += 1
 
-    def _expected_wait_s(self, record: Record, rings: Sequence[Ring], now_s: float) -> float:
-        """Lost streams go first. What they will cost is not known until they have, so this is the least."""
+    def _forecast(self, record: Record, rings: Sequence[Ring], now_s: float) -> tuple[float, float]:
+        """How long it should wait, and for how long the limit for recovery may hold it back.
+
+        Lost streams go first. What they will cost is not known until they have, so this is the least.
+        """
         lost = sum(each.lane == record.lane for each in self.placements.lost)
         lost_s = lost * rings[0].work_s(COPIED_ROWS, record.length) / len(rings)
         wait_s = lost_s + self.admission.wait_s(record, self._overload.answer_tokens(record), rings, now_s)
         places = [each for ring in rings if (each := self._overload.places_for(record, ring, wait_s, now_s))]
-        if len(places) < len(rings):
-            return wait_s
-        seldom_per_s = self._overload.seldom_offers.per_s(now_s)
-        return max(wait_s, self.admission.wait_for_place_s(record, places, seldom_per_s))
+        places = places if len(places) == len(rings) else []  # One ring with no limit is enough.
+        place_s = self.admission.wait_for_place_s(record, places, self._overload.seldom_offers.per_s(now_s))
+        return max(wait_s, place_s), self.admission.exempt_after_s(record, places)
 
     def _turn_away(self, record: Record, now_s: float) -> list[Effect]:
         self._overload.on_turned_away(record, now_s)
@@ -121,9 +125,8 @@ class Placer:
 
     def _taking_rings(self) -> list[Ring]:
         """If only draining rings are up, no request is accepted, and those that already were begin there."""
-        if self.ready:
-            return [ring for ring in self._rings.values() if ring.takes("start")]
-        return [ring for ring in self._rings.values() if "start" in POLICIES[ring.state].takes]
+        is_last_resort = not self.ready
+        return [ring for ring in self._rings.values() if ring.takes("start", even_draining=is_last_resort)]
 
     def _hopeful_rings(self, record: Record) -> list[Ring]:
         alive = (ring for ring in self._rings.values() if ring.is_open or ring.state is State.STARTING)
@@ -473,7 +476,10 @@ class Placer:
             passed |= unread_tenants(lane, rings)
             due = queue.arrived_before(now_s - self.timing.due_s)
             due = None if due and due.job.tenant in passed else due
-            if not (record := due or queue.head(passed, now_s)):
+            record = due or (
+                queue.head(passed, now_s) if limited < MAX_PASSED_OVER else queue.next_in_round(passed)
+            )
+            if not record:
                 break
             tenant = record.job.tenant
             holds_some = any(tenant in ring.streams for ring in rings)
@@ -491,7 +497,7 @@ class Placer:
                 yield [self.placements.place(record, ring, "start", lane, now_s)]
             elif open_rings and not any(self._overload.has_room_for(record, r, now_s) for r in open_rings):
                 passed.add(tenant)  # A lighter request may yet have a place in the reserve.
-                if (limited := limited + (not holds_some)) > MAX_PASSED_OVER:
+                if (limited := limited + (not holds_some)) >= 2 * MAX_PASSED_OVER:
                     break
             elif holds_some or any(record.length >= ring.slots for ring in open_rings):
                 late |= {tenant} if due and any(ring.has_place_for(tenant) for ring in rings) else set()

@@ -113,8 +113,8 @@ class Ring:
         running = (each for each in self.placements.values() if each.has_answered or each.purpose == "move")
         return [each.record for each in running if each.record.advanced_s < at_s]
 
-    def takes(self, purpose: Purpose) -> bool:
-        is_optional = purpose in ("start", "move")
+    def takes(self, purpose: Purpose, *, even_draining: bool = False) -> bool:
+        is_optional = purpose in ("start", "move") and not even_draining
         return purpose in POLICIES[self.state].takes and not (is_optional and self.plan.draining)
 
     @property
@@ -147,7 +147,12 @@ class Ring:
     @property
     def _backlog_s(self) -> float:
         owed_s = sum(sum(lane.values()) for lane in self.owed_s.values())
-        return max(owed_s, self.status.waiting_rows * self._row_s)
+        return max(owed_s, self.unread_s)
+
+    @property
+    def unread_s(self) -> float:
+        """The work that is waiting at its first stage, from every gateway."""
+        return self.status.waiting_rows * self._row_s
 
     @property
     def window_s(self) -> float:

@@ -184,12 +184,13 @@ class Dispatcher:
     def _with_our_links(self, message: Batch | Verdicts) -> Batch | Verdicts:
         """Add to this stage's `Load` what the stage itself does not know: its links and its store."""
         link = self.links.report(self._assignments.next_stage)
-        store = self._runner.store
+        # A partner that has died stays in the plan until its lease lapses.
+        store, has_partner = self._runner.store, self.links.hears(self._assignments.partner)
         ours = replace(
             message.loads[-1],
             link=link,
             owes_pages=store is not None and store.owes_twin_pages,
-            copies_pages=store is not None and store.copies_pages,
+            copies_pages=store is not None and store.copies_pages and has_partner,
             stored_bytes=self._runner.files.held_bytes,
             next_detour_s=self._paths.detour_s(self._assignments.next_stage),
             previous_detour_s=self._paths.detour_s(self._assignments.previous_stage),
