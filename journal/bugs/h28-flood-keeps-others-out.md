@@ -18,7 +18,7 @@ used it up.
 
 Now that eighth is a reserve (`Overload._fits_reserve`), and only streams that began in it are counted against it. A tenant may use it while it has fewer streams than the mean.
 None takes more than it leaves, and one that asks often must leave room for another request like its own. So flooders leave room for any cheaper request. One stream that does
-not fit may go besides, for a tenant with none. A request that the limit holds back no longer holds up the tenants behind it.
+not fit may go besides, for a tenant with none. A request that the limit holds back no longer holds up the tenants behind it. [T11](t11-quiet-tenant-refused.md) keeps a third of the reserve from strangers.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # T10: In a flood, requests got a 200, waited 12 s and ended with `full`
 
-State: partly mended. The guess now allows for the limit for recovery. A few that were accepted just before the limit came still end late.
+State: partly mended. The guess now allows for the limit for recovery, and a request keeps the place that it came to. Through several gateways a few still end late.
 
 ## How it showed
 
@@ -34,17 +34,37 @@ The share of the accepted that ended with `full`, in virtual time, before the re
 
 With pages on a spare it was 4 of 386, and 2 of 382 with the first of those two versions. On real processes, with seed 72, it was then 0 in `flood-kill`, and still 6% in `flood-cold`.
 
+## The second fix
+
+We logged every forecast of `flood-cold`, and found three causes.
+
+- **A dead spare was counted on.** The audit kills it just before the flood. It stayed in the plan for the 5 s of its lease, so the ring took 85 requests for a limit of 280, which then fell to 59.
+  A stage now says that its pages are copied only while it hears its partner (`Links.hears`).
+- **A request could lose the place that it had come to,** to the limit's arrival or to those that began in the reserve. Now it keeps it (`Queues.exempt_after_s`).
+  One that has to wait for a stream to end is promised nothing, so a wrong forecast of that costs no recovery.
+- **Each of several gateways waited for a whole ring's worth of excess** before it saw an overload, or a wait that was near the bound. Each now goes by its share.
+
+The second alone was worse through three gateways: few ended late, but the ring took 111 streams where it had taken 83. With the third it takes 74.
+
+| the audit's cold flood | before | after |
+|---|---|---|
+| on real processes, seed 72 | 5.2% | 0 |
+| in virtual time through three gateways, six seeds | 12 to 16% | 1 to 3% |
+
 ## What is left
 
-- Those that are queued just before the limit comes, on a ring that already holds more than it, still end with `full`. With 20 tokens in and 200 out that was 0 to 3%.
-  Letting them start would cost recovery, which comes first. Several gateways make it worse, probably since each sees the overload later: 7 of 130 with three.
-- Under a bound of over 30 s, and for prompts of over 2,048 tokens, the guess is as it was.
+- Through several gateways, a place that comes free goes to whichever asks first, so each one's forecast is rough. That is the 1 to 3% above.
+- On a ring that is crowded with long answers, a prompt can wait out the bound on the ring itself. With 20 tokens in and 200 out that is 0 to 2%.
+- Under a bound of 30 s or more, and for prompts of over 2,048 tokens, the guess is as it was, and no place is kept.
 
 ## Test
 
-`tests/simulator/test_refusals.py`. The first thing left is expected to fail, in `tests/known_issues/test_time.py`.
+`tests/simulator/test_refusals.py`, and `test_admission_counts_on_no_spare_that_has_died_though_its_lease_still_runs` in `tests/simulator/test_slack.py`.
+The first thing left is expected to fail, in `tests/known_issues/test_time.py`.
 
 ## Cost
 
 Under a bound of less than 30 s, a burst that stops is refused more than it need be, since nothing tells it from a flood. Of 12 s of the audit's cold flood, 59 were served where 66 to 76 had been.
 A lasting flood was served as before through one gateway, and 8% less through three.
+
+Those that keep their places add to what a ring holds as a flood begins: 64 streams for 59 in the audit's flood, in virtual time. If a spare is lost in a flood, those already queued still start.

@@ -1,24 +1,35 @@
 # T11: As a flood begins, a tenant that seldom asks can be refused
 
-State: open.
+State: partly mended. A tenant that has asked before is served. One that asks for the first time cannot be told from the flood's own tenants.
 
 ## How it showed
 
-Found by the audit's `flood-cold` with seed 72, which we ran after [T10](t10-accepted-and-then-full.md)'s fix (P76). One of the quiet tenant's requests got a 429. In virtual time
-it ended with `full` before that fix.
+Found by the audit's `flood-cold` with seed 72, which we ran after [T10](t10-accepted-and-then-full.md)'s first fix (P76). One of the quiet tenant's requests got a 429.
 
 ## Cause
 
-Probably that a ring with no pages kept reaches [its limit](t4-stage-lost-in-a-flood.md) in seconds, while every tenant of the flood is still new, and so seems to ask seldom too.
+A ring with no pages kept reaches [its limit](t4-stage-lost-in-a-flood.md) in seconds. Every tenant of the flood is then still new, and so seems to ask seldom. They took all of
+[the reserve](h28-flood-keeps-others-out.md), and no stream was due to end for 20 s.
+
+There were two more ways to miss the reserve. A tenant with one stream had no claim on it where all others had one too. And a pass through the queue stopped after 64 tenants, so
+nobody behind those was looked at.
 
 ## Fix
 
-None has been tried yet.
+A third of the reserve is kept for tenants that have shown that they ask seldom: they have asked before within the hour, and not lately twice in 8 s. A tenant with one stream may always use the reserve.
+A pass looks at 32 tenants in turn, and then at 32 more: newcomers first, and otherwise going on from where the last pass stopped (`FairQueue.next_in_round`).
+
+## What is left
+
+- **Strangers.** If more tenants come for the first time than there are places, some must be refused, and nothing tells which of them will go on to flood. In the test that is expected to fail,
+  in `tests/known_issues/test_time.py`, 42 come in 14 s to a ring with 19 places, whose streams last about 15 s. Serving them all would break the limit, and recovery comes first.
+- The kept third is three places in the audit, and none where one stream costs more than the whole reserve.
+- Each gateway has only its share of the reserve, and knows only its own clients. Through three, the audit's quiet tenant lost one request of four in five virtual runs of six.
 
 ## Test
 
-It is expected to fail, in `tests/known_issues/test_time.py`.
+`test_a_tenant_that_asks_every_ten_seconds_is_served_as_a_flood_begins` in `tests/simulator/test_refusals.py`, and the two tests with `strangers` in their names in `tests/simulator/test_slack.py`.
 
 ## Cost
 
-None.
+Strangers, and tenants that ask often, have a twelfth of the limit beyond it, where they had an eighth.

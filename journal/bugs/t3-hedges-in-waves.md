@@ -38,8 +38,18 @@ wait is 9 s with a spare and 11 s without.
 
 The independent audit of `9e3fc46` kept the bound with 120 streams. With 300 it saw 1.10, 1.14 and 1.65 s, while the host took an eighth of the processors' time.
 So the bound has no slack there. In virtual time the gap is 0.50 s with cheap rows, 0.99 s at 320 µs a row, and 1.08 s at 400, since the twin must compute each stream's last page.
-Mirroring unfinished pages would remove that, and has not been tried. Four streams' gaps of over 1.5 s, after the first stage was cut off, are not explained.
-The slower case is expected to fail, in `tests/known_issues/test_time.py`.
+Four streams' gaps of over 1.5 s, after the first stage was cut off, are not explained.
+The slower case is expected to fail, in `tests/known_issues/test_time.py`. We tried three remedies on it, at 520 µs a row, and kept none:
+
+| | longest gap, s |
+|---|---|
+| as it is | 1.63 |
+| the first stage holds a page back for two batches, and not six | 1.62 |
+| no limit on hedges, which would swamp a full twin | 1.41 |
+| pages of 8 slots, which mirrors what is now half a page | 0.999 |
+
+So mirroring unfinished pages would help where rows are dear. But halving the page doubles every cost of a page, and leaves no slack. And we did not build the real thing: an unfinished page
+has no key, and holds drafts that may yet be rejected, so a mistake there would give wrong tokens. Nor should it help the audit's toy, whose last pages take about a tenth of a second.
 
 ## Test
 

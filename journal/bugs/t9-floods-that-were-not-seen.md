@@ -21,6 +21,11 @@ the tokens lately made for each answer that ended. A prompt is a retry only if n
 
 The tester's flood, on real processes, now leaves 336 streams for 1,000. The lost stage stalled 101 of them for over 12 s, and the longest for 16.3 s (one run).
 The limit stops only starts, so the first 300 stay, with [the reserve](h28-flood-keeps-others-out.md) on top. Whether that explains all 16.3 s was not found out.
+
+No rule of admission can mend this. Until the 301st comes, the flood looks just like the brief's 300 streams, which must all run at once. Stopping some afterwards would leave gaps of minutes (P70).
+With no spare and no disk, their pages must then be computed again, however long that takes. With a spare, one remedy is untried: sending it cheap pages too, once a ring holds more than it can compute in 9 s.
+That is so of `steady`, which would then pay more for copying its pages than for computing them.
+
 A smaller story of the kind is expected to fail in `tests/known_issues/test_time.py`.
 
 ## Test

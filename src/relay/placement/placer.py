@@ -38,7 +38,7 @@ MAX_RECORDS = 20_000
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 MAX_STRETCH = 10  # A slow ring's streams may stall for its window, up to this many times `stall_s`.
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
-# Tenants that hold nothing, in one pass through an overloaded queue: so many by turns, and as many out of turn.
+# Tenants that hold nothing, in one pass through an overloaded queue: so many in turn, and as many out of it.
 MAX_PASSED_OVER = 32
 FINAL_OUTCOMES = {"too_costly": Reason.GRAMMAR_TOO_COSTLY, "invalid": Reason.INVALID_JOB}
 

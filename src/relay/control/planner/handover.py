@@ -21,24 +21,26 @@ ABOUT_AS_LARGE = 0.9  # Of a KV cache. Like machines differ a little in the memo
 
 def hand_over(decision: Decision, ring: int, draining_for_s: float) -> bool:
     """Do what can be done now. Returns whether the ring should be draining."""
-    _name_successors(decision, ring)
+    heirs = _heirs(decision, decision.plans[ring], may_go_home=True)
+    _name_successors(decision, ring, heirs)
     plan, seen = decision.plans[ring], decision.liveness.seen
     is_idle = plan.generation in seen.idle
+    wanted = _with_largest_cache(decision, _reassigned(decision, plan, heirs))
+    # Going home is never worth a gap in the streams, so only an idle ring does it.
+    urgent = wanted if is_idle else _reassigned(decision, plan, _heirs(decision, plan, may_go_home=False))
     twin = decision.plans[plan.twin] if plan.twin in decision.rings and plan.twin is not None else None
     if twin is None or is_broken(decision, twin.ring):
-        decision.put(_reassigned(decision, plan, may_go_home=is_idle))
+        decision.put(urgent)
         return _has_draining_worker(decision, decision.plans[ring])
     if twin.draining and (not plan.draining or twin.ring < ring):
         return False
     if _regroup(decision, plan, twin):
         return False
-    wanted, is_covered = _reassigned(decision, plan, may_go_home=True), seen.is_answering(twin)
+    is_covered = seen.is_answering(twin)
     if plan.draining and is_covered and (is_idle or draining_for_s >= decision.settings.timing.drain_s):
-        # Going home is never worth a gap in the streams, so only an idle ring does it.
-        reassigned = _reassigned(decision, plan, may_go_home=is_idle)
-        decision.put(reassigned)
-        if reassigned != plan:
-            return _has_draining_worker(decision, reassigned)
+        decision.put(urgent)
+        if urgent != plan:
+            return _has_draining_worker(decision, urgent)
     return (plan.draining or is_covered) and (wanted != plan or _has_draining_worker(decision, plan))
 
 
@@ -75,21 +77,21 @@ def _has_draining_worker(decision: Decision, plan: Plan) -> bool:
     return any(decision.liveness.is_draining(spec.worker) and not spec.successor for spec in plan.stages)
 
 
-def _name_successors(decision: Decision, ring: int) -> None:
+def _name_successors(decision: Decision, ring: int, heirs: list[Member | None]) -> None:
     """That changes no generation. One that is named stays so, or it might load other layers again."""
     plan = decision.plans[ring]
     specs = []
-    for spec, worker in zip(plan.stages, _heirs(decision, plan, may_go_home=True), strict=True):
+    for spec, worker in zip(plan.stages, heirs, strict=True):
         is_named = worker and (worker.peer == spec.successor or not is_ready(worker, spec))
         specs.append(replace(spec, successor=worker.peer if worker and is_named else None))
     decision.put(replace(plan, stages=tuple(specs)))
 
 
-def _reassigned(decision: Decision, plan: Plan, may_go_home: bool) -> Plan:
-    for stage, worker in enumerate(_heirs(decision, plan, may_go_home)):
+def _reassigned(decision: Decision, plan: Plan, heirs: list[Member | None]) -> Plan:
+    for stage, worker in enumerate(heirs):
         if worker and is_ready(worker, plan.stages[stage]):
             plan = with_worker(decision, plan, stage, worker)
-    return _with_largest_cache(decision, plan) if may_go_home else plan
+    return plan
 
 
 def _heirs(decision: Decision, plan: Plan, may_go_home: bool) -> list[Member | None]:
