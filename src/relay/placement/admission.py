@@ -198,7 +198,7 @@ class Queues:
             return math.inf
         if not places:
             return 0
-        has_place = sum(each.room_s / each.each_s for each in places) > len(self)
+        has_place = all(each.room_s > each.each_s * len(self) / len(places) for each in places)
         return self._timing.max_queue_s if has_place else math.inf  # Until then, it is paced.
 
     def end_turn(self, record: Record) -> None:
