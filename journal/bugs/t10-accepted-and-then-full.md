@@ -51,6 +51,8 @@ The second alone was worse through three gateways: few ended late, but the ring 
 | on real processes, seed 72 | 5.2% | 0 |
 | in virtual time through three gateways, six seeds | 12 to 16% | 1 to 3% |
 
+`flood-cold` then kept P69, P74 and P76 with seeds 72 and 73, and so did `flood-kill` and `flood-twins` with seed 72. Each was one run on six cores.
+
 ## What is left
 
 - Through several gateways, a place that comes free goes to whichever asks first, so each one's forecast is rough. That is the 1 to 3% above.
