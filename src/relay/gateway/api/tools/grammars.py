@@ -149,10 +149,10 @@ def _call_rules(
             rules += _guided_rules(name, tool, form)
         else:
             rules += (guides_all and _rules_if_possible(name, tool, form)) or _free_rules(name, tool, form)
+        if not isinstance(tool, _OneOfMany) and sum(map(len, rules)) > MAX_GRAMMAR_BYTES // 2:
+            many = [_OneOfMany.model_construct(**dict(each)) for each in tools]
+            return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
     text = "\n".join(rules)
-    if len(text) > MAX_GRAMMAR_BYTES // 2 and not isinstance(tools[0], _OneOfMany):
-        many = [_OneOfMany.model_construct(**dict(tool)) for tool in tools]
-        return _call_rules(form, many, is_forced=is_forced, is_brief=is_brief)
     if not guides_all or len(text.encode()) <= MAX_GRAMMAR_BYTES:
         return text
     bare = [tool if flaw_in_schema(tool.parameters) else _without_notes(tool) for tool in tools]
